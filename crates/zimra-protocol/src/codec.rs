@@ -1,0 +1,75 @@
+//! The binary encoding of wire messages, log records and checkpoints.
+//!
+//! The encoding is postcard, which is positional. Appending an enum variant is compatible; any
+//! other change to an encoded type needs a new format version.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are not a valid encoding of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid encoding: {0}")]
+pub struct DecodeError(pub String);
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("every encoded sequence has a known length");
+}
+
+/// Encodes `value` into one allocation of the exact size.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut buffer = Vec::with_capacity(measure_size(value));
+    encode_into(value, &mut buffer);
+    buffer.into()
+}
+
+/// Returns the length of the encoding of `value`, in bytes.
+pub fn measure_size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every encoded sequence has a known length")
+}
+
+/// Decodes a value that occupies all of `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok((_, remainder)) => Err(DecodeError(format!("{} trailing bytes", remainder.len()))),
+        Err(error) => Err(DecodeError(error.to_string())),
+    }
+}
+
+/// A value that is encoded once and then copied into any number of messages.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent, bound = "")]
+pub struct Encoded<T> {
+    bytes: Bytes,
+    #[serde(skip)]
+    value_type: PhantomData<fn() -> T>,
+}
+
+impl<T: Serialize + DeserializeOwned> Encoded<T> {
+    /// Encodes `value`.
+    pub fn new(value: &T) -> Self {
+        Self { bytes: encode(value), value_type: PhantomData }
+    }
+
+    /// Decodes the value.
+    pub fn decode(&self) -> Result<T, DecodeError> {
+        decode(&self.bytes)
+    }
+
+    /// Returns the encoding.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl<T> fmt::Debug for Encoded<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Encoded({} bytes)", self.bytes.len())
+    }
+}

@@ -1,0 +1,104 @@
+//! Identifiers of the infrastructure: satellites, workers, cells and replication groups.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The number of a cell's lease, which is the Raft term of its group.
+pub type LeaseNumber = u64;
+
+/// A satellite: `plane * slots_per_plane + slot`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SatelliteId(pub u16);
+
+impl fmt::Display for SatelliteId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// One worker thread of one satellite. Each worker runs its own node core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerAddress {
+    /// The satellite that runs the worker.
+    pub satellite: SatelliteId,
+    /// The worker's index, below the cluster's `worker_count`.
+    pub worker: u8,
+}
+
+/// An H3 cell of resolution 5, reduced to its 22 significant bits: the base cell and five digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CellId(pub u32);
+
+impl CellId {
+    /// The number of significant bits.
+    pub const BIT_COUNT: u32 = 22;
+    const H3_SHIFT: u32 = 30;
+    /// Cell mode, resolution 5, and the ten unused digits set to 7.
+    const H3_CONSTANT_BITS: u64 = 0x0850_0000_3fff_ffff;
+
+    /// Converts an H3 index of resolution 5.
+    pub const fn from_h3(index: u64) -> Self {
+        Self((index >> Self::H3_SHIFT) as u32 & ((1 << Self::BIT_COUNT) - 1))
+    }
+
+    /// Returns the 64-bit H3 index.
+    pub const fn to_h3(self) -> u64 {
+        Self::H3_CONSTANT_BITS | (self.0 as u64) << Self::H3_SHIFT
+    }
+
+    /// Returns the index of the worker that carries this cell, which is the same on every satellite.
+    pub const fn select_worker(self, worker_count: u8) -> u8 {
+        let hash = (self.0 as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        ((hash * worker_count as u64) >> 32) as u8
+    }
+}
+
+impl fmt::Display for CellId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}", self.to_h3())
+    }
+}
+
+impl fmt::Debug for CellId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// A replication group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum GroupId {
+    /// One attempt to create a cell. The directory activates at most one attempt per cell.
+    Cell {
+        /// The cell whose state the group replicates.
+        cell: CellId,
+        /// A random number chosen by the creator.
+        attempt: u32,
+    },
+    /// A directory shard, by index.
+    Directory(u16),
+}
+
+impl GroupId {
+    /// Returns the index of the worker that carries this group. Directory shards use worker 0, so
+    /// that a satellite without cells runs one worker.
+    pub const fn select_worker(self, worker_count: u8) -> u8 {
+        match self {
+            Self::Cell { cell, .. } => cell.select_worker(worker_count),
+            Self::Directory(_) => 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cell_id_round_trips_through_h3_index() {
+        let index = 0x0852_8347_3fff_ffff;
+        assert_eq!(CellId::from_h3(index).to_h3(), index);
+        assert_eq!(CellId::from_h3(index).to_string(), "85283473fffffff");
+    }
+}

@@ -1,0 +1,26 @@
+//! The contract between replication and the state that it replicates.
+
+use bytes::Bytes;
+
+use crate::GroupId;
+use crate::codec::DecodeError;
+
+/// A deterministic state machine: equal commands in equal order give equal state on every replica.
+pub trait StateMachine: Send + 'static {
+    /// The result of one command.
+    type Output;
+
+    /// Returns the empty state of `group`.
+    fn new(group: GroupId) -> Self;
+
+    /// Applies a committed command.
+    fn apply_command(&mut self, command: &Bytes) -> Self::Output;
+
+    /// Returns a checkpoint of the current state as lazily encoded chunks of about 64 KiB.
+    ///
+    /// The call copies no more than a page table, and later commands do not affect its chunks.
+    fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send>;
+
+    /// Adds the next chunk of a checkpoint to a state that began as [`StateMachine::new`].
+    fn load_chunk(&mut self, chunk: &Bytes) -> Result<(), DecodeError>;
+}
