@@ -1,0 +1,79 @@
+//! [`ClusterConfig`]: the top-level keys of `cluster.toml`, and the values derived from them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zimra_orbit::{Constellation, Schedule, ScheduleParameters};
+use zimra_protocol::{SatelliteId, Timestamp};
+
+use crate::{ConfigError, EmulationConfig, LimitsConfig, PasswordHashConfig};
+
+/// The settings that all satellites and clients of a cluster share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    /// The version of this file's format.
+    pub format_version: u32,
+    /// A random name given to the cluster when it is created. It is empty in a profile.
+    #[serde(default)]
+    pub cluster_id: String,
+    /// The wall time at which orbit time is `start_offset_s`: by default the time of creation.
+    #[serde(default)]
+    pub epoch_unix_ms: u64,
+    /// The DNS names or IP addresses of the machines that run satellites.
+    pub hosts: Vec<String>,
+    /// Satellite `n` listens on port `base_port + n` of its host.
+    pub base_port: u16,
+    /// The largest number of worker threads that a satellite runs.
+    pub worker_count: u8,
+    /// The orbit time at the epoch.
+    pub start_offset_s: f64,
+    /// Speeds up the orbits, never timeouts or link delays.
+    pub time_scale: f64,
+    /// Whether the handoffs of neighbouring cells are spread over time.
+    pub phase_offsets: bool,
+    /// The number of directory shards.
+    pub directory_shard_count: u16,
+    /// The number of archive shards.
+    pub archive_shard_count: u16,
+    /// The capacity of a satellite's cache of post bodies.
+    pub post_cache_mib: u32,
+    /// The age at which a record leaves its cell for the archive.
+    pub archive_tail_age_s: u32,
+    /// The orbits.
+    pub constellation: Constellation,
+    /// Link emulation and fault injection. See [`ClusterConfig::get_emulation`].
+    pub emulation: EmulationConfig,
+    /// Rate limits.
+    pub limits: LimitsConfig,
+    /// The cost of hashing a password.
+    pub password_hash: PasswordHashConfig,
+}
+
+impl ClusterConfig {
+    /// Builds the schedule. It cannot fail for a configuration that passed [`Self::validate`].
+    pub fn build_schedule(&self) -> Result<Schedule, ConfigError> {
+        self.emulation.validate()?;
+        Ok(Schedule::new(ScheduleParameters {
+            constellation: self.constellation,
+            epoch: Timestamp(self.epoch_unix_ms.saturating_mul(1000)),
+            start_offset_s: self.start_offset_s,
+            time_scale: self.time_scale,
+            phase_offsets: self.phase_offsets,
+            host_count: self.hosts.len(),
+            archive_shard_count: self.archive_shard_count,
+            hop_delay: Duration::from_secs_f64(self.emulation.hop_delay_ms / 1e3),
+        })?)
+    }
+
+    /// Returns the emulation settings, or `None` in a real deployment.
+    pub fn get_emulation(&self) -> Option<&EmulationConfig> {
+        self.emulation.enabled.then_some(&self.emulation)
+    }
+
+    /// Returns the host and port of `satellite`, a pair that implements `ToSocketAddrs`.
+    /// `schedule` must have been built from this configuration.
+    pub fn get_address(&self, schedule: &Schedule, satellite: SatelliteId) -> (&str, u16) {
+        (&self.hosts[schedule.get_host(satellite)], self.base_port.saturating_add(satellite.0))
+    }
+}

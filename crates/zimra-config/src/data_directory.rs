@@ -1,0 +1,48 @@
+//! The layout of a cluster's data directory.
+
+use std::path::{Path, PathBuf};
+
+use zimra_protocol::SatelliteId;
+
+use crate::{ClusterConfig, ConfigError};
+
+/// The paths of a cluster's files on one machine. Creating the value touches no file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DataDirectory {
+    root: PathBuf,
+}
+
+impl DataDirectory {
+    /// The directory that commands use without `--data-dir`.
+    pub const DEFAULT_ROOT: &str = "zimra-data";
+
+    /// Names the data directory at `root`.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+
+    /// Returns the directory itself.
+    pub fn get_root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Returns the path of `cluster.toml`.
+    pub fn get_config_path(&self) -> PathBuf {
+        self.root.join("cluster.toml")
+    }
+
+    /// Returns the directory of certificates and keys.
+    pub fn get_credentials_directory(&self) -> PathBuf {
+        self.root.join("credentials")
+    }
+
+    /// Returns the directory that is the disk of `satellite`.
+    pub fn get_satellite_directory(&self, satellite: SatelliteId) -> PathBuf {
+        self.root.join("satellites").join(satellite.to_string())
+    }
+
+    /// Reads and validates `cluster.toml`.
+    pub fn load_config(&self) -> Result<ClusterConfig, ConfigError> {
+        ClusterConfig::load(&self.get_config_path())
+    }
+}

@@ -1,0 +1,16 @@
+//! A cluster's configuration and the layout of its data directory.
+//!
+//! [`ClusterConfig`] is the content of `cluster.toml`, which every satellite and client of a
+//! cluster shares. A profile is the same file without an identity. `profiles/dev.toml` holds the
+//! default of every key. [`DataDirectory`] names the files of a cluster on one machine.
+
+mod cluster;
+mod data_directory;
+mod file;
+mod sections;
+mod validation;
+
+pub use cluster::ClusterConfig;
+pub use data_directory::DataDirectory;
+pub use file::ConfigError;
+pub use sections::{EmulationConfig, LimitsConfig, PasswordHashConfig, RateLimit};

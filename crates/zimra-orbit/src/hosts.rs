@@ -1,0 +1,62 @@
+//! The assignment of satellites to hosts, by greedy graph colouring.
+//!
+//! Satellites that are voters of one cell together should not share a host, and neither should
+//! satellites that are over one region together, because they are busy at the same time. The result
+//! decides where data is stored, so changing it breaks existing clusters.
+
+use std::collections::VecDeque;
+
+use zimra_protocol::SatelliteId;
+
+use crate::Constellation;
+use crate::succession::Succession;
+
+/// `(handoff_count, plane_change_count, penalty)`: the cost of sharing a host with the satellite
+/// that owns the same cell that much later or earlier. The last entry is the satellite abreast.
+const CONFLICTS: [(i64, i64, u32); 5] = [(1, 0, 64), (2, 0, 32), (1, 1, 8), (2, 1, 4), (0, 1, 1)];
+
+/// Returns the host index of each satellite.
+pub(crate) fn assign_hosts(
+    constellation: &Constellation,
+    succession: &Succession,
+    host_count: u16,
+) -> Vec<u16> {
+    let mut hosts = Vec::with_capacity(constellation.get_satellite_count());
+    // The least recently used host is first, which keeps the hosts balanced.
+    let mut queue: VecDeque<u16> = (0..host_count).collect();
+    for satellite in constellation.list_satellites() {
+        let conflicts = list_conflicts(succession, satellite);
+        let conflicts = conflicts.as_flattened();
+        let get_penalty = |host: u16| -> u32 {
+            let is_on_host = |other: SatelliteId| hosts.get(usize::from(other.0)) == Some(&host);
+            conflicts
+                .iter()
+                .filter(|(other, _)| is_on_host(*other))
+                .map(|(_, penalty)| penalty)
+                .sum()
+        };
+        // One of any `conflicts.len() + 1` hosts has no conflict.
+        let candidate_count = queue.len().min(conflicts.len() + 1);
+        let index = (0..candidate_count).min_by_key(|index| get_penalty(queue[*index]));
+        let host = index.and_then(|index| queue.remove(index)).expect("host_count is positive");
+        hosts.push(host);
+        queue.push_back(host);
+    }
+    hosts
+}
+
+fn list_conflicts(
+    succession: &Succession,
+    satellite: SatelliteId,
+) -> [[(SatelliteId, u32); 2]; CONFLICTS.len()] {
+    CONFLICTS.map(|(handoff_count, plane_change_count, penalty)| {
+        [1, -1].map(|sign| {
+            let other = succession.advance_owner(
+                satellite,
+                sign * handoff_count,
+                sign * plane_change_count,
+            );
+            (other, penalty)
+        })
+    })
+}

@@ -1,0 +1,96 @@
+//! The choice of three satellites on distinct hosts, and the fixed placement of shards.
+//! The results decide where data is stored, so changing them breaks existing clusters.
+
+use zimra_protocol::SatelliteId;
+
+use crate::Schedule;
+
+/// 2^64 divided by the golden ratio. Its multiples are evenly spread, whatever their number.
+const GOLDEN_RATIO_INCREMENT: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The SplitMix64 output function. Library hashers do not promise a result that never changes.
+pub(crate) fn mix_bits(value: u64) -> u64 {
+    let value = value.wrapping_add(GOLDEN_RATIO_INCREMENT);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+impl Schedule {
+    /// Returns the index of the host that runs `satellite`; 0 for an unknown satellite.
+    pub fn get_host(&self, satellite: SatelliteId) -> usize {
+        self.hosts.get(usize::from(satellite.0)).map_or(0, |host| usize::from(*host))
+    }
+
+    /// Returns the satellites of directory shard `shard`: neighbours in one plane, on distinct
+    /// hosts if there are three.
+    pub fn get_directory_satellites(&self, shard: u16) -> [SatelliteId; 3] {
+        let constellation = self.get_constellation();
+        let fraction = u64::from(shard).wrapping_mul(GOLDEN_RATIO_INCREMENT) >> 32;
+        let first = SatelliteId(((fraction * self.hosts.len() as u64) >> 32) as u16);
+        let plane = i64::from(constellation.get_plane(first));
+        let slot = i64::from(constellation.get_slot(first));
+        let nearest_first = (0..i64::from(constellation.slots_per_plane) / 2)
+            .flat_map(|distance| [slot - distance, slot + distance + 1])
+            .map(|slot| constellation.get_satellite(plane, slot));
+        self.select_replicas(nearest_first, |_| true)
+    }
+
+    /// Returns the satellites of archive shard `shard`, by rendezvous hash: in three planes, and
+    /// on distinct hosts if there are three.
+    pub fn get_archive_satellites(&self, shard: u16) -> [SatelliteId; 3] {
+        match self.archive_satellites.get(usize::from(shard)) {
+            Some(entry) => *entry.get_or_init(|| self.compute_archive_satellites(shard)),
+            None => self.compute_archive_satellites(shard),
+        }
+    }
+
+    fn compute_archive_satellites(&self, shard: u16) -> [SatelliteId; 3] {
+        let constellation = self.get_constellation();
+        select_three(|selected| {
+            constellation.list_satellites().min_by_key(|&satellite| {
+                let plane = constellation.get_plane(satellite);
+                (
+                    selected.iter().any(|other| constellation.get_plane(*other) == plane),
+                    self.shares_host(satellite, selected),
+                    mix_bits(u64::from(shard) << 16 | u64::from(satellite.0)),
+                )
+            })
+        })
+    }
+
+    /// Selects three distinct satellites from `preferred`, then from the whole constellation.
+    /// Usable satellites on a new host come first, then other usable ones, then any.
+    pub(crate) fn select_replicas(
+        &self,
+        preferred: impl Iterator<Item = SatelliteId> + Clone,
+        is_usable: impl Fn(SatelliteId) -> bool,
+    ) -> [SatelliteId; 3] {
+        let candidates = preferred.chain(self.get_constellation().list_satellites());
+        select_three(|selected| {
+            let mut remaining =
+                candidates.clone().filter(|satellite| !selected.contains(satellite));
+            let mut usable = remaining.clone().filter(|satellite| is_usable(*satellite));
+            let are_all_hosts_used = selected.len() >= self.parameters.host_count;
+            usable
+                .clone()
+                .find(|satellite| are_all_hosts_used || !self.shares_host(*satellite, selected))
+                .or_else(|| usable.next())
+                .or_else(|| remaining.next())
+        })
+    }
+
+    fn shares_host(&self, satellite: SatelliteId, others: &[SatelliteId]) -> bool {
+        others.iter().any(|other| self.get_host(*other) == self.get_host(satellite))
+    }
+}
+
+/// Calls `select_next` three times, with the satellites selected so far.
+fn select_three(select_next: impl Fn(&[SatelliteId]) -> Option<SatelliteId>) -> [SatelliteId; 3] {
+    let mut selected = [SatelliteId(0); 3];
+    for index in 0..selected.len() {
+        selected[index] =
+            select_next(&selected[..index]).expect("a constellation has more than 3 satellites");
+    }
+    selected
+}

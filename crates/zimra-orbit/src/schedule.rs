@@ -1,0 +1,205 @@
+//! [`Schedule`]: the intended owners and voters of every cell, on the wall clock.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use zimra_protocol::{CellId, SatelliteId, Timestamp};
+
+use crate::ephemeris::Ephemeris;
+use crate::hosts::assign_hosts;
+use crate::placement::mix_bits;
+use crate::succession::{CellOrigin, MAXIMUM_PHASE_OFFSET, Succession};
+use crate::{Constellation, Location, ParameterError};
+
+/// Everything that a [`Schedule`] depends on. All members of a cluster must agree on it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ScheduleParameters {
+    /// The orbits.
+    pub constellation: Constellation,
+    /// The wall time at which orbit time is `start_offset_s`.
+    pub epoch: Timestamp,
+    /// The orbit time at `epoch`.
+    pub start_offset_s: f64,
+    /// Speeds up the orbits, on top of the constellation's `speed_scale`.
+    pub time_scale: f64,
+    /// Whether the handoffs of neighbouring cells are spread over the tenure length.
+    pub phase_offsets: bool,
+    /// The number of machines that run the satellites.
+    pub host_count: usize,
+    /// The number of archive shards whose placement is memoized.
+    pub archive_shard_count: u16,
+    /// The delay that each hop of a route adds to propagation.
+    pub hop_delay: Duration,
+}
+
+/// The real constellation in real time, on one host.
+impl Default for ScheduleParameters {
+    fn default() -> Self {
+        Self {
+            constellation: Constellation::FULL,
+            epoch: Timestamp(0),
+            start_offset_s: 0.0,
+            time_scale: 1.0,
+            phase_offsets: true,
+            host_count: 1,
+            archive_shard_count: 0,
+            hop_delay: Duration::from_millis(1),
+        }
+    }
+}
+
+/// The interval `start..end` during which `owner` should hold a cell's lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tenure {
+    /// The scheduled owner.
+    pub owner: SatelliteId,
+    /// The end of the previous tenure.
+    pub start: Timestamp,
+    /// The time of the next handoff.
+    pub end: Timestamp,
+}
+
+/// A pure function of wall time that gives owners, placement, visibility and routes.
+/// Clones share their tables.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    pub(crate) parameters: ScheduleParameters,
+    pub(crate) ephemeris: Ephemeris,
+    /// The host index of each satellite.
+    pub(crate) hosts: Arc<[u16]>,
+    pub(crate) archive_satellites: Arc<[OnceLock<[SatelliteId; 3]>]>,
+    succession: Succession,
+    margin_tenures: f64,
+    wall_us_per_orbit_s: f64,
+}
+
+impl Schedule {
+    /// Validates `parameters`, including that every owner is visible throughout its tenure.
+    pub fn new(parameters: ScheduleParameters) -> Result<Self, ParameterError> {
+        let ScheduleParameters { constellation, time_scale, host_count, .. } = parameters;
+        constellation.validate()?;
+        ParameterError::check_range("time_scale", time_scale, 0.001..=1000.0)?;
+        ParameterError::check_range("start_offset_s", parameters.start_offset_s, -1e12..=1e12)?;
+        let satellite_count = constellation.get_satellite_count();
+        if !(1..=satellite_count).contains(&host_count) {
+            return Err(ParameterError(format!(
+                "`hosts` must have between 1 and {satellite_count} entries (the number of \
+                 satellites), but has {host_count}"
+            )));
+        }
+        let ephemeris = Ephemeris::new(constellation);
+        let succession = Succession::new(ephemeris)?;
+        let maximum_phase_offset =
+            if parameters.phase_offsets { MAXIMUM_PHASE_OFFSET } else { 0.0 };
+        Ok(Self {
+            parameters,
+            ephemeris,
+            hosts: assign_hosts(&constellation, &succession, host_count as u16).into(),
+            archive_satellites: (0..parameters.archive_shard_count)
+                .map(|_| OnceLock::new())
+                .collect(),
+            succession,
+            margin_tenures: succession.find_margin(maximum_phase_offset)?,
+            wall_us_per_orbit_s: 1e6 / (time_scale * constellation.speed_scale),
+        })
+    }
+
+    /// Returns the constellation.
+    pub fn get_constellation(&self) -> &Constellation {
+        &self.parameters.constellation
+    }
+
+    /// Returns the orbit time at the wall time `time`.
+    pub fn get_orbit_time_s(&self, time: Timestamp) -> f64 {
+        let elapsed_us = time.0 as f64 - self.parameters.epoch.0 as f64;
+        self.parameters.start_offset_s + elapsed_us / self.wall_us_per_orbit_s
+    }
+
+    pub(crate) fn get_wall_time(&self, orbit_time_s: f64) -> Timestamp {
+        let elapsed_us = (orbit_time_s - self.parameters.start_offset_s) * self.wall_us_per_orbit_s;
+        Timestamp(self.parameters.epoch.0.saturating_add_signed(elapsed_us as i64))
+    }
+
+    /// Returns the wall time that one orbit takes.
+    pub fn get_orbit_period(&self) -> Duration {
+        Duration::from_micros((self.ephemeris.period_s * self.wall_us_per_orbit_s) as u64)
+    }
+
+    /// Returns the wall time between two handoffs of a cell, which is the same for all cells.
+    pub fn get_tenure_length(&self) -> Duration {
+        Duration::from_micros((self.wall_us_per_orbit_s / self.succession.tenures_per_s) as u64)
+    }
+
+    /// Returns how long before and after its tenure an owner is certain to be visible from
+    /// everywhere in a covered cell.
+    pub fn get_visibility_margin(&self) -> Duration {
+        self.get_tenure_length().mul_f64(self.margin_tenures)
+    }
+
+    /// Returns whether `cell` is a valid cell whose centre is within the latitude limit.
+    pub fn is_covered(&self, cell: CellId) -> bool {
+        let limit_degrees = self.get_constellation().latitude_limit_degrees;
+        Location::from_cell(cell).is_some_and(|centre| centre.latitude.abs() <= limit_degrees)
+    }
+
+    /// Returns the tenure of `cell` that contains `time`, in constant time. A cell that is not
+    /// covered has tenures too, but their owners may be out of its view.
+    pub fn get_tenure(&self, cell: CellId, time: Timestamp) -> Tenure {
+        let origin = self.get_origin(cell);
+        self.build_tenure(origin, self.find_tenure_index(origin, time))
+    }
+
+    /// Returns the tenure of `cell` that contains `time`, then all following ones, without end.
+    pub fn list_tenures(
+        &self,
+        cell: CellId,
+        time: Timestamp,
+    ) -> impl Iterator<Item = Tenure> + Clone {
+        let origin = self.get_origin(cell);
+        (self.find_tenure_index(origin, time)..).map(move |index| self.build_tenure(origin, index))
+    }
+
+    /// Returns the first three distinct usable owners of `cell` from `time` on, on distinct hosts
+    /// if three hosts have usable satellites. Unusable satellites complete the result only if
+    /// fewer than three satellites are usable.
+    pub fn select_voters(
+        &self,
+        cell: CellId,
+        time: Timestamp,
+        is_usable: impl Fn(SatelliteId) -> bool,
+    ) -> [SatelliteId; 3] {
+        let owners = self.list_tenures(cell, time).map(|tenure| tenure.owner);
+        self.select_replicas(
+            owners.take(self.get_constellation().slots_per_plane.into()),
+            is_usable,
+        )
+    }
+
+    fn get_origin(&self, cell: CellId) -> CellOrigin {
+        let phase_offset = if self.parameters.phase_offsets {
+            mix_bits(cell.0.into()) as i64 as f64 / i64::MAX as f64 * MAXIMUM_PHASE_OFFSET
+        } else {
+            0.0
+        };
+        self.succession.get_origin(Location::from_cell(cell).unwrap_or_default(), phase_offset)
+    }
+
+    fn find_tenure_index(&self, origin: CellOrigin, time: Timestamp) -> i64 {
+        // Boundaries are rounded to microseconds, so the estimate can be off by one next to them.
+        let estimate = self.succession.get_tenure_index(origin, self.get_orbit_time_s(time));
+        estimate - i64::from(time < self.get_start(origin, estimate))
+            + i64::from(time >= self.get_start(origin, estimate + 1))
+    }
+
+    fn get_start(&self, origin: CellOrigin, tenure_index: i64) -> Timestamp {
+        self.get_wall_time(self.succession.get_start_s(origin, tenure_index))
+    }
+
+    fn build_tenure(&self, origin: CellOrigin, tenure_index: i64) -> Tenure {
+        Tenure {
+            owner: self.succession.get_owner(origin, tenure_index),
+            start: self.get_start(origin, tenure_index),
+            end: self.get_start(origin, tenure_index + 1),
+        }
+    }
+}

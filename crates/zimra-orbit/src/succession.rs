@@ -1,0 +1,165 @@
+//! The sequence of a cell's owners, in closed form and in orbit time.
+//!
+//! Two coordinates of a cell rise linearly with time. The *plane coordinate* is the fractional
+//! index of the plane whose northbound track crosses the cell. The *tenure coordinate* counts the
+//! satellites that have passed. Tenure `k` lasts while the tenure coordinate is in `k..k + 1`. Its
+//! owner is in the plane `p` nearest to the plane coordinate at the tenure's midpoint, at slot
+//! `-k - plane_slot_shift * p`.
+//!
+//! So all tenures have one length, and the plane index never decreases: there is neither flapping
+//! nor a short tenure at a plane change. The price is a small along-track error, which
+//! [`Succession::find_margin`] bounds against the exact geometry.
+
+use std::f64::consts::TAU;
+
+use zimra_protocol::SatelliteId;
+
+use crate::ephemeris::{Direction, EARTH_RADIUS_KM, EARTH_ROTATION_RAD_PER_S, Ephemeris};
+use crate::{Location, ParameterError};
+
+/// The largest phase offset of a cell, in tenures. At 0.5, an equatorial cell midway between two
+/// planes of the real constellation would have no visibility margin left.
+pub(crate) const MAXIMUM_PHASE_OFFSET: f64 = 0.4;
+/// An upper bound on the distance from the centre of a cell to its vertices.
+const CELL_RADIUS_KM: f64 = 11.0;
+/// The visibility margins to try, in tenures.
+const MARGINS: [f64; 4] = [0.5, 0.25, 0.125, 0.0625];
+
+/// A cell's coordinates at orbit time zero.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CellOrigin {
+    plane: f64,
+    tenure: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Succession {
+    ephemeris: Ephemeris,
+    /// How many slots lower the satellite abreast of a given one is in the next plane, rounded.
+    plane_slot_shift: i64,
+    /// How far the tenure coordinate falls when the plane coordinate rises by one.
+    tenures_per_plane_shift: f64,
+    planes_per_s: f64,
+    pub(crate) tenures_per_s: f64,
+}
+
+impl Succession {
+    pub(crate) fn new(ephemeris: Ephemeris) -> Result<Self, ParameterError> {
+        let plane_count = f64::from(ephemeris.constellation.plane_count);
+        let slot_count = f64::from(ephemeris.constellation.slots_per_plane);
+        let phasing_slots = f64::from(ephemeris.constellation.phasing) / plane_count;
+        let plane_slot_shift =
+            (slot_count / plane_count * ephemeris.inclination_cosine + phasing_slots).round();
+        let tenures_per_plane_shift = plane_slot_shift - phasing_slots;
+        let planes_per_s = EARTH_ROTATION_RAD_PER_S * plane_count / TAU;
+        let tenures_per_s =
+            slot_count / ephemeris.period_s - tenures_per_plane_shift * planes_per_s;
+        if tenures_per_s < 2.0 * planes_per_s {
+            return Err(ParameterError(
+                "fewer than two satellites of a plane pass over a cell: lower \
+                 `constellation.altitude_km` or raise `constellation.slots_per_plane`"
+                    .to_owned(),
+            ));
+        }
+        let plane_slot_shift = plane_slot_shift as i64;
+        Ok(Self {
+            ephemeris,
+            plane_slot_shift,
+            tenures_per_plane_shift,
+            planes_per_s,
+            tenures_per_s,
+        })
+    }
+
+    pub(crate) fn get_origin(&self, centre: Location, phase_offset: f64) -> CellOrigin {
+        let constellation = &self.ephemeris.constellation;
+        let (node_rad, anomaly_rad) = self.ephemeris.find_overhead_orbit(centre);
+        let plane = node_rad / TAU * f64::from(constellation.plane_count);
+        let slot = anomaly_rad / TAU * f64::from(constellation.slots_per_plane);
+        let tenure = 0.5 + phase_offset - slot - self.tenures_per_plane_shift * plane;
+        CellOrigin { plane, tenure }
+    }
+
+    pub(crate) fn get_tenure_index(&self, origin: CellOrigin, time_s: f64) -> i64 {
+        (origin.tenure + time_s * self.tenures_per_s).floor() as i64
+    }
+
+    pub(crate) fn get_start_s(&self, origin: CellOrigin, tenure_index: i64) -> f64 {
+        (tenure_index as f64 - origin.tenure) / self.tenures_per_s
+    }
+
+    pub(crate) fn get_owner(&self, origin: CellOrigin, tenure_index: i64) -> SatelliteId {
+        let midpoint_s = self.get_start_s(origin, tenure_index) + 0.5 / self.tenures_per_s;
+        let plane = (origin.plane + midpoint_s * self.planes_per_s).round() as i64;
+        self.advance_owner(SatelliteId(0), tenure_index, plane)
+    }
+
+    /// Returns the owner `handoff_count` handoffs after `owner`, of which `plane_change_count`
+    /// change plane. Negative counts go back in time.
+    pub(crate) fn advance_owner(
+        &self,
+        owner: SatelliteId,
+        handoff_count: i64,
+        plane_change_count: i64,
+    ) -> SatelliteId {
+        let constellation = &self.ephemeris.constellation;
+        let plane = i64::from(constellation.get_plane(owner)) + plane_change_count;
+        // The phase differences of all planes add up to `phasing` slots.
+        let wrap_count = plane.div_euclid(constellation.plane_count.into());
+        let slot = i64::from(constellation.get_slot(owner))
+            - handoff_count
+            - self.plane_slot_shift * plane_change_count
+            + i64::from(constellation.phasing) * wrap_count;
+        constellation.get_satellite(plane, slot)
+    }
+
+    /// Returns the largest of [`MARGINS`] for which every owner is visible from its whole cell.
+    pub(crate) fn find_margin(&self, maximum_phase_offset: f64) -> Result<f64, ParameterError> {
+        const LATITUDE_STEP_COUNT: u8 = 24;
+        let minimum_cosine =
+            (self.ephemeris.footprint_rad - CELL_RADIUS_KM / EARTH_RADIUS_KM).cos();
+        let step_degrees =
+            self.ephemeris.constellation.latitude_limit_degrees / f64::from(LATITUDE_STEP_COUNT);
+        // The southern hemisphere mirrors the northern.
+        let is_visible = |margin: &f64| {
+            (0..=LATITUDE_STEP_COUNT).all(|step| {
+                let centre = Location { latitude: f64::from(step) * step_degrees, longitude: 0.0 };
+                self.get_lowest_cosine(centre, maximum_phase_offset, *margin) >= minimum_cosine
+            })
+        };
+        MARGINS.into_iter().find(is_visible).ok_or_else(|| {
+            ParameterError(
+                "a cell's owner would be out of view during its tenure: in `constellation`, raise \
+                 `plane_count`, `slots_per_plane` or `altitude_km`, or lower \
+                 `minimum_elevation_degrees` or `latitude_limit_degrees`"
+                    .to_owned(),
+            )
+        })
+    }
+
+    /// Returns the cosine of the largest angle between `centre` and its owner, which occurs at an
+    /// extreme of the plane rounding error, of the phase offset and of the time in the tenure.
+    fn get_lowest_cosine(&self, centre: Location, maximum_phase_offset: f64, margin: f64) -> f64 {
+        let plane_rad = TAU / f64::from(self.ephemeris.constellation.plane_count);
+        let slot_rad = TAU / f64::from(self.ephemeris.constellation.slots_per_plane);
+        let (node_rad, anomaly_rad) = self.ephemeris.find_overhead_orbit(centre);
+        let centre = Direction::from(centre);
+        let mut lowest_cosine = 1.0_f64;
+        for elapsed_tenures in [-0.5 - margin, 0.5 + margin] {
+            for rounding_error in [-0.5, 0.5] {
+                let plane_error =
+                    rounding_error - elapsed_tenures * self.planes_per_s / self.tenures_per_s;
+                for phase_offset in [-maximum_phase_offset, maximum_phase_offset] {
+                    let slot_error =
+                        elapsed_tenures - phase_offset - self.tenures_per_plane_shift * plane_error;
+                    let owner = self.ephemeris.get_orbit_direction(
+                        node_rad + plane_error * plane_rad,
+                        anomaly_rad + slot_error * slot_rad,
+                    );
+                    lowest_cosine = lowest_cosine.min(owner.dot(centre));
+                }
+            }
+        }
+        lowest_cosine
+    }
+}
