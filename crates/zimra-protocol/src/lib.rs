@@ -1,12 +1,36 @@
 //! The vocabulary that Zimra's crates share. Nothing here does I/O.
+//!
+//! - [`api`] is the protocol between a client and a satellite, and [`admin`] the one between an
+//!   operator and a satellite. Both use the encoding in [`codec`] and fail with [`Error`].
+//! - Satellites name users' data by keys such as [`AccountKey`], which contain the home cell. Users
+//!   see only ids such as [`AccountId`], which [`IdCipher`] derives from keys.
+//! - [`StateMachine`] and [`LogOperation`] connect replication to the state above it and to the
+//!   disk below it.
 
+pub mod admin;
+pub mod api;
+mod cipher;
 pub mod codec;
+mod error;
+mod idempotency_key;
 mod ids;
+pub mod import;
+mod keys;
+pub mod limits;
 mod log;
+mod public_ids;
 mod state_machine;
 mod time;
 
+pub use cipher::{CursorKind, IdCipher};
+pub use error::{Error, ErrorCode};
+pub use idempotency_key::IdempotencyKey;
 pub use ids::{CellId, GroupId, LeaseNumber, SatelliteId, WorkerAddress};
+pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
+pub use public_ids::{AccountId, ConversationId, Cursor, ParseIdError, PostId, SessionId, Token};
 pub use state_machine::StateMachine;
 pub use time::{MonotonicTime, Now, Timestamp};
+
+/// The version of every wire message. Peers agree on it during the TLS handshake.
+pub const WIRE_VERSION: u32 = 1;

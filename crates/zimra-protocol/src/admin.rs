@@ -1,0 +1,158 @@
+//! The protocol between an operator and a satellite. It requires the admin credential.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::import::ImportBatch;
+use crate::{AccountId, CellId, Error, GroupId, LeaseNumber, SatelliteId, Timestamp};
+
+/// A frame from an operator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdminFrame {
+    /// Matches the reply to the request.
+    pub id: u64,
+    /// What to do.
+    pub request: AdminRequest,
+}
+
+/// A frame to an operator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdminReplyFrame {
+    /// The request's id.
+    pub id: u64,
+    /// The result.
+    pub result: Result<AdminResponse, Error>,
+}
+
+/// A request to a satellite's process.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum AdminRequest {
+    /// Returns the `Status` of all running workers.
+    GetStatus(ReplicaFilter),
+    /// Returns the retained `LeaseEvents` that happened after `since`.
+    ListLeaseEvents { since: Timestamp },
+    /// Makes the satellite give away its cells and decline new ones, or ends that. Returns `Done`.
+    SetDraining(bool),
+    /// Starts a fault, in an emulated cluster only. Returns `Done`.
+    InjectFault { fault: Fault, duration_ms: u64 },
+    /// A request that a node core executes.
+    Core(CoreRequest),
+}
+
+/// An operator's request to a node core. Each returns `Done`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum CoreRequest {
+    /// Imports into `cell`, and creates it if necessary. Any worker of any satellite routes it.
+    Import { cell: CellId, batch: ImportBatch },
+    /// Suspends or reinstates an account. Any worker of any satellite routes it.
+    Suspend { account: AccountSelector, is_suspended: bool },
+    /// Recovers `group` from the replicas that are reachable, which may lose data. It is sent to
+    /// the worker that has a replica.
+    ForceRecovery { group: GroupId },
+}
+
+/// How an operator names an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountSelector {
+    /// By id.
+    Id(AccountId),
+    /// By handle.
+    Handle(String),
+}
+
+/// A fault that a satellite emulates inside its own process.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Fault {
+    /// Drops frames from or to other satellites. Clients stay connected.
+    Cutoff { inbound: bool, outbound: bool },
+    /// Cuts the link between two neighbours. Every satellite that routes over it must be told.
+    LinkCut(SatelliteId, SatelliteId),
+    /// Stops routing through a satellite. Every satellite that routes through it must be told.
+    RouterDown(SatelliteId),
+    /// Limits the satellite's traffic with other satellites, in each direction.
+    LinkThrottle { bytes_per_second: u64 },
+    /// Delays every sync.
+    SlowDisk { sync_delay_ms: u64 },
+    /// Reports the disk as full.
+    FullDisk,
+    /// Steps the wall clock to an offset from true time.
+    ClockOffset { offset_ms: i64 },
+    /// Discards or tears the writes that are not synced, and exits.
+    PowerLoss,
+}
+
+/// The replicas that a status lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaFilter {
+    /// None, for counters alone.
+    None,
+    /// Those of one cell.
+    Cell(CellId),
+    /// All.
+    All,
+}
+
+/// The result of an operator's request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminResponse {
+    /// The request succeeded.
+    Done,
+    /// The satellite's status.
+    Status(NodeStatus),
+    /// Lease events, each with the host's time, which has no emulated offset.
+    LeaseEvents(Vec<(Timestamp, LeaseEvent)>),
+}
+
+/// The status of one satellite.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The satellite.
+    pub satellite: SatelliteId,
+    /// The process id.
+    pub pid: u32,
+    /// The satellite's data directory.
+    pub data_directory: String,
+    /// Whether the satellite is giving away its cells.
+    pub is_draining: bool,
+    /// The replicas that the filter selected.
+    pub replicas: Vec<ReplicaStatus>,
+    /// Metrics by name, summed over workers. A counter's name ends in `_total`.
+    pub metrics: BTreeMap<String, u64>,
+}
+
+/// One replica's view of its group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The group.
+    pub group: GroupId,
+    /// The highest lease number that the replica has seen.
+    pub lease_number: LeaseNumber,
+    /// The holder of that lease, if the replica knows it.
+    pub holder: Option<SatelliteId>,
+    /// Whether this replica holds the lease and answers requests.
+    pub is_serving: bool,
+    /// The voters.
+    pub voters: Vec<SatelliteId>,
+    /// The replicas that are being staged.
+    pub learners: Vec<SatelliteId>,
+    /// The voters that do not answer, including those that a recovery election is waiting for.
+    pub unreachable: Vec<SatelliteId>,
+    /// The age of the holder's oldest undelivered outbox entry.
+    pub outbox_age_ms: u64,
+}
+
+/// A change of a cell's lease or replicas on one satellite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum LeaseEvent {
+    /// The satellite may propose under the lease.
+    Acquired { cell: CellId, lease_number: LeaseNumber, by_transfer: bool },
+    /// The satellite stopped proposing. A planned handoff has a successor.
+    Released { cell: CellId, lease_number: LeaseNumber, successor: Option<SatelliteId> },
+    /// The satellite received a complete checkpoint.
+    Staged { cell: CellId, checkpoint_bytes: u64, account_count: u32 },
+}

@@ -1,0 +1,97 @@
+//! Accounts, sessions and profiles.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, SessionId, Timestamp, Token};
+
+/// A request about an account.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum AccountRequest {
+    /// Creates an account whose home is the cell at the location. Returns `Credentials`.
+    SignUp { handle: String, password: Password, latitude: f64, longitude: f64 },
+    /// Opens a session. Returns `Credentials`.
+    SignIn { handle: String, password: Password },
+    /// Returns the account's `Sessions`.
+    ListSessions,
+    /// Revokes a session and closes its event streams. Returns `Done`.
+    RevokeSession { session_id: SessionId },
+    /// Returns the `Profile` of an account, or the caller's own.
+    GetProfile { account_id: Option<AccountId> },
+    /// Returns the `Profile` of the account with the handle.
+    LookUpHandle { handle: String },
+    /// Changes the given fields. Returns the caller's `Profile`.
+    UpdateProfile { display_name: Option<String>, bio: Option<String> },
+    /// Changes the password and revokes the other sessions. Returns `Done`.
+    ChangePassword { current_password: Password, password: Password },
+}
+
+impl AccountRequest {
+    pub(super) fn is_write(&self) -> bool {
+        !matches!(self, Self::ListSessions | Self::GetProfile { .. } | Self::LookUpHandle { .. })
+    }
+}
+
+/// A password. Its `Debug` form is redacted.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Password(pub String);
+
+impl fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Password(redacted)")
+    }
+}
+
+/// The result of a sign-up or sign-in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credentials {
+    /// The account.
+    pub account_id: AccountId,
+    /// The new session's token, which contains its id.
+    pub token: Token,
+}
+
+/// One signed-in device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionInfo {
+    /// The session.
+    pub session_id: SessionId,
+    /// The time of sign-in.
+    pub created_at: Timestamp,
+    /// Whether this session made the request.
+    pub is_current: bool,
+}
+
+/// The part of a profile that appears beside posts and conversations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountSummary {
+    /// The account.
+    pub account_id: AccountId,
+    /// The unique handle, in lowercase.
+    pub handle: String,
+    /// The name to display, which is the handle until it is set.
+    pub display_name: String,
+}
+
+/// An account as the caller sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The id and names.
+    pub account: AccountSummary,
+    /// The biography.
+    pub bio: String,
+    /// The time of sign-up.
+    pub created_at: Timestamp,
+    /// The number of followers, which may lag like a feed.
+    pub follower_count: u64,
+    /// The number of accounts followed.
+    pub following_count: u32,
+    /// The number of posts that are not deleted.
+    pub post_count: u32,
+    /// Whether the caller follows the account.
+    pub following: bool,
+    /// Whether the caller blocks the account.
+    pub blocked: bool,
+}

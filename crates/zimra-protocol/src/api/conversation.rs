@@ -1,0 +1,158 @@
+//! Conversations, messages and live events.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AccountSummary, SyncPosition};
+use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, Timestamp};
+
+/// A request about conversations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum ConversationRequest {
+    /// Appends a message. Returns the `Message`.
+    SendMessage { conversation_id: ConversationId, text: String },
+    /// Returns a page of `Messages`.
+    ListMessages { conversation_id: ConversationId, range: MessageRange, limit: u32 },
+    /// Opens the direct conversation with one other member; a title or several members make a new
+    /// group. Returns the `Conversation`.
+    CreateConversation { member_ids: Vec<AccountId>, title: Option<String> },
+    /// Returns a page of the caller's `Conversations`, without members.
+    ListConversations { position: SyncPosition, limit: u32 },
+    /// Returns a `Conversation` with its members.
+    GetConversation { conversation_id: ConversationId },
+    /// Changes a group's title. Returns the `Conversation`.
+    SetTitle { conversation_id: ConversationId, title: String },
+    /// Replaces one of the caller's messages with a tombstone. Returns `Done`.
+    DeleteMessage { conversation_id: ConversationId, sequence: u64 },
+    /// Raises the caller's read position. Returns `Done`.
+    MarkRead { conversation_id: ConversationId, sequence: u64 },
+    /// Adds a member to a group, or changes a member's role if one is given. Returns `Done`.
+    AddMember { conversation_id: ConversationId, account_id: AccountId, role: Option<Role> },
+    /// Removes a member from a group. Returns `Done`.
+    RemoveMember { conversation_id: ConversationId, account_id: AccountId },
+}
+
+impl ConversationRequest {
+    pub(super) fn is_write(&self) -> bool {
+        !matches!(
+            self,
+            Self::ListMessages { .. }
+                | Self::ListConversations { .. }
+                | Self::GetConversation { .. }
+        )
+    }
+}
+
+/// Which messages a page holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MessageRange {
+    /// The last messages.
+    Newest,
+    /// The messages that directly follow a sequence number.
+    After(u64),
+    /// The messages that directly precede a sequence number.
+    Before(u64),
+}
+
+/// A member's permissions in a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Reads, sends and leaves.
+    Member,
+    /// Also adds and removes members, and changes the title.
+    Admin,
+}
+
+/// A current member of a conversation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The member's id and names.
+    pub account: AccountSummary,
+    /// The member's role.
+    pub role: Role,
+}
+
+/// What a conversation is called.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum ConversationKind {
+    /// A conversation with one other account.
+    Direct { peer: AccountSummary },
+    /// A group, whose title may be empty.
+    Group { title: String },
+}
+
+/// A conversation as one member sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conversation {
+    /// The conversation.
+    pub conversation_id: ConversationId,
+    /// The peer or title.
+    pub kind: ConversationKind,
+    /// The message numbered `last_sequence`.
+    pub last_message: Option<Message>,
+    /// The highest sequence number that the member can read, or 0.
+    pub last_sequence: u64,
+    /// The member's read position.
+    pub read_sequence: u64,
+    /// The number of messages after the read position.
+    pub unread_count: u64,
+    /// The members. Lists omit them.
+    pub members: Option<Vec<Member>>,
+}
+
+/// One numbered record of a conversation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// The conversation.
+    pub conversation_id: ConversationId,
+    /// The position in the conversation's total order: 1, 2, 3 and so on.
+    pub sequence: u64,
+    /// The account that sent the message or made the change.
+    pub sender_id: AccountId,
+    /// The text or change.
+    pub content: MessageContent,
+    /// The time at which the conversation's cell accepted the message.
+    pub created_at: Timestamp,
+    /// The key of the send. Only its sender sees it.
+    pub idempotency_key: Option<IdempotencyKey>,
+}
+
+/// The content of a record. Satellites store it with account keys in place of ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum MessageContent<Account = AccountId> {
+    /// Text, byte for byte as it was sent.
+    Text(String),
+    /// The tombstone of a deleted message.
+    Deleted,
+    /// An account joined the group.
+    MemberAdded { account: Account, role: Role },
+    /// An account left the group or was removed.
+    MemberRemoved { account: Account },
+    /// A member's role changed.
+    RoleChanged { account: Account, role: Role },
+    /// The group's title changed.
+    TitleChanged(String),
+}
+
+/// One event of an account's stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// The cursor that resumes the stream after this event.
+    pub cursor: Cursor,
+    /// What happened.
+    pub body: EventBody,
+}
+
+/// What an event reports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum EventBody {
+    /// The next record of a conversation.
+    Message(Message),
+    /// The account's read position rose, on any of its devices.
+    Read { conversation_id: ConversationId, sequence: u64 },
+    /// The account joined a conversation, or the message `deleted_sequence` was deleted.
+    Conversation { conversation_id: ConversationId, deleted_sequence: Option<u64> },
+}

@@ -1,0 +1,94 @@
+//! The frames of a client connection.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event, Message,
+    Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncPage,
+};
+use crate::codec::Encoded;
+use crate::{Cursor, Error, IdempotencyKey, Token};
+
+/// A frame from a client. The client chooses each `id`, uniquely within the connection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum ClientFrame {
+    /// Asks for one [`ServerFrame::Response`].
+    Request { id: u64, request: Request },
+    /// Opens the event stream of the token's account after `since`, or at its current end.
+    Subscribe { id: u64, token: Token, since: Option<Cursor> },
+    /// Closes an event stream.
+    Unsubscribe { id: u64 },
+    /// Asks for a [`ServerFrame::Pong`].
+    Ping,
+}
+
+/// A frame from a satellite.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum ServerFrame {
+    /// The result of a request.
+    Response { id: u64, result: Result<Response, Error> },
+    /// The next events of a stream, and the cursor that resumes after them. The first frame of a
+    /// stream comes at once, even without events. A stream continues across handoffs.
+    Events { id: u64, events: Vec<Event>, cursor: Cursor },
+    /// A stream has ended. The client may subscribe again if the error is retryable.
+    StreamClosed { id: u64, error: Error },
+    /// The answer to a ping.
+    Pong,
+}
+
+/// An operation with its credential and idempotency key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The session's token. Only sign-up and sign-in have none.
+    pub token: Option<Token>,
+    /// The key of a write. Clients generate one when the application gives none.
+    pub idempotency_key: Option<IdempotencyKey>,
+    /// What to do.
+    pub operation: Operation,
+}
+
+/// An operation of the API.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Accounts, sessions and profiles.
+    Account(AccountRequest),
+    /// Follows, blocks, posts and feeds.
+    Post(PostRequest),
+    /// Conversations and messages.
+    Conversation(ConversationRequest),
+}
+
+impl Operation {
+    /// Returns whether the operation changes users' data.
+    pub fn is_write(&self) -> bool {
+        match self {
+            Self::Account(request) => request.is_write(),
+            Self::Post(request) => request.is_write(),
+            Self::Conversation(request) => request.is_write(),
+        }
+    }
+}
+
+/// The result of an operation. Each request variant names the variant that answers it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the requests describe the variants")]
+pub enum Response {
+    Done,
+    Credentials(Credentials),
+    Sessions(Vec<SessionInfo>),
+    Profile(Profile),
+    Accounts(Page<AccountSummary>),
+    Post(Encoded<Post>, Option<Receipt>),
+    Posts(Page<Encoded<Post>>),
+    Feed(SyncPage<Encoded<Post>>),
+    Conversation(Box<Conversation>),
+    Conversations(SyncPage<Conversation>),
+    Message(Message, Option<Receipt>),
+    /// Oldest first. `has_more` refers to the direction of the request.
+    Messages {
+        items: Vec<Message>,
+        has_more: bool,
+    },
+}

@@ -1,0 +1,77 @@
+//! The protocol between a client and a satellite.
+//!
+//! One connection carries the requests and event streams of many sessions. Every request has its
+//! own token, so a change of satellite needs no sign-in.
+
+mod account;
+mod conversation;
+mod frame;
+mod post;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub use account::{AccountRequest, AccountSummary, Credentials, Password, Profile, SessionInfo};
+pub use conversation::{
+    Conversation, ConversationKind, ConversationRequest, Event, EventBody, Member, Message,
+    MessageContent, MessageRange, Role,
+};
+pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
+pub use post::{Post, PostRequest};
+
+use crate::{CellId, Cursor, LeaseNumber, SatelliteId};
+
+/// Selects one page of a list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageQuery {
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<Cursor>,
+    /// The greatest number of items to return.
+    pub limit: u32,
+}
+
+/// One page of a list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    /// The page's items.
+    pub items: Vec<T>,
+    /// The cursor of the next page, unless this is the last.
+    pub next_cursor: Option<Cursor>,
+}
+
+/// Where a page of a feed or conversation list starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SyncPosition {
+    /// The newest items.
+    Newest,
+    /// The items that are older than a `next_cursor`.
+    Before(Cursor),
+    /// The oldest items that are newer than a `since_cursor`.
+    Since(Cursor),
+}
+
+/// One page of a feed or conversation list, newest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncPage<T> {
+    /// The page's items.
+    pub items: Vec<T>,
+    /// The cursor of the next older page, if there is one.
+    pub next_cursor: Option<Cursor>,
+    /// The cursor from which to ask for newer items.
+    pub since_cursor: Cursor,
+    /// Whether more items follow in the direction of the request.
+    pub has_more: bool,
+}
+
+/// Evidence of where a write was stored. It reveals a location, so only emulated clusters send it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The cell that stored the write.
+    pub cell: CellId,
+    /// The lease under which the write was proposed.
+    pub lease_number: LeaseNumber,
+    /// The holder of that lease.
+    pub holder: SatelliteId,
+    /// The satellites known to have synced the write when it was acknowledged.
+    pub stored_on: SmallVec<[SatelliteId; 3]>,
+}

@@ -1,0 +1,59 @@
+//! Follows, blocks, posts and feeds.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AccountSummary, PageQuery, SyncPosition};
+use crate::{AccountId, PostId, Timestamp};
+
+/// A request about posts or the social graph.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum PostRequest {
+    /// Returns a page of the caller's `Feed`.
+    GetFeed { position: SyncPosition, limit: u32 },
+    /// Publishes a post. Returns the `Post`.
+    CreatePost { text: String, reply_to: Option<PostId> },
+    /// Returns a `Post`.
+    GetPost { post_id: PostId },
+    /// Deletes one of the caller's posts. Returns `Done`.
+    DeletePost { post_id: PostId },
+    /// Returns the `Posts` that reply to a post, oldest first.
+    ListReplies { post_id: PostId, page: PageQuery },
+    /// Returns the `Posts` of an account, or the caller's own, newest first.
+    ListPosts { account_id: Option<AccountId>, page: PageQuery },
+    /// Follows or unfollows an account. Returns `Done`.
+    SetFollowing { account_id: AccountId, is_following: bool },
+    /// Returns the `Accounts` that the caller follows.
+    ListFollowing { page: PageQuery },
+    /// Blocks or unblocks an account. Returns `Done`.
+    SetBlocked { account_id: AccountId, is_blocked: bool },
+    /// Returns the `Accounts` that the caller blocks.
+    ListBlocks { page: PageQuery },
+}
+
+impl PostRequest {
+    pub(super) fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::CreatePost { .. }
+                | Self::DeletePost { .. }
+                | Self::SetFollowing { .. }
+                | Self::SetBlocked { .. }
+        )
+    }
+}
+
+/// A post. The id comes first, so an encoded post starts with its 16 bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Post {
+    /// The post.
+    pub post_id: PostId,
+    /// The author.
+    pub author: AccountSummary,
+    /// The text, byte for byte as it was posted.
+    pub text: String,
+    /// The post that this one replies to.
+    pub reply_to: Option<PostId>,
+    /// The time at which the author's cell accepted the post.
+    pub created_at: Timestamp,
+}

@@ -1,0 +1,182 @@
+//! Converts internal keys to public ids and back.
+//!
+//! An id is one AES-128 block: an 8-bit type tag, a 54-bit account key and a 64-bit value. The
+//! permutation hides the home cell, and decryption rejects a block with another tag or with a value
+//! out of range. An id grants no access by itself.
+
+use aes::Aes128;
+use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
+
+use crate::{
+    AccountId, AccountKey, CellId, ConversationId, ConversationKey, Cursor, PostId, PostKey,
+    SessionId, SessionKey,
+};
+
+const ACCOUNT_TAG: u8 = 1;
+const SESSION_TAG: u8 = 2;
+const POST_TAG: u8 = 3;
+const DIRECT_TAG: u8 = 4;
+const GROUP_TAG: u8 = 5;
+
+/// The list that a cursor belongs to. The discriminants are type tags, so they never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CursorKind {
+    /// A reader's feed.
+    Feed = 16,
+    /// A reader's conversation list and event stream.
+    Inbox = 17,
+    /// An author's posts.
+    Posts = 18,
+    /// The replies to a post.
+    Replies = 19,
+    /// The accounts that a reader follows.
+    Following = 20,
+    /// The accounts that a reader blocks.
+    Blocks = 21,
+}
+
+/// The cluster's secret permutation between keys and ids.
+#[derive(Clone)]
+pub struct IdCipher(Aes128);
+
+impl IdCipher {
+    /// Creates the cipher from the cluster's id key.
+    pub fn new(key: [u8; 16]) -> Self {
+        Self(Aes128::new(&key.into()))
+    }
+
+    /// Returns the id of an account.
+    pub fn encrypt_account(&self, account: AccountKey) -> AccountId {
+        AccountId(self.encrypt(ACCOUNT_TAG, account, 0))
+    }
+
+    /// Returns the key of an account id that this cluster issued.
+    pub fn decrypt_account(&self, id: AccountId) -> Option<AccountKey> {
+        let (account, value) = self.decrypt(ACCOUNT_TAG, id.0)?;
+        (value == 0).then_some(account)
+    }
+
+    /// Returns the id of a session.
+    pub fn encrypt_session(&self, session: SessionKey) -> SessionId {
+        SessionId(self.encrypt(SESSION_TAG, session.account, session.number.into()))
+    }
+
+    /// Returns the key of a session id that this cluster issued.
+    pub fn decrypt_session(&self, id: SessionId) -> Option<SessionKey> {
+        let (account, value) = self.decrypt(SESSION_TAG, id.0)?;
+        Some(SessionKey { account, number: value.try_into().ok()? })
+    }
+
+    /// Returns the id of a post.
+    pub fn encrypt_post(&self, post: PostKey) -> PostId {
+        PostId(self.encrypt(POST_TAG, post.author, post.sequence.into()))
+    }
+
+    /// Returns the key of a post id that this cluster issued.
+    pub fn decrypt_post(&self, id: PostId) -> Option<PostKey> {
+        let (author, value) = self.decrypt(POST_TAG, id.0)?;
+        Some(PostKey { author, sequence: value.try_into().ok()? })
+    }
+
+    /// Returns the id of a conversation.
+    pub fn encrypt_conversation(&self, conversation: ConversationKey) -> ConversationId {
+        ConversationId(match conversation {
+            ConversationKey::Direct(lower, higher) => {
+                self.encrypt(DIRECT_TAG, lower, pack_account(higher))
+            }
+            ConversationKey::Group { creator, number } => {
+                self.encrypt(GROUP_TAG, creator, number.into())
+            }
+        })
+    }
+
+    /// Returns the key of a conversation id that this cluster issued.
+    pub fn decrypt_conversation(&self, id: ConversationId) -> Option<ConversationKey> {
+        if let Some((lower, value)) = self.decrypt(DIRECT_TAG, id.0) {
+            let higher = unpack_account(value)?;
+            return (lower <= higher).then_some(ConversationKey::Direct(lower, higher));
+        }
+        let (creator, value) = self.decrypt(GROUP_TAG, id.0)?;
+        Some(ConversationKey::Group { creator, number: value.try_into().ok()? })
+    }
+
+    /// Returns the cursor for `position` in the list `kind` of the account `owner`.
+    pub fn encrypt_cursor(&self, kind: CursorKind, owner: AccountKey, position: u64) -> Cursor {
+        Cursor(self.encrypt(kind as u8, owner, position))
+    }
+
+    /// Returns the position of a cursor that was issued for the list `kind` of `owner`.
+    pub fn decrypt_cursor(
+        &self,
+        kind: CursorKind,
+        owner: AccountKey,
+        cursor: Cursor,
+    ) -> Option<u64> {
+        let (account, position) = self.decrypt(kind as u8, cursor.0)?;
+        (account == owner).then_some(position)
+    }
+
+    fn encrypt(&self, tag: u8, account: AccountKey, value: u64) -> [u8; 16] {
+        let header = u64::from(tag) << 56 | pack_account(account);
+        let mut block = (u128::from(header) << 64 | u128::from(value)).to_le_bytes().into();
+        self.0.encrypt_block(&mut block);
+        block.into()
+    }
+
+    fn decrypt(&self, expected_tag: u8, ciphertext: [u8; 16]) -> Option<(AccountKey, u64)> {
+        let mut block = ciphertext.into();
+        self.0.decrypt_block(&mut block);
+        let plaintext = u128::from_le_bytes(block.into());
+        // Another tag leaves high bits set, which `unpack_account` rejects.
+        let account = unpack_account((plaintext >> 64) as u64 ^ u64::from(expected_tag) << 56)?;
+        Some((account, plaintext as u64))
+    }
+}
+
+fn pack_account(account: AccountKey) -> u64 {
+    u64::from(account.cell.0) << 32 | u64::from(account.index)
+}
+
+fn unpack_account(packed: u64) -> Option<AccountKey> {
+    let cell = (packed >> 32) as u32;
+    (cell >> CellId::BIT_COUNT == 0)
+        .then_some(AccountKey { cell: CellId(cell), index: packed as u32 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: AccountKey = AccountKey { cell: CellId(0x3f_ffff), index: u32::MAX };
+    const SECOND: AccountKey = AccountKey { cell: CellId(7), index: 0 };
+
+    #[test]
+    fn keys_round_trip_through_text() {
+        let cipher = IdCipher::new([1; 16]);
+        let text = cipher.encrypt_account(FIRST).to_string();
+        assert_eq!(cipher.decrypt_account(text.parse().unwrap()), Some(FIRST));
+        for key in [
+            ConversationKey::from_pair(FIRST, SECOND),
+            ConversationKey::Group { creator: FIRST, number: 3 },
+        ] {
+            assert_eq!(cipher.decrypt_conversation(cipher.encrypt_conversation(key)), Some(key));
+        }
+    }
+
+    #[test]
+    fn id_of_another_type_or_cluster_is_rejected() {
+        let cipher = IdCipher::new([1; 16]);
+        let id = cipher.encrypt_account(SECOND);
+        assert_eq!(cipher.decrypt_post(PostId(id.0)), None);
+        assert_eq!(IdCipher::new([2; 16]).decrypt_account(id), None);
+    }
+
+    #[test]
+    fn cursor_is_bound_to_its_list_and_owner() {
+        let cipher = IdCipher::new([1; 16]);
+        let cursor = cipher.encrypt_cursor(CursorKind::Feed, FIRST, 9);
+        assert_eq!(cipher.decrypt_cursor(CursorKind::Feed, FIRST, cursor), Some(9));
+        assert_eq!(cipher.decrypt_cursor(CursorKind::Inbox, FIRST, cursor), None);
+        assert_eq!(cipher.decrypt_cursor(CursorKind::Feed, SECOND, cursor), None);
+    }
+}

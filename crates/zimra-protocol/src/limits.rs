@@ -1,0 +1,32 @@
+//! Fixed limits of the API. Satellites enforce them.
+
+use std::ops::RangeInclusive;
+
+/// The text of a post or message.
+pub const MAX_TEXT_BYTES: usize = 16 * 1024;
+/// A request body or client frame.
+pub const MAX_REQUEST_BYTES: usize = 256 * 1024;
+/// A frame that a satellite or an operator sends. It holds a full page of the longest texts.
+pub const MAX_FRAME_BYTES: usize = 8 * 1024 * 1024;
+/// A handle.
+pub const HANDLE_BYTES: RangeInclusive<usize> = 3..=30;
+/// A password.
+pub const PASSWORD_BYTES: RangeInclusive<usize> = 8..=1024;
+/// An idempotency key.
+pub const IDEMPOTENCY_KEY_BYTES: RangeInclusive<usize> = 1..=128;
+/// A display name or group title.
+pub const MAX_NAME_BYTES: usize = 256;
+/// A profile's biography.
+pub const MAX_BIO_BYTES: usize = 2048;
+/// The members of a group.
+pub const MAX_GROUP_MEMBERS: usize = 1024;
+/// The accounts that one account follows, and those that it blocks.
+pub const MAX_FOLLOWED_ACCOUNTS: usize = 10_000;
+/// The entries that a feed holds.
+pub const MAX_FEED_ENTRIES: usize = 200;
+/// The items of one page.
+pub const MAX_PAGE_ITEMS: u32 = 200;
+/// The items of a page when the request gives no limit.
+pub const DEFAULT_PAGE_ITEMS: u32 = 20;
+/// The messages of a page when the request gives no limit.
+pub const DEFAULT_MESSAGE_PAGE_ITEMS: u32 = 50;
