@@ -19,6 +19,7 @@ mod keys;
 pub mod limits;
 mod log;
 mod public_ids;
+mod scheduling;
 mod state_machine;
 mod time;
 
@@ -29,6 +30,7 @@ pub use ids::{CellId, GroupId, LeaseNumber, SatelliteId, WorkerAddress};
 pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
 pub use public_ids::{AccountId, ConversationId, Cursor, ParseIdError, PostId, SessionId, Token};
+pub use scheduling::{JobPool, Priority};
 pub use state_machine::StateMachine;
 pub use time::{MonotonicTime, Now, Timestamp};
 
