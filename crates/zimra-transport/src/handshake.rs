@@ -1,0 +1,72 @@
+//! The messages that open a connection.
+//!
+//! The connector sends a plaintext preamble that names a [`Service`], completes the TLS handshake
+//! and sends a [`Hello`]. The satellite answers with a [`HelloReply`]. The preamble only selects a
+//! thread: the hello repeats it under TLS, and the certificate alone grants a role.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zimra_orbit::Location;
+use zimra_protocol::SatelliteId;
+
+use crate::Role;
+
+/// The time from the TCP connection attempt to the reply to the hello.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The limit of a [`Hello`] or [`HelloReply`] frame.
+pub(crate) const MAX_HELLO_BYTES: usize = 256;
+
+pub(crate) type Preamble = [u8; 4];
+
+/// The thread of a satellite that serves a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// A worker, by index. It serves terminals and other satellites.
+    Worker(u8),
+    /// The thread that serves operators.
+    Admin,
+}
+
+impl Service {
+    pub(crate) fn to_preamble(self) -> Preamble {
+        match self {
+            Self::Worker(index) => [b'Z', b'M', b'W', index],
+            Self::Admin => *b"ZMA\0",
+        }
+    }
+}
+
+/// The first frame from the connector.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    /// The satellite that the connector expects to reach.
+    pub(crate) satellite: SatelliteId,
+    pub(crate) service: Service,
+    pub(crate) origin: Origin,
+}
+
+/// What the connector claims to be.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    Satellite(SatelliteId),
+    Terminal(Location),
+    Admin,
+}
+
+/// The first frame from the satellite.
+pub(crate) type HelloReply = Result<(), Refusal>;
+
+/// Why a satellite refused an authenticated connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The certificate has this role, which does not permit the connection.
+    #[error("the {0} credential does not permit this kind of connection")]
+    WrongRole(Role),
+    /// The hello names another satellite or thread than the one that received it.
+    #[error("the address belongs to satellite {0}; check `hosts` and `base_port` in cluster.toml")]
+    WrongAddress(SatelliteId),
+    /// The satellite is below the terminal's horizon. Only an emulated cluster checks this.
+    #[error("the satellite is not visible from the terminal's location")]
+    NotVisible,
+}

@@ -1,0 +1,58 @@
+//! The TLS settings of every connection: TLS 1.3, a certificate on both sides, the cluster's
+//! certificate authority as the only root, and the wire version as the ALPN protocol.
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use zimra_protocol::WIRE_VERSION;
+
+/// The settings for opening and for accepting connections with one certificate.
+#[derive(Clone)]
+pub(crate) struct TlsConfig {
+    pub(crate) client: Arc<ClientConfig>,
+    pub(crate) server: Arc<ServerConfig>,
+}
+
+impl TlsConfig {
+    pub(crate) fn new(
+        authority: CertificateDer<'static>,
+        certificate: CertificateDer<'static>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, rustls::Error> {
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/security.md")]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..ring::default_provider()
+        });
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        let protocols = vec![format!("zimra/{WIRE_VERSION}").into_bytes()];
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client.alpn_protocols = protocols.clone();
+        // The next connection goes to another satellite, which could not resume the session.
+        client.resumption = Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+            .build()
+            .expect("the root store has one certificate and no revocation list");
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], key)?;
+        server.alpn_protocols = protocols;
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+
+        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+    }
+}
