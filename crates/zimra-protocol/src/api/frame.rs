@@ -69,6 +69,12 @@ impl Operation {
             Self::Conversation(request) => request.is_write(),
         }
     }
+
+    /// Returns whether the operation computes a password hash, which may take seconds under load.
+    pub fn hashes_password(&self) -> bool {
+        use AccountRequest::{ChangePassword, SignIn, SignUp};
+        matches!(self, Self::Account(SignUp { .. } | SignIn { .. } | ChangePassword { .. }))
+    }
 }
 
 /// The result of an operation. Each request variant names the variant that answers it.

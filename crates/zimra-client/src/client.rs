@@ -1,0 +1,214 @@
+//! [`Client`]: the handle through which applications reach a client's task.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
+use zimra_orbit::Location;
+use zimra_protocol::api::{AccountRequest, Credentials, Operation, Password, Request, Response};
+use zimra_protocol::limits::MAX_REQUEST_BYTES;
+use zimra_protocol::{Cursor, Error, ErrorCode, Token, codec};
+
+use crate::dispatcher::{Command, Reply};
+use crate::response::FromResponse;
+use crate::status::SharedStatus;
+use crate::{
+    Cluster, EventStream, RetryTrace, SatelliteChange, Session, Statistics, driver, generate_key,
+};
+
+/// The requests and opening streams that one client holds. It refuses further ones.
+const MAX_PENDING_REQUESTS: usize = 16_384;
+/// The batches of events that wait for a stream's reader before the stream is paused.
+const MAX_BUFFERED_BATCHES: usize = 32;
+/// The most that a frame adds to its request: a tag and a variable-length id.
+const MAX_FRAME_OVERHEAD_BYTES: usize = 11;
+
+/// A connection to whichever satellite serves one ground location.
+///
+/// Clones share the connection. It closes when the last clone, [`Session`] and [`EventStream`] are
+/// dropped.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+struct Shared {
+    location: Location,
+    /// Bounded by `request_permits` and the number of streams.
+    commands: mpsc::UnboundedSender<Command>,
+    request_permits: Semaphore,
+    next_stream_key: AtomicU64,
+    status: SharedStatus,
+}
+
+impl Client {
+    /// The time for which a request is retried, unless [`Self::with_timeout`] sets another.
+    pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+    /// Starts a client on the current Tokio runtime. It connects in the background.
+    ///
+    /// Fails with [`ErrorCode::OutsideCoverage`] if the constellation does not cover `location`.
+    pub fn new(cluster: &Cluster, location: Location) -> Result<Self, Error> {
+        let schedule = cluster.get_schedule();
+        if !schedule.is_covered(location.to_cell()) {
+            let limit_degrees = schedule.get_constellation().latitude_limit_degrees;
+            let detail = format!(
+                "latitude must be within {limit_degrees} degrees of the equator, but is {}",
+                location.latitude
+            );
+            return Err(Error::new(ErrorCode::OutsideCoverage, detail).with_field("latitude"));
+        }
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let status = SharedStatus::default();
+        tokio::spawn(driver::run_client(cluster.clone(), location, receiver, status.clone()));
+        let shared = Shared {
+            location,
+            commands,
+            request_permits: Semaphore::new(MAX_PENDING_REQUESTS),
+            next_stream_key: AtomicU64::new(0),
+            status,
+        };
+        Ok(Self { shared: Arc::new(shared), timeout: Self::DEFAULT_TIMEOUT })
+    }
+
+    /// Sets the time after which the requests of this handle, and of sessions created from it, fail.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Creates an account whose home is this client's location.
+    pub async fn sign_up(&self, handle: &str, password: &str) -> Result<Credentials, Error> {
+        self.sign_up_at(handle, password, self.shared.location).await
+    }
+
+    /// Creates an account whose home is `home`.
+    pub async fn sign_up_at(
+        &self,
+        handle: &str,
+        password: &str,
+        home: Location,
+    ) -> Result<Credentials, Error> {
+        self.request_credentials(AccountRequest::SignUp {
+            handle: handle.to_owned(),
+            password: Password(password.to_owned()),
+            latitude: home.latitude,
+            longitude: home.longitude,
+        })
+        .await
+    }
+
+    /// Signs in as a new device.
+    pub async fn sign_in(&self, handle: &str, password: &str) -> Result<Credentials, Error> {
+        let (handle, password) = (handle.to_owned(), Password(password.to_owned()));
+        self.request_credentials(AccountRequest::SignIn { handle, password }).await
+    }
+
+    /// Returns a session that sends `token`, which may come from any client. It does no I/O.
+    pub fn create_session(&self, token: Token) -> Session {
+        Session::new(self.clone(), token)
+    }
+
+    /// Executes `request`, with retries until the timeout. A write without a key gets one.
+    ///
+    /// A write that fails with [`ErrorCode::OutcomeUnknown`] may have been saved; with any other
+    /// retryable code it was not. Dropping the future stops the retries.
+    pub async fn execute(&self, request: Request) -> Result<Response, Error> {
+        self.execute_traced(request).await.0
+    }
+
+    /// Does what [`Self::execute`] does, and also reports the retries.
+    pub async fn execute_traced(&self, request: Request) -> (Result<Response, Error>, RetryTrace) {
+        self.submit_request(request)
+            .await
+            .unwrap_or_else(|error| (Err(error), RetryTrace::default()))
+    }
+
+    /// Returns the location that this client serves.
+    pub fn get_location(&self) -> Location {
+        self.shared.location
+    }
+
+    /// Returns whether a connection to a satellite is established.
+    pub fn is_connected(&self) -> bool {
+        self.shared.status.lock().is_connected
+    }
+
+    /// Describes the last failure of a connection, for diagnostics.
+    pub fn get_connection_error(&self) -> Option<String> {
+        self.shared.status.lock().connection_error.clone()
+    }
+
+    /// Returns the counters.
+    pub fn get_statistics(&self) -> Statistics {
+        self.shared.status.lock().statistics
+    }
+
+    /// Returns the last 1,024 changes of satellite, oldest first.
+    pub fn list_satellite_changes(&self) -> Vec<SatelliteChange> {
+        self.shared.status.lock().changes.iter().copied().collect()
+    }
+
+    pub(crate) async fn subscribe(
+        &self,
+        token: Token,
+        since: Option<Cursor>,
+    ) -> Result<EventStream, Error> {
+        let _permit = self.acquire_permit()?;
+        let key = self.shared.next_stream_key.fetch_add(1, Ordering::Relaxed);
+        let (batches, receiver) = futures::channel::mpsc::channel(MAX_BUFFERED_BATCHES);
+        self.send_command(Command::OpenStream {
+            key,
+            token,
+            since,
+            timeout: self.timeout,
+            batches,
+        });
+        EventStream::open(self.clone(), key, receiver).await
+    }
+
+    /// If the task has stopped, the command is dropped, which closes its reply channel.
+    pub(crate) fn send_command(&self, command: Command) {
+        self.shared.commands.send(command).ok();
+    }
+
+    async fn submit_request(&self, mut request: Request) -> Result<Reply, Error> {
+        if request.operation.is_write() {
+            request.idempotency_key.get_or_insert_with(generate_key);
+        }
+        check_size(&request)?;
+        let _permit = self.acquire_permit()?;
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(Command::Execute { request, timeout: self.timeout, reply });
+        receiver.await.map_err(|_| create_shutdown_error())
+    }
+
+    async fn request_credentials(&self, request: AccountRequest) -> Result<Credentials, Error> {
+        let operation = Operation::Account(request);
+        let request = Request { token: None, idempotency_key: None, operation };
+        Credentials::from_response(self.execute(request).await?)
+    }
+
+    fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, Error> {
+        self.shared.request_permits.try_acquire().map_err(|_| {
+            let detail = format!("the client already has {MAX_PENDING_REQUESTS} pending requests");
+            Error::new(ErrorCode::Overloaded, detail)
+        })
+    }
+}
+
+pub(crate) fn create_shutdown_error() -> Error {
+    Error::new(ErrorCode::OutcomeUnknown, "the runtime that started the client has shut down")
+}
+
+/// A satellite closes the connection on an oversized frame, which would affect every session.
+fn check_size(request: &Request) -> Result<(), Error> {
+    let size_bytes = codec::measure_size(request) + MAX_FRAME_OVERHEAD_BYTES;
+    if size_bytes <= MAX_REQUEST_BYTES {
+        return Ok(());
+    }
+    let detail =
+        format!("a request must be at most {MAX_REQUEST_BYTES} bytes, but is {size_bytes}");
+    Err(Error::new(ErrorCode::TooLarge, detail))
+}

@@ -1,0 +1,248 @@
+//! The logic of one client, without sockets or a clock.
+//!
+//! Any visible satellite forwards any request, and every request is idempotent. So the choice of
+//! satellite affects only latency, and a wrong suspicion costs a hop, never a wrong answer.
+//!
+//! [`Router`] chooses satellites, [`Pool`] tracks the connections to them, and [`Requests`] and
+//! [`Streams`] retry the application's work over both.
+
+mod backoff;
+mod pool;
+mod request;
+mod requests;
+mod router;
+mod streams;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::mpsc;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::sync::oneshot;
+use zimra_orbit::{Location, Schedule};
+use zimra_protocol::api::{
+    AccountRequest, ClientFrame, Event, Operation, Request, Response, ServerFrame,
+};
+use zimra_protocol::{Cursor, Error, MonotonicTime, Now, SatelliteId, Token};
+
+use self::pool::Pool;
+use self::requests::Requests;
+use self::router::Router;
+use self::streams::Streams;
+use crate::status::{RetryTrace, SharedStatus};
+
+const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
+/// Timers are found by scanning all requests or streams, at most this often.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(10);
+/// The longest pause in connecting after every visible satellite has failed.
+const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) type Reply = (Result<Response, Error>, RetryTrace);
+type ReplySender = oneshot::Sender<Reply>;
+type BatchSender = mpsc::Sender<Result<EventBatch, Error>>;
+
+/// The sockets. There is at most one connection to a satellite.
+pub(crate) trait Network {
+    /// Starts to connect, which ends in `handle_connected` or `handle_disconnected`.
+    fn open_connection(&mut self, satellite: SatelliteId);
+    /// Queues `frame` on an established connection.
+    fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame);
+    /// Drops a connection, without a call of `handle_disconnected`.
+    fn close_connection(&mut self, satellite: SatelliteId);
+}
+
+/// An instruction from the application.
+pub(crate) enum Command {
+    Execute {
+        request: Request,
+        timeout: Duration,
+        reply: ReplySender,
+    },
+    OpenStream {
+        key: u64,
+        token: Token,
+        since: Option<Cursor>,
+        timeout: Duration,
+        batches: BatchSender,
+    },
+    CloseStream {
+        key: u64,
+    },
+}
+
+/// Consecutive events, and the cursor that resumes after them.
+pub(crate) struct EventBatch {
+    pub(crate) events: Vec<Event>,
+    pub(crate) cursor: Cursor,
+}
+
+/// The state that requests and streams share.
+struct Context<N> {
+    now: Now,
+    router: Router,
+    pool: Pool<N>,
+    rng: SmallRng,
+    status: SharedStatus,
+    last_frame_id: u64,
+    /// Whether a satellite became suspected or the primary changed since the last `advance`.
+    has_route_changed: bool,
+}
+
+impl<N: Network> Context<N> {
+    fn allocate_frame_id(&mut self) -> u64 {
+        self.last_frame_id += 1;
+        self.last_frame_id
+    }
+
+    fn update_route(&mut self) {
+        if let Some(change) = self.router.update_primary(self.now, &mut self.rng) {
+            self.status.lock().record_change(change);
+            self.has_route_changed = true;
+        }
+    }
+
+    fn suspect_satellite(&mut self, satellite: SatelliteId) {
+        self.has_route_changed |= self.router.add_suspect(satellite);
+        if self.router.select_satellite(self.now, |_| false).is_none() {
+            self.router.clear_suspects();
+            let delay = backoff::apply_jitter(RECONNECT_DELAY, &mut self.rng);
+            self.pool.defer_connections(self.now.monotonic + delay);
+        }
+        self.update_route();
+    }
+
+    /// Handles work that another satellite completed after `satellite` failed to. If `satellite`
+    /// completes other work, the cause was a far cell, and it stays in use.
+    fn suspect_if_stalled(&mut self, satellite: SatelliteId) {
+        if self.is_stalled(satellite) {
+            self.suspect_satellite(satellite);
+        }
+    }
+
+    fn is_stalled(&self, satellite: SatelliteId) -> bool {
+        self.pool.is_stalled(satellite, self.now.monotonic)
+    }
+
+    /// Returns false, and starts to connect, if the connection is not established.
+    fn try_send(&mut self, satellite: SatelliteId, frame: &ClientFrame) -> bool {
+        self.pool.try_send(satellite, frame, self.now.monotonic)
+    }
+}
+
+/// The state machine. Each turn is `set_time`, any number of `handle_*` calls, and `advance`.
+pub(crate) struct Dispatcher<N> {
+    context: Context<N>,
+    requests: Requests,
+    streams: Streams,
+}
+
+impl<N: Network> Dispatcher<N> {
+    pub(crate) fn new(
+        schedule: Arc<Schedule>,
+        location: Location,
+        network: N,
+        status: SharedStatus,
+        seed: u64,
+        now: Now,
+    ) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let router = Router::new(schedule, location, now, &mut rng);
+        let pool = Pool::new(network, status.clone());
+        let context =
+            Context { now, router, pool, rng, status, last_frame_id: 0, has_route_changed: false };
+        Self { context, requests: Requests::default(), streams: Streams::default() }
+    }
+
+    pub(crate) fn get_network(&mut self) -> &mut N {
+        self.context.pool.get_network()
+    }
+
+    pub(crate) fn set_time(&mut self, now: Now) {
+        self.context.now = now;
+        self.context.update_route();
+    }
+
+    pub(crate) fn handle_command(&mut self, command: Command) {
+        let now = self.context.now.monotonic;
+        match command {
+            Command::Execute { request, timeout, reply } => {
+                if let Some(token) = request.token {
+                    self.probe_owner(token);
+                }
+                self.requests.submit_request(request, now + timeout, reply, &mut self.context);
+            }
+            Command::OpenStream { key, token, since, timeout, batches } => {
+                let stream = streams::Stream::new(token, since, now + timeout, batches);
+                self.streams.open_stream(key, stream, &mut self.context);
+            }
+            Command::CloseStream { key } => self.streams.close_stream(key, &mut self.context),
+        }
+    }
+
+    pub(crate) fn handle_connected(&mut self, satellite: SatelliteId) {
+        self.context.pool.handle_connected(satellite, self.context.now.monotonic);
+        self.requests.handle_connected(satellite, &mut self.context);
+        self.streams.handle_connected(satellite, &mut self.context);
+    }
+
+    /// Handles a connection that failed or that the satellite closed.
+    pub(crate) fn handle_disconnected(&mut self, satellite: SatelliteId) {
+        self.context.pool.remove_connection(satellite);
+        self.context.suspect_satellite(satellite);
+        self.requests.handle_disconnected(satellite, &self.context);
+        self.streams.handle_disconnected(satellite, &mut self.context);
+    }
+
+    pub(crate) fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
+        let context = &mut self.context;
+        context.pool.record_frame(satellite, &frame, context.now.monotonic);
+        match frame {
+            ServerFrame::Response { id, result } => {
+                if result.is_ok() {
+                    context.router.remove_suspect(satellite);
+                }
+                self.requests.handle_response(satellite, id, result, context);
+            }
+            ServerFrame::Events { id, events, cursor } => {
+                self.streams.handle_batch(id, EventBatch { events, cursor }, context);
+            }
+            ServerFrame::StreamClosed { id, error } => {
+                self.streams.handle_error(id, error, context)
+            }
+            ServerFrame::Pong => {}
+        }
+    }
+
+    /// Runs the timers that are due, and returns when the next one is.
+    pub(crate) fn advance(&mut self) -> MonotonicTime {
+        let now = self.context.now;
+        while let Some(satellite) = self.context.pool.find_unresponsive(now.monotonic) {
+            self.handle_disconnected(satellite);
+        }
+        let context = &mut self.context;
+        if std::mem::take(&mut context.has_route_changed) {
+            self.requests.handle_route_change(context);
+            self.streams.handle_route_change(context);
+        }
+        let requests_timeout = self.requests.run_timers(context);
+        let streams_timeout = self.streams.run_timers(context);
+        let required = context.router.list_required(now);
+        let pool_timeout = context.pool.maintain_connections(required, now.monotonic);
+        requests_timeout.min(streams_timeout).min(pool_timeout).min(context.router.get_timeout(now))
+    }
+
+    /// Tests a suspected scheduled owner with a read that nobody waits for. A ping would not do: a
+    /// satellite that is cut off from the others still answers it.
+    fn probe_owner(&mut self, token: Token) {
+        let context = &mut self.context;
+        if let Some(owner) = context.router.poll_probe(context.now, &mut context.rng) {
+            let operation = Operation::Account(AccountRequest::GetProfile { account_id: None });
+            let request = Request { token: Some(token), idempotency_key: None, operation };
+            let id = context.allocate_frame_id();
+            context.try_send(owner, &ClientFrame::Request { id, request });
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! [`Pool`]: opens connections on demand, checks that they are alive, and closes unused ones.
+
+use std::time::Duration;
+
+use zimra_protocol::api::{ClientFrame, ServerFrame};
+use zimra_protocol::{MonotonicTime, SatelliteId};
+
+use super::{NEVER, Network};
+use crate::status::SharedStatus;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time without a frame after which a connection with streams or requests is pinged.
+const ACTIVE_PING_INTERVAL: Duration = Duration::from_secs(2);
+/// The same for a connection on which nothing waits.
+const IDLE_PING_INTERVAL: Duration = Duration::from_secs(15);
+const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Keeps an unused connection for the next hedge or probe, which saves a handshake.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(2);
+/// A satellite that has completed no work for this long is stalled, if work waits for it.
+const STALL_THRESHOLD: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Opened by the next `maintain_connections` that is allowed to.
+    Requested,
+    Connecting {
+        deadline: MonotonicTime,
+    },
+    Established {
+        received_at: MonotonicTime,
+    },
+    AwaitingPong {
+        deadline: MonotonicTime,
+    },
+}
+
+struct Connection {
+    satellite: SatelliteId,
+    state: State,
+    /// Unanswered requests and open subscriptions.
+    outstanding_count: usize,
+    used_at: MonotonicTime,
+    succeeded_at: Option<MonotonicTime>,
+}
+
+impl Connection {
+    fn is_established(&self) -> bool {
+        matches!(self.state, State::Established { .. } | State::AwaitingPong { .. })
+    }
+
+    /// Returns when the connection should be closed, unless it is required.
+    fn get_expiry(&self) -> MonotonicTime {
+        let is_unused = self.is_established() && self.outstanding_count == 0;
+        if is_unused { self.used_at + UNUSED_TIMEOUT } else { NEVER }
+    }
+
+    /// Returns when the current state ends.
+    fn get_timeout(&self, connect_at: MonotonicTime) -> MonotonicTime {
+        match self.state {
+            State::Requested => connect_at,
+            State::Connecting { deadline } | State::AwaitingPong { deadline } => deadline,
+            State::Established { received_at } if self.outstanding_count == 0 => {
+                received_at + IDLE_PING_INTERVAL
+            }
+            State::Established { received_at } => received_at + ACTIVE_PING_INTERVAL,
+        }
+    }
+
+    fn add_outstanding(&mut self, now: MonotonicTime) {
+        // The first frame after an idle period is answered too, so it needs no ping beside it.
+        if let (0, State::Established { received_at }) = (self.outstanding_count, &mut self.state) {
+            *received_at = now;
+        }
+        self.outstanding_count += 1;
+    }
+
+    fn remove_outstanding(&mut self) {
+        self.outstanding_count = self.outstanding_count.saturating_sub(1);
+    }
+}
+
+pub(super) struct Pool<N> {
+    network: N,
+    status: SharedStatus,
+    /// At most one for each visible satellite.
+    connections: Vec<Connection>,
+    /// No connection is opened before this time.
+    connect_at: MonotonicTime,
+}
+
+impl<N: Network> Pool<N> {
+    pub(super) fn new(network: N, status: SharedStatus) -> Self {
+        Self { network, status, connections: Vec::new(), connect_at: MonotonicTime(0) }
+    }
+
+    pub(super) fn get_network(&mut self) -> &mut N {
+        &mut self.network
+    }
+
+    pub(super) fn defer_connections(&mut self, connect_at: MonotonicTime) {
+        self.connect_at = connect_at;
+    }
+
+    pub(super) fn is_stalled(&self, satellite: SatelliteId, now: MonotonicTime) -> bool {
+        let succeeded_at =
+            self.find_index(satellite).and_then(|index| self.connections[index].succeeded_at);
+        succeeded_at.is_none_or(|time| now - time >= STALL_THRESHOLD)
+    }
+
+    /// Returns false, and requests the connection, if it is not established.
+    pub(super) fn try_send(
+        &mut self,
+        satellite: SatelliteId,
+        frame: &ClientFrame,
+        now: MonotonicTime,
+    ) -> bool {
+        let connection = self.request_connection(satellite, now);
+        connection.used_at = now;
+        if !connection.is_established() {
+            return false;
+        }
+        match frame {
+            ClientFrame::Request { .. } | ClientFrame::Subscribe { .. } => {
+                connection.add_outstanding(now);
+            }
+            ClientFrame::Unsubscribe { .. } => connection.remove_outstanding(),
+            ClientFrame::Ping => {}
+        }
+        self.network.send_frame(satellite, frame);
+        true
+    }
+
+    pub(super) fn handle_connected(&mut self, satellite: SatelliteId, now: MonotonicTime) {
+        self.request_connection(satellite, now).state = State::Established { received_at: now };
+        let mut status = self.status.lock();
+        status.statistics.connection_count += 1;
+        status.is_connected = true;
+    }
+
+    pub(super) fn record_frame(
+        &mut self,
+        satellite: SatelliteId,
+        frame: &ServerFrame,
+        now: MonotonicTime,
+    ) {
+        let connection = self.request_connection(satellite, now);
+        connection.state = State::Established { received_at: now };
+        if let ServerFrame::Response { .. } = frame {
+            connection.remove_outstanding();
+        }
+        // A satellite that is cut off from the others still sends pongs and errors.
+        if let ServerFrame::Response { result: Ok(_), .. } | ServerFrame::Events { .. } = frame {
+            connection.succeeded_at = Some(now);
+        }
+    }
+
+    pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
+        self.connections.retain(|connection| connection.satellite != satellite);
+        self.network.close_connection(satellite);
+        self.status.lock().is_connected = self.connections.iter().any(Connection::is_established);
+    }
+
+    /// Returns a satellite whose handshake or ping has timed out.
+    pub(super) fn find_unresponsive(&self, now: MonotonicTime) -> Option<SatelliteId> {
+        self.connections.iter().find_map(|connection| match connection.state {
+            State::Connecting { deadline } | State::AwaitingPong { deadline } => {
+                (now >= deadline).then_some(connection.satellite)
+            }
+            State::Requested | State::Established { .. } => None,
+        })
+    }
+
+    /// Opens, pings and closes connections. Returns when that is next due.
+    pub(super) fn maintain_connections(
+        &mut self,
+        required: [SatelliteId; 2],
+        now: MonotonicTime,
+    ) -> MonotonicTime {
+        for satellite in required {
+            self.request_connection(satellite, now);
+        }
+        let get_expiry = |connection: &Connection| {
+            if required.contains(&connection.satellite) { NEVER } else { connection.get_expiry() }
+        };
+        while let Some(unused) = self.connections.iter().find(|other| get_expiry(other) <= now) {
+            self.remove_connection(unused.satellite);
+        }
+        let mut timeout = NEVER;
+        for connection in &mut self.connections {
+            let is_due = connection.get_timeout(self.connect_at) <= now;
+            match connection.state {
+                State::Requested if is_due => {
+                    self.network.open_connection(connection.satellite);
+                    connection.state = State::Connecting { deadline: now + CONNECT_TIMEOUT };
+                }
+                State::Established { .. } if is_due => {
+                    self.network.send_frame(connection.satellite, &ClientFrame::Ping);
+                    connection.state = State::AwaitingPong { deadline: now + PING_TIMEOUT };
+                }
+                _ => {}
+            }
+            timeout =
+                timeout.min(connection.get_timeout(self.connect_at)).min(get_expiry(connection));
+        }
+        timeout
+    }
+
+    fn find_index(&self, satellite: SatelliteId) -> Option<usize> {
+        self.connections.iter().position(|connection| connection.satellite == satellite)
+    }
+
+    fn request_connection(
+        &mut self,
+        satellite: SatelliteId,
+        now: MonotonicTime,
+    ) -> &mut Connection {
+        let index = self.find_index(satellite).unwrap_or_else(|| {
+            self.connections.push(Connection {
+                satellite,
+                state: State::Requested,
+                outstanding_count: 0,
+                used_at: now,
+                succeeded_at: None,
+            });
+            self.connections.len() - 1
+        });
+        &mut self.connections[index]
+    }
+}

@@ -1,0 +1,235 @@
+//! [`PendingRequest`]: the attempts of one request.
+//!
+//! A write is reported as refused only if every attempt that was transmitted came back with an
+//! error that says that nothing was written. Otherwise its outcome is unknown.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use zimra_protocol::api::{ClientFrame, Request, Response};
+use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId};
+
+use super::{Context, Network, ReplySender, backoff};
+use crate::RetryTrace;
+
+/// Longer than a round trip over the longest route, and shorter than an election.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Password hashes wait in a queue, and a hedge computes a second one.
+const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// The interval at which a late request that could not be hedged is examined again.
+const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AttemptState {
+    AwaitingConnection,
+    Sent,
+    /// Kept so that the next attempt goes to another satellite.
+    Failed,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    satellite: SatelliteId,
+    state: AttemptState,
+}
+
+pub(super) struct PendingRequest {
+    frame: ClientFrame,
+    reply: ReplySender,
+    is_write: bool,
+    hedge_delay: Duration,
+    started_at: MonotonicTime,
+    deadline: MonotonicTime,
+    next_attempt_at: MonotonicTime,
+    /// The end of the current backoff.
+    retry_at: MonotonicTime,
+    /// Oldest first, and at most one for each satellite.
+    attempts: SmallVec<[Attempt; 4]>,
+    transmission_count: u32,
+    refusal_count: u32,
+    last_refusal: Option<Box<Error>>,
+    trace: RetryTrace,
+}
+
+impl PendingRequest {
+    pub(super) fn new(
+        id: u64,
+        request: Request,
+        reply: ReplySender,
+        now: MonotonicTime,
+        deadline: MonotonicTime,
+    ) -> Self {
+        let operation = &request.operation;
+        Self {
+            is_write: operation.is_write(),
+            hedge_delay: if operation.hashes_password() {
+                PASSWORD_HEDGE_DELAY
+            } else {
+                HEDGE_DELAY
+            },
+            frame: ClientFrame::Request { id, request },
+            reply,
+            started_at: now,
+            deadline,
+            next_attempt_at: now,
+            retry_at: now,
+            attempts: SmallVec::new(),
+            transmission_count: 0,
+            refusal_count: 0,
+            last_refusal: None,
+            trace: RetryTrace::default(),
+        }
+    }
+
+    pub(super) fn get_timeout(&self) -> MonotonicTime {
+        self.next_attempt_at.max(self.retry_at).min(self.deadline)
+    }
+
+    /// Returns whether the request cannot succeed any more, or nobody waits for it.
+    pub(super) fn is_expired(&self, now: MonotonicTime) -> bool {
+        let is_retry_too_late =
+            self.retry_at >= self.deadline && self.list_active_satellites().next().is_none();
+        now >= self.deadline || is_retry_too_late || self.reply.is_closed()
+    }
+
+    /// Counts the unanswered attempts on satellites that are not suspected.
+    pub(super) fn count_viable_attempts<N>(&self, context: &Context<N>) -> usize {
+        self.list_active_satellites().filter(|id| !context.router.is_suspected(*id)).count()
+    }
+
+    /// Returns whether no satellite that has the request is completing other work.
+    pub(super) fn is_stalled<N: Network>(&self, context: &Context<N>) -> bool {
+        self.list_active_satellites().all(|satellite| context.is_stalled(satellite))
+    }
+
+    pub(super) fn start_attempt<N: Network>(&mut self, context: &mut Context<N>) {
+        let satellite = self.select_satellite(context).or_else(|| {
+            self.attempts.retain(|attempt| attempt.state != AttemptState::Failed);
+            self.select_satellite(context)
+        });
+        if let Some(satellite) = satellite {
+            self.attempts.push(Attempt { satellite, state: AttemptState::AwaitingConnection });
+            self.transmit_attempt(satellite, context);
+        }
+        let active_count = self.list_active_satellites().count().max(1) as u32;
+        self.next_attempt_at = context.now.monotonic + self.hedge_delay * active_count;
+    }
+
+    pub(super) fn postpone_hedge(&mut self, now: MonotonicTime) {
+        self.next_attempt_at = now + HEDGE_POLL_INTERVAL;
+    }
+
+    /// Sends the attempt that waits for the connection to `satellite`, if there is one.
+    pub(super) fn transmit_attempt<N: Network>(
+        &mut self,
+        satellite: SatelliteId,
+        context: &mut Context<N>,
+    ) {
+        if let Some(index) = self.find_attempt(satellite)
+            && self.attempts[index].state == AttemptState::AwaitingConnection
+            && context.try_send(satellite, &self.frame)
+        {
+            self.attempts[index].state = AttemptState::Sent;
+            self.transmission_count += 1;
+            if self.transmission_count > 1 {
+                self.trace.retry_count += 1;
+                context.status.lock().statistics.retry_count += 1;
+            }
+        }
+    }
+
+    pub(super) fn remove_attempt(&mut self, satellite: SatelliteId) {
+        self.attempts.retain(|attempt| attempt.satellite != satellite);
+    }
+
+    /// Makes the next attempt due when the backoff ends, unless one may still be answered.
+    pub(super) fn schedule_retry<N>(&mut self, context: &Context<N>) {
+        if self.count_viable_attempts(context) == 0 {
+            self.next_attempt_at = context.now.monotonic;
+        }
+    }
+
+    /// Returns whether `error`, the answer to one attempt, is the result of the request.
+    pub(super) fn is_final(&self, error: &Error) -> bool {
+        match error.code {
+            // It says that nothing was written, which another attempt may contradict.
+            ErrorCode::RateLimited => {
+                !self.is_write || self.transmission_count == self.refusal_count + 1
+            }
+            code => !code.is_retryable(),
+        }
+    }
+
+    pub(super) fn handle_retryable_error<N: Network>(
+        &mut self,
+        satellite: SatelliteId,
+        error: Error,
+        context: &mut Context<N>,
+    ) {
+        let now = context.now.monotonic;
+        let elapsed = now - self.started_at;
+        self.trace.signal_count += 1;
+        self.trace.first_signal.get_or_insert((error.code, elapsed));
+        let delay = backoff::compute_delay(&error, elapsed, &mut context.rng);
+        self.retry_at = self.retry_at.max(now + delay);
+        // Another satellite would forward to the same overloaded holder. But a satellite that is
+        // cut off reports overload too, once its queues are full, so that cannot last.
+        let is_brief_overload = error.code == ErrorCode::Overloaded && elapsed < self.hedge_delay;
+        match self.find_attempt(satellite) {
+            Some(index) if context.is_stalled(satellite) && !is_brief_overload => {
+                self.attempts[index].state = AttemptState::Failed;
+            }
+            _ => self.remove_attempt(satellite),
+        }
+        if !matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::NotHolder) {
+            self.refusal_count += 1;
+            self.last_refusal = Some(Box::new(error));
+        }
+        self.schedule_retry(context);
+    }
+
+    /// Passes on the final answer of `satellite`, and blames the satellites that were tried first.
+    pub(super) fn send_result<N: Network>(
+        self,
+        satellite: SatelliteId,
+        result: Result<Response, Error>,
+        context: &mut Context<N>,
+    ) {
+        for earlier in self.attempts.iter().take_while(|attempt| attempt.satellite != satellite) {
+            context.suspect_if_stalled(earlier.satellite);
+        }
+        self.reply.send((result, self.trace)).ok();
+    }
+
+    pub(super) fn send_timeout_error(self) {
+        let timeout_ms = (self.deadline - self.started_at).as_millis();
+        let error = if self.is_write && self.transmission_count > self.refusal_count {
+            let detail = format!(
+                "the write was not confirmed within {timeout_ms} ms and may have been saved; \
+                 retry it with the same idempotency key"
+            );
+            let delay_ms = self.last_refusal.map_or(0, |refusal| refusal.retry_after_ms);
+            Error { retry_after_ms: delay_ms, ..Error::new(ErrorCode::OutcomeUnknown, detail) }
+        } else if let Some(refusal) = self.last_refusal {
+            *refusal
+        } else {
+            let detail =
+                format!("no satellite answered within {timeout_ms} ms; nothing was written");
+            Error::new(ErrorCode::Unavailable, detail)
+        };
+        self.reply.send((Err(error), self.trace)).ok();
+    }
+
+    fn select_satellite<N>(&self, context: &mut Context<N>) -> Option<SatelliteId> {
+        context.router.select_satellite(context.now, |id| self.find_attempt(id).is_some())
+    }
+
+    fn find_attempt(&self, satellite: SatelliteId) -> Option<usize> {
+        self.attempts.iter().position(|attempt| attempt.satellite == satellite)
+    }
+
+    fn list_active_satellites(&self) -> impl Iterator<Item = SatelliteId> {
+        let active = self.attempts.iter().filter(|attempt| attempt.state != AttemptState::Failed);
+        active.map(|attempt| attempt.satellite)
+    }
+}

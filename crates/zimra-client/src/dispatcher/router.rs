@@ -1,0 +1,192 @@
+//! [`Router`]: which satellite a client should use.
+//!
+//! The primary satellite receives new requests. It is the scheduled owner of the client's cell,
+//! unless that is suspected; then it is the visible satellite nearest to the next owner, which
+//! holds a replica and is likely to be elected.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use smallvec::SmallVec;
+use zimra_orbit::{Location, Schedule, Tenure};
+use zimra_protocol::{CellId, MonotonicTime, Now, SatelliteId, Timestamp};
+
+use super::backoff::apply_jitter;
+use crate::{ChangeCause, SatelliteChange};
+
+/// The satellites over which one request or stream rotates. It bounds the connections that an
+/// unavailable cell can cause.
+const MAX_ALTERNATIVES: usize = 3;
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the time for which a handoff needs two connections.
+const MAX_OVERLAP: Duration = Duration::from_secs(4);
+
+pub(super) struct Router {
+    schedule: Arc<Schedule>,
+    location: Location,
+    cell: CellId,
+    plan: TenurePlan,
+    primary: SatelliteId,
+    suspects: SmallVec<[SatelliteId; 8]>,
+    next_probe_at: MonotonicTime,
+    /// The usable satellites, best first. Listing them is expensive, so it waits for a failure.
+    candidates: Vec<SatelliteId>,
+    candidates_expire_at: MonotonicTime,
+}
+
+struct TenurePlan {
+    tenure: Tenure,
+    next_owner: SatelliteId,
+    /// Random, so that the handshakes of a city's clients are spread over time.
+    connect_ahead_at: Timestamp,
+}
+
+impl TenurePlan {
+    fn new(schedule: &Schedule, cell: CellId, time: Timestamp, rng: &mut impl Rng) -> Self {
+        let tenure = schedule.get_tenure(cell, time);
+        let lead_time = get_overlap(schedule).mul_f64(rng.random_range(0.25..1.0));
+        let next_owner = schedule.get_tenure(cell, tenure.end).owner;
+        Self { tenure, next_owner, connect_ahead_at: tenure.end - lead_time }
+    }
+}
+
+/// Returns how long before and after its tenure a client uses an owner.
+fn get_overlap(schedule: &Schedule) -> Duration {
+    (schedule.get_visibility_margin() * 3 / 4).min(MAX_OVERLAP)
+}
+
+impl Router {
+    pub(super) fn new(
+        schedule: Arc<Schedule>,
+        location: Location,
+        now: Now,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let cell = location.to_cell();
+        let plan = TenurePlan::new(&schedule, cell, now.wall, rng);
+        Self {
+            schedule,
+            location,
+            cell,
+            primary: plan.tenure.owner,
+            plan,
+            suspects: SmallVec::new(),
+            next_probe_at: now.monotonic,
+            candidates: Vec::new(),
+            candidates_expire_at: now.monotonic,
+        }
+    }
+
+    pub(super) fn get_primary(&self) -> SatelliteId {
+        self.primary
+    }
+
+    /// Returns the time within which streams must leave a previous primary.
+    pub(super) fn get_drain_time(&self) -> Duration {
+        get_overlap(&self.schedule)
+    }
+
+    pub(super) fn is_suspected(&self, satellite: SatelliteId) -> bool {
+        self.suspects.contains(&satellite)
+    }
+
+    /// Returns whether the suspicion is new.
+    pub(super) fn add_suspect(&mut self, satellite: SatelliteId) -> bool {
+        let is_new = !self.is_suspected(satellite);
+        if is_new {
+            self.suspects.push(satellite);
+        }
+        is_new
+    }
+
+    pub(super) fn remove_suspect(&mut self, satellite: SatelliteId) {
+        self.suspects.retain(|suspect| *suspect != satellite);
+    }
+
+    pub(super) fn clear_suspects(&mut self) {
+        self.suspects.clear();
+    }
+
+    /// Follows the schedule and the suspicions, and reports a change of the primary.
+    pub(super) fn update_primary(
+        &mut self,
+        now: Now,
+        rng: &mut impl Rng,
+    ) -> Option<SatelliteChange> {
+        if !(self.plan.tenure.start..self.plan.tenure.end).contains(&now.wall) {
+            self.plan = TenurePlan::new(&self.schedule, self.cell, now.wall, rng);
+            // Only the scheduled owner is probed, so other suspicions expire here.
+            self.suspects.retain(|suspect| *suspect == self.plan.tenure.owner);
+            self.candidates_expire_at = now.monotonic;
+        }
+        let owner = self.plan.tenure.owner;
+        let fallback = self.is_suspected(owner).then(|| self.list_alternatives(now).next());
+        let (to, cause) = match fallback.flatten() {
+            Some(satellite) => (satellite, ChangeCause::Failover),
+            None => (owner, ChangeCause::Schedule),
+        };
+        let from = std::mem::replace(&mut self.primary, to);
+        (from != to).then_some(SatelliteChange { time: now.wall, from, to, cause })
+    }
+
+    /// Returns the best satellite that is neither suspected nor excluded.
+    pub(super) fn select_satellite(
+        &mut self,
+        now: Now,
+        is_excluded: impl Fn(SatelliteId) -> bool,
+    ) -> Option<SatelliteId> {
+        if !is_excluded(self.primary) && !self.is_suspected(self.primary) {
+            return Some(self.primary);
+        }
+        self.list_alternatives(now).find(|satellite| !is_excluded(*satellite))
+    }
+
+    /// Returns the scheduled owner if it is suspected and due for a probe.
+    pub(super) fn poll_probe(&mut self, now: Now, rng: &mut impl Rng) -> Option<SatelliteId> {
+        let owner = self.plan.tenure.owner;
+        if !self.is_suspected(owner) || now.monotonic < self.next_probe_at {
+            return None;
+        }
+        self.next_probe_at = now.monotonic + apply_jitter(MAX_PROBE_INTERVAL, rng);
+        Some(owner)
+    }
+
+    /// Returns the satellites that need a connection even without traffic. They may be the same.
+    pub(super) fn list_required(&self, now: Now) -> [SatelliteId; 2] {
+        let TenurePlan { next_owner, connect_ahead_at, .. } = self.plan;
+        let is_next_required = now.wall >= connect_ahead_at && !self.is_suspected(next_owner);
+        [self.primary, if is_next_required { next_owner } else { self.primary }]
+    }
+
+    /// Returns when the primary or the required connections may change next.
+    pub(super) fn get_timeout(&self, now: Now) -> MonotonicTime {
+        let TenurePlan { tenure, connect_ahead_at, .. } = self.plan;
+        let wall_time = if now.wall < connect_ahead_at { connect_ahead_at } else { tenure.end };
+        let timeout = now.monotonic + (wall_time - now.wall);
+        if self.primary == tenure.owner { timeout } else { timeout.min(self.candidates_expire_at) }
+    }
+
+    fn list_alternatives(&mut self, now: Now) -> impl Iterator<Item = SatelliteId> {
+        if now.monotonic >= self.candidates_expire_at {
+            self.refresh_candidates(now);
+        }
+        let candidates = self.candidates.iter().copied();
+        candidates.filter(|satellite| !self.is_suspected(*satellite)).take(MAX_ALTERNATIVES)
+    }
+
+    /// Every candidate stays visible until the list has expired and its streams have moved.
+    fn refresh_candidates(&mut self, now: Now) {
+        let Self { schedule, location, plan, .. } = &*self;
+        let margin = schedule.get_visibility_margin();
+        let mut candidates = schedule.list_visible(*location, now.wall);
+        candidates.retain(|satellite| {
+            schedule.get_ground_delay(*location, *satellite, now.wall + margin).is_some()
+        });
+        candidates.sort_by_key(|&satellite| {
+            (satellite != plan.tenure.owner, schedule.estimate_delay(satellite, plan.next_owner))
+        });
+        self.candidates = candidates;
+        self.candidates_expire_at = now.monotonic + margin / 4;
+    }
+}

@@ -1,0 +1,317 @@
+//! [`Streams`]: keeps each event stream subscribed on some satellite.
+//!
+//! A stream has at most one current subscription, and frames of earlier ones are ignored. Each
+//! subscription starts at the cursor of the last batch accepted. So the reader gets every event
+//! once, however often the stream moves.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use zimra_protocol::api::ClientFrame;
+use zimra_protocol::{Cursor, Error, ErrorCode, MonotonicTime, SatelliteId, Token};
+
+use super::{BatchSender, Context, EventBatch, MIN_SCAN_INTERVAL, NEVER, Network, backoff};
+
+/// The time within which a satellite should send the first frame of a subscription.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The streams of a failed satellite move within this time.
+const FAILOVER_SPREAD: Duration = Duration::from_millis(200);
+/// The interval at which a paused stream checks whether its reader has caught up.
+const READER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SubscriptionState {
+    AwaitingConnection,
+    Sent,
+    Confirmed,
+}
+
+#[derive(Clone, Copy)]
+struct Subscription {
+    id: u64,
+    satellite: SatelliteId,
+    state: SubscriptionState,
+}
+
+/// The key of each stream, by the frame id of its current subscription.
+type KeyIndex = FxHashMap<u64, u64>;
+
+pub(super) struct Stream {
+    token: Token,
+    cursor: Option<Cursor>,
+    batches: BatchSender,
+    /// The batch that found the reader's buffer full. The stream is paused while there is one.
+    undelivered: Option<Result<EventBatch, Error>>,
+    /// The deadline for the first batch, until that arrives.
+    open_deadline: Option<MonotonicTime>,
+    subscription: Option<Subscription>,
+    subscribe_at: MonotonicTime,
+    /// The stalled satellites that were tried since the last batch.
+    failed_satellites: SmallVec<[SatelliteId; 4]>,
+    failing_since: Option<MonotonicTime>,
+}
+
+impl Stream {
+    pub(super) fn new(
+        token: Token,
+        cursor: Option<Cursor>,
+        open_deadline: MonotonicTime,
+        batches: BatchSender,
+    ) -> Self {
+        Self {
+            token,
+            cursor,
+            batches,
+            undelivered: None,
+            open_deadline: Some(open_deadline),
+            subscription: None,
+            subscribe_at: NEVER,
+            failed_satellites: SmallVec::new(),
+            failing_since: None,
+        }
+    }
+
+    fn is_opening(&self) -> bool {
+        self.open_deadline.is_some()
+    }
+
+    fn get_timeout(&self) -> MonotonicTime {
+        self.subscribe_at.min(self.open_deadline.unwrap_or(NEVER))
+    }
+
+    fn subscribe<N: Network>(&mut self, key: u64, keys: &mut KeyIndex, context: &mut Context<N>) {
+        self.unsubscribe(keys, context);
+        let has_failed = |satellite| self.failed_satellites.contains(&satellite);
+        let satellite = context.router.select_satellite(context.now, has_failed);
+        let satellite = satellite.unwrap_or_else(|| {
+            self.failed_satellites.clear();
+            context.router.get_primary()
+        });
+        let id = context.allocate_frame_id();
+        keys.insert(id, key);
+        self.subscription =
+            Some(Subscription { id, satellite, state: SubscriptionState::AwaitingConnection });
+        self.subscribe_at = context.now.monotonic + CONFIRMATION_TIMEOUT;
+        self.transmit_subscription(context);
+    }
+
+    fn transmit_subscription<N: Network>(&mut self, context: &mut Context<N>) {
+        let (token, since) = (self.token, self.cursor);
+        if let Some(Subscription { id, satellite, state }) = &mut self.subscription
+            && *state == SubscriptionState::AwaitingConnection
+            && context.try_send(*satellite, &ClientFrame::Subscribe { id: *id, token, since })
+        {
+            *state = SubscriptionState::Sent;
+        }
+    }
+
+    fn unsubscribe<N: Network>(&mut self, keys: &mut KeyIndex, context: &mut Context<N>) {
+        if let Some(Subscription { id, satellite, state }) = self.take_subscription(keys)
+            && state != SubscriptionState::AwaitingConnection
+        {
+            context.try_send(satellite, &ClientFrame::Unsubscribe { id });
+        }
+    }
+
+    fn take_subscription(&mut self, keys: &mut KeyIndex) -> Option<Subscription> {
+        let subscription = self.subscription.take()?;
+        keys.remove(&subscription.id);
+        Some(subscription)
+    }
+
+    fn get_satellite(&self) -> Option<SatelliteId> {
+        self.subscription.map(|subscription| subscription.satellite)
+    }
+
+    /// Schedules a new subscription at a random time within `spread`.
+    fn schedule_move<N>(&mut self, spread: Duration, context: &mut Context<N>) {
+        let time = context.now.monotonic + spread.mul_f64(context.rng.random());
+        self.subscribe_at = self.subscribe_at.min(time);
+    }
+
+    /// Schedules a move if the stream is not on the primary satellite.
+    fn follow_route<N>(&mut self, context: &mut Context<N>) {
+        let Some(Subscription { satellite, state, .. }) = self.subscription else { return };
+        if context.router.is_suspected(satellite) {
+            self.schedule_move(FAILOVER_SPREAD, context);
+        } else if state == SubscriptionState::Confirmed && satellite != context.router.get_primary()
+        {
+            self.schedule_move(context.router.get_drain_time(), context);
+        }
+    }
+
+    fn confirm_subscription<N: Network>(&mut self, context: &mut Context<N>) {
+        let Some(Subscription { state: state @ SubscriptionState::Sent, .. }) =
+            &mut self.subscription
+        else {
+            return;
+        };
+        *state = SubscriptionState::Confirmed;
+        (self.open_deadline, self.subscribe_at, self.failing_since) = (None, NEVER, None);
+        for satellite in self.failed_satellites.drain(..) {
+            context.suspect_if_stalled(satellite);
+        }
+        self.follow_route(context);
+    }
+
+    /// Returns false, and keeps `batch`, if the reader's buffer is full.
+    fn try_deliver(&mut self, batch: Result<EventBatch, Error>, now: MonotonicTime) -> bool {
+        let Err(error) = self.batches.try_send(batch) else { return true };
+        self.undelivered = Some(error.into_inner());
+        self.subscribe_at = now + READER_POLL_INTERVAL;
+        false
+    }
+
+    fn handle_timeout<N: Network>(
+        &mut self,
+        key: u64,
+        keys: &mut KeyIndex,
+        context: &mut Context<N>,
+    ) {
+        let now = context.now.monotonic;
+        if self.undelivered.take().is_some_and(|batch| !self.try_deliver(batch, now)) {
+            return;
+        }
+        if let Some(Subscription { satellite, state, .. }) = self.subscription
+            && state != SubscriptionState::Confirmed
+        {
+            if !context.is_stalled(satellite) {
+                self.subscribe_at = now + CONFIRMATION_TIMEOUT;
+                return;
+            }
+            self.failed_satellites.push(satellite);
+        }
+        self.subscribe(key, keys, context);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Streams {
+    /// By the key that the application's handle knows.
+    streams: FxHashMap<u64, Stream>,
+    keys: KeyIndex,
+    /// At or before the earliest timeout of a stream.
+    scan_at: MonotonicTime,
+}
+
+impl Streams {
+    pub(super) fn open_stream<N: Network>(
+        &mut self,
+        key: u64,
+        mut stream: Stream,
+        context: &mut Context<N>,
+    ) {
+        stream.subscribe(key, &mut self.keys, context);
+        self.scan_at = self.scan_at.min(stream.get_timeout());
+        self.streams.insert(key, stream);
+    }
+
+    pub(super) fn close_stream<N: Network>(&mut self, key: u64, context: &mut Context<N>) {
+        if let Some(mut stream) = self.streams.remove(&key) {
+            stream.unsubscribe(&mut self.keys, context);
+        }
+    }
+
+    pub(super) fn handle_batch<N: Network>(
+        &mut self,
+        id: u64,
+        batch: EventBatch,
+        context: &mut Context<N>,
+    ) {
+        let Some(stream) = self.keys.get(&id).and_then(|key| self.streams.get_mut(key)) else {
+            return;
+        };
+        let is_expected_by_reader = stream.is_opening() || !batch.events.is_empty();
+        stream.confirm_subscription(context);
+        stream.cursor = Some(batch.cursor);
+        if is_expected_by_reader && !stream.try_deliver(Ok(batch), context.now.monotonic) {
+            stream.unsubscribe(&mut self.keys, context);
+        }
+        self.scan_at = self.scan_at.min(stream.get_timeout());
+    }
+
+    pub(super) fn handle_error<N: Network>(
+        &mut self,
+        id: u64,
+        error: Error,
+        context: &mut Context<N>,
+    ) {
+        let Some(&key) = self.keys.get(&id) else { return };
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        if !error.code.is_retryable() || error.code == ErrorCode::RateLimited && stream.is_opening()
+        {
+            return self.fail_stream(key, error, context);
+        }
+        let now = context.now.monotonic;
+        let stalled = stream.get_satellite().filter(|satellite| context.is_stalled(*satellite));
+        stream.failed_satellites.extend(stalled);
+        stream.unsubscribe(&mut self.keys, context);
+        let elapsed = now - *stream.failing_since.get_or_insert(now);
+        stream.subscribe_at = now + backoff::compute_delay(&error, elapsed, &mut context.rng);
+        self.scan_at = self.scan_at.min(stream.get_timeout());
+    }
+
+    pub(super) fn handle_connected<N: Network>(
+        &mut self,
+        satellite: SatelliteId,
+        context: &mut Context<N>,
+    ) {
+        for stream in self.streams.values_mut() {
+            if stream.get_satellite() == Some(satellite) {
+                stream.transmit_subscription(context);
+            }
+        }
+    }
+
+    pub(super) fn handle_disconnected<N>(
+        &mut self,
+        satellite: SatelliteId,
+        context: &mut Context<N>,
+    ) {
+        for stream in self.streams.values_mut() {
+            if stream.get_satellite() == Some(satellite) {
+                stream.take_subscription(&mut self.keys);
+                stream.schedule_move(FAILOVER_SPREAD, context);
+            }
+        }
+        self.scan_at = context.now.monotonic;
+    }
+
+    pub(super) fn handle_route_change<N>(&mut self, context: &mut Context<N>) {
+        self.streams.values_mut().for_each(|stream| stream.follow_route(context));
+        self.scan_at = context.now.monotonic;
+    }
+
+    /// Fails, moves and resumes the streams that are due. Returns when to do that again.
+    pub(super) fn run_timers<N: Network>(&mut self, context: &mut Context<N>) -> MonotonicTime {
+        let now = context.now.monotonic;
+        if now < self.scan_at {
+            return self.scan_at;
+        }
+        let mut expired_keys = Vec::new();
+        for (&key, stream) in &mut self.streams {
+            if stream.open_deadline.is_some_and(|deadline| now >= deadline) {
+                expired_keys.push(key);
+            } else if now >= stream.subscribe_at {
+                stream.handle_timeout(key, &mut self.keys, context);
+            }
+        }
+        for key in expired_keys {
+            let detail = "no satellite opened the event stream within the timeout";
+            self.fail_stream(key, Error::new(ErrorCode::Unavailable, detail), context);
+        }
+        let timeout = self.streams.values().map(Stream::get_timeout).min();
+        self.scan_at = timeout.unwrap_or(NEVER).max(now + MIN_SCAN_INTERVAL);
+        self.scan_at
+    }
+
+    fn fail_stream<N: Network>(&mut self, key: u64, error: Error, context: &mut Context<N>) {
+        if let Some(stream) = self.streams.get(&key) {
+            // A new sender has a slot of its own, even if the buffer is full.
+            stream.batches.clone().try_send(Err(error)).ok();
+        }
+        self.close_stream(key, context);
+    }
+}

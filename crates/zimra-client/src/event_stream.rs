@@ -1,0 +1,72 @@
+//! [`EventStream`]: the reading end of a session's live events.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use futures::channel::mpsc::Receiver;
+use futures::{Stream, StreamExt};
+use zimra_protocol::api::Event;
+use zimra_protocol::{Cursor, Error};
+
+use crate::Client;
+use crate::client::create_shutdown_error;
+use crate::dispatcher::{Command, EventBatch};
+
+/// A session's events, in order per conversation, without gaps or duplicates.
+///
+/// The stream continues across changes of satellite and outages of any length. If its reader falls
+/// behind, it pauses and later resumes from its cursor. An error, such as a revoked token, is the
+/// last item.
+pub struct EventStream {
+    batches: Receiver<Result<EventBatch, Error>>,
+    events: std::vec::IntoIter<Event>,
+    cursor: Option<Cursor>,
+    client: Client,
+    key: u64,
+}
+
+impl EventStream {
+    /// Waits for the first batch, which confirms that the stream is open.
+    pub(crate) async fn open(
+        client: Client,
+        key: u64,
+        batches: Receiver<Result<EventBatch, Error>>,
+    ) -> Result<Self, Error> {
+        // Built before waiting, so that cancellation closes the stream.
+        let mut stream =
+            Self { batches, events: Vec::new().into_iter(), cursor: None, client, key };
+        let batch = stream.batches.next().await.ok_or_else(create_shutdown_error)??;
+        stream.cursor = batch.events.is_empty().then_some(batch.cursor);
+        stream.events = batch.events.into_iter();
+        Ok(stream)
+    }
+
+    /// Returns the cursor that resumes after the events read so far. It is `None` only if the
+    /// stream opened with events and none has been read.
+    pub fn get_cursor(&self) -> Option<Cursor> {
+        self.cursor
+    }
+}
+
+impl Stream for EventStream {
+    type Item = Result<Event, Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        loop {
+            if let Some(event) = self.events.next() {
+                self.cursor = Some(event.cursor);
+                return Poll::Ready(Some(Ok(event)));
+            }
+            match ready!(self.batches.poll_next_unpin(context)?) {
+                Some(batch) => self.events = batch.events.into_iter(),
+                None => return Poll::Ready(None),
+            }
+        }
+    }
+}
+
+impl Drop for EventStream {
+    fn drop(&mut self) {
+        self.client.send_command(Command::CloseStream { key: self.key });
+    }
+}

@@ -1,0 +1,36 @@
+//! The Rust client of Zimra.
+//!
+//! - A [`Cluster`] holds what all clients of a process share: the schedule and the credential.
+//! - A [`Client`] serves one ground location. It follows the satellites that pass over it, retries
+//!   requests with the same idempotency key, and leaves a satellite that has failed.
+//! - A [`Session`] is a client with a token, and has a method for every operation. Any number of
+//!   sessions share their client's connection.
+//! - An [`EventStream`] delivers a session's events, without gaps or duplicates.
+//!
+//! `examples/chat.rs` is a complete program.
+
+mod client;
+mod cluster;
+mod dispatcher;
+mod driver;
+mod event_stream;
+mod response;
+mod session;
+mod status;
+
+pub use client::Client;
+pub use cluster::{Cluster, OpenError};
+pub use event_stream::EventStream;
+pub use response::{Acknowledged, FromResponse, MessagePage};
+pub use session::Session;
+pub use status::{ChangeCause, RetryTrace, SatelliteChange, Statistics};
+pub use zimra_orbit::Location;
+pub use zimra_protocol::{
+    AccountId, ConversationId, Cursor, Error, ErrorCode, IdempotencyKey, PostId, SessionId, Token,
+    api,
+};
+
+/// Generates a UUIDv7 key that is greater than all that this process generated before.
+pub fn generate_key() -> IdempotencyKey {
+    IdempotencyKey::TimeOrdered(uuid::Uuid::now_v7().into_bytes())
+}

@@ -1,0 +1,308 @@
+//! [`Session`]: a typed method for every operation that needs a token.
+
+use zimra_protocol::api::{
+    AccountRequest, AccountSummary, Conversation, ConversationRequest, Message, MessageRange,
+    Operation, Page, PageQuery, Password, Post, PostRequest, Profile, Request, Role, SessionInfo,
+    SyncPage, SyncPosition,
+};
+use zimra_protocol::{
+    AccountId, ConversationId, Cursor, Error, IdempotencyKey, PostId, SessionId, Token,
+};
+
+use crate::{Acknowledged, Client, EventStream, FromResponse, MessagePage};
+
+/// One signed-in device. Every method retries and fails as [`Client::execute`] does.
+///
+/// A method that creates something takes a `key`. `None` generates one, which covers the retries of
+/// that call. To repeat a call after `outcome_unknown` or a restart, store a key from
+/// [`generate_key`](crate::generate_key) and pass it each time.
+#[derive(Clone)]
+pub struct Session {
+    client: Client,
+    token: Token,
+}
+
+impl Session {
+    pub(crate) fn new(client: Client, token: Token) -> Self {
+        Self { client, token }
+    }
+
+    /// Returns the session's token.
+    pub fn get_token(&self) -> Token {
+        self.token
+    }
+
+    /// Returns the client that carries the session.
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Opens the account's event stream at its current end, or after `since`, which is the cursor
+    /// of an event or the `since_cursor` of the conversation list.
+    pub async fn subscribe(&self, since: Option<Cursor>) -> Result<EventStream, Error> {
+        self.client.subscribe(self.token, since).await
+    }
+
+    async fn execute<T: FromResponse>(
+        &self,
+        operation: Operation,
+        idempotency_key: Option<IdempotencyKey>,
+    ) -> Result<T, Error> {
+        let request = Request { token: Some(self.token), idempotency_key, operation };
+        T::from_response(self.client.execute(request).await?)
+    }
+}
+
+/// Accounts and devices.
+impl Session {
+    /// Lists the account's signed-in devices.
+    pub async fn list_sessions(&self) -> Result<Vec<SessionInfo>, Error> {
+        let request = AccountRequest::ListSessions;
+        self.execute(Operation::Account(request), None).await
+    }
+
+    /// Signs a device out and closes its event streams.
+    pub async fn revoke_session(&self, session_id: SessionId) -> Result<(), Error> {
+        let request = AccountRequest::RevokeSession { session_id };
+        self.execute(Operation::Account(request), None).await
+    }
+
+    /// Returns the profile of this session's account.
+    pub async fn get_own_profile(&self) -> Result<Profile, Error> {
+        let request = AccountRequest::GetProfile { account_id: None };
+        self.execute(Operation::Account(request), None).await
+    }
+
+    /// Returns the profile of an account.
+    pub async fn get_profile(&self, account_id: AccountId) -> Result<Profile, Error> {
+        let request = AccountRequest::GetProfile { account_id: Some(account_id) };
+        self.execute(Operation::Account(request), None).await
+    }
+
+    /// Returns the profile of the account that has `handle`, in any letter case.
+    pub async fn look_up_handle(&self, handle: &str) -> Result<Profile, Error> {
+        let request = AccountRequest::LookUpHandle { handle: handle.to_owned() };
+        self.execute(Operation::Account(request), None).await
+    }
+
+    /// Changes the fields that are given.
+    pub async fn update_profile(
+        &self,
+        display_name: Option<String>,
+        bio: Option<String>,
+    ) -> Result<Profile, Error> {
+        let request = AccountRequest::UpdateProfile { display_name, bio };
+        self.execute(Operation::Account(request), None).await
+    }
+
+    /// Changes the password and revokes the account's other sessions.
+    pub async fn change_password(
+        &self,
+        current_password: &str,
+        password: &str,
+    ) -> Result<(), Error> {
+        let request = AccountRequest::ChangePassword {
+            current_password: Password(current_password.to_owned()),
+            password: Password(password.to_owned()),
+        };
+        self.execute(Operation::Account(request), None).await
+    }
+}
+
+/// Posts and the social graph.
+impl Session {
+    /// Returns a page of the account's own and followed posts, newest first.
+    pub async fn get_feed(
+        &self,
+        position: SyncPosition,
+        limit: u32,
+    ) -> Result<SyncPage<Post>, Error> {
+        let request = PostRequest::GetFeed { position, limit };
+        self.execute(Operation::Post(request), None).await
+    }
+
+    /// Publishes a post.
+    pub async fn create_post(
+        &self,
+        text: impl Into<String>,
+        reply_to: Option<PostId>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Acknowledged<Post>, Error> {
+        let request = PostRequest::CreatePost { text: text.into(), reply_to };
+        self.execute(Operation::Post(request), key).await
+    }
+
+    /// Returns a post.
+    pub async fn get_post(&self, post_id: PostId) -> Result<Post, Error> {
+        let request = PostRequest::GetPost { post_id };
+        self.execute(Operation::Post(request), None).await
+    }
+
+    /// Deletes one of the account's posts.
+    pub async fn delete_post(&self, post_id: PostId) -> Result<(), Error> {
+        let request = PostRequest::DeletePost { post_id };
+        self.execute(Operation::Post(request), None).await
+    }
+
+    /// Lists the replies to a post, oldest first.
+    pub async fn list_replies(
+        &self,
+        post_id: PostId,
+        page: PageQuery,
+    ) -> Result<Page<Post>, Error> {
+        let request = PostRequest::ListReplies { post_id, page };
+        self.execute(Operation::Post(request), None).await
+    }
+
+    /// Lists the posts of `account_id`, by default this session's account, newest first.
+    pub async fn list_posts(
+        &self,
+        account_id: Option<AccountId>,
+        page: PageQuery,
+    ) -> Result<Page<Post>, Error> {
+        let request = PostRequest::ListPosts { account_id, page };
+        self.execute(Operation::Post(request), None).await
+    }
+
+    /// Follows or unfollows an account.
+    pub async fn set_following(
+        &self,
+        account_id: AccountId,
+        is_following: bool,
+    ) -> Result<(), Error> {
+        let request = PostRequest::SetFollowing { account_id, is_following };
+        self.execute(Operation::Post(request), None).await
+    }
+
+    /// Lists the accounts that the account follows.
+    pub async fn list_following(&self, page: PageQuery) -> Result<Page<AccountSummary>, Error> {
+        let request = PostRequest::ListFollowing { page };
+        self.execute(Operation::Post(request), None).await
+    }
+
+    /// Blocks or unblocks an account.
+    pub async fn set_blocked(&self, account_id: AccountId, is_blocked: bool) -> Result<(), Error> {
+        let request = PostRequest::SetBlocked { account_id, is_blocked };
+        self.execute(Operation::Post(request), None).await
+    }
+
+    /// Lists the accounts that the account blocks.
+    pub async fn list_blocks(&self, page: PageQuery) -> Result<Page<AccountSummary>, Error> {
+        let request = PostRequest::ListBlocks { page };
+        self.execute(Operation::Post(request), None).await
+    }
+}
+
+/// Conversations.
+impl Session {
+    /// Returns the direct conversation with `peer`, and creates it if necessary.
+    pub async fn open_direct_conversation(&self, peer: AccountId) -> Result<Conversation, Error> {
+        let request =
+            ConversationRequest::CreateConversation { member_ids: vec![peer], title: None };
+        self.execute(Operation::Conversation(request), None).await
+    }
+
+    /// Creates a group of `member_ids` and this session's account, which is its admin.
+    pub async fn create_group(
+        &self,
+        member_ids: Vec<AccountId>,
+        title: impl Into<String>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Conversation, Error> {
+        let request =
+            ConversationRequest::CreateConversation { member_ids, title: Some(title.into()) };
+        self.execute(Operation::Conversation(request), key).await
+    }
+
+    /// Lists the account's conversations, most recent first.
+    pub async fn list_conversations(
+        &self,
+        position: SyncPosition,
+        limit: u32,
+    ) -> Result<SyncPage<Conversation>, Error> {
+        let request = ConversationRequest::ListConversations { position, limit };
+        self.execute(Operation::Conversation(request), None).await
+    }
+
+    /// Returns a conversation with its members.
+    pub async fn get_conversation(
+        &self,
+        conversation_id: ConversationId,
+    ) -> Result<Conversation, Error> {
+        let request = ConversationRequest::GetConversation { conversation_id };
+        self.execute(Operation::Conversation(request), None).await
+    }
+
+    /// Changes a group's title.
+    pub async fn set_title(
+        &self,
+        conversation_id: ConversationId,
+        title: impl Into<String>,
+    ) -> Result<Conversation, Error> {
+        let request = ConversationRequest::SetTitle { conversation_id, title: title.into() };
+        self.execute(Operation::Conversation(request), None).await
+    }
+
+    /// Appends a message to a conversation.
+    pub async fn send_message(
+        &self,
+        conversation_id: ConversationId,
+        text: impl Into<String>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Acknowledged<Message>, Error> {
+        let request = ConversationRequest::SendMessage { conversation_id, text: text.into() };
+        self.execute(Operation::Conversation(request), key).await
+    }
+
+    /// Lists messages, oldest first.
+    pub async fn list_messages(
+        &self,
+        conversation_id: ConversationId,
+        range: MessageRange,
+        limit: u32,
+    ) -> Result<MessagePage, Error> {
+        let request = ConversationRequest::ListMessages { conversation_id, range, limit };
+        self.execute(Operation::Conversation(request), None).await
+    }
+
+    /// Replaces one of the account's messages with a tombstone.
+    pub async fn delete_message(
+        &self,
+        conversation_id: ConversationId,
+        sequence: u64,
+    ) -> Result<(), Error> {
+        let request = ConversationRequest::DeleteMessage { conversation_id, sequence };
+        self.execute(Operation::Conversation(request), None).await
+    }
+
+    /// Raises the account's read position to `sequence`.
+    pub async fn mark_read(
+        &self,
+        conversation_id: ConversationId,
+        sequence: u64,
+    ) -> Result<(), Error> {
+        let request = ConversationRequest::MarkRead { conversation_id, sequence };
+        self.execute(Operation::Conversation(request), None).await
+    }
+
+    /// Adds an account to a group, or changes a member's role if `role` is given.
+    pub async fn add_member(
+        &self,
+        conversation_id: ConversationId,
+        account_id: AccountId,
+        role: Option<Role>,
+    ) -> Result<(), Error> {
+        let request = ConversationRequest::AddMember { conversation_id, account_id, role };
+        self.execute(Operation::Conversation(request), None).await
+    }
+
+    /// Removes a member from a group. Members leave by removing themselves.
+    pub async fn remove_member(
+        &self,
+        conversation_id: ConversationId,
+        account_id: AccountId,
+    ) -> Result<(), Error> {
+        let request = ConversationRequest::RemoveMember { conversation_id, account_id };
+        self.execute(Operation::Conversation(request), None).await
+    }
+}

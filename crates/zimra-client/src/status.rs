@@ -1,0 +1,87 @@
+//! What a client reports about itself.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use zimra_protocol::{ErrorCode, SatelliteId, Timestamp};
+
+const MAX_RETAINED_CHANGES: usize = 1024;
+
+/// Counters since a client was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// Transmissions of a request after its first, including hedges.
+    pub retry_count: u64,
+    /// Attempts started on another satellite while an earlier one was unanswered.
+    pub hedge_count: u64,
+    /// Connections established.
+    pub connection_count: u64,
+    /// Changes of satellite, for any cause.
+    pub satellite_change_count: u64,
+    /// Changes of satellite whose cause is [`ChangeCause::Failover`].
+    pub failover_count: u64,
+}
+
+/// The retries of one request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RetryTrace {
+    /// Transmissions after the first, including hedges.
+    pub retry_count: u32,
+    /// The retry signals that satellites sent.
+    pub signal_count: u32,
+    /// The code of the first retry signal, and how long after the request's start it arrived.
+    pub first_signal: Option<(ErrorCode, Duration)>,
+}
+
+/// A change of the satellite that receives a client's new requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SatelliteChange {
+    /// The wall time of the change.
+    pub time: Timestamp,
+    /// The previous satellite.
+    pub from: SatelliteId,
+    /// The new satellite.
+    pub to: SatelliteId,
+    /// Why the client changed.
+    pub cause: ChangeCause,
+}
+
+/// Why a client changed its satellite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeCause {
+    /// A tenure started, or the scheduled owner recovered.
+    Schedule,
+    /// The scheduled owner is suspected of having failed.
+    Failover,
+}
+
+/// Written by a client's task and read by its handles. A request that succeeds on its first attempt
+/// does not lock it.
+#[derive(Clone, Default)]
+pub(crate) struct SharedStatus(Arc<Mutex<Status>>);
+
+impl SharedStatus {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Status> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Status {
+    pub(crate) statistics: Statistics,
+    pub(crate) changes: VecDeque<SatelliteChange>,
+    pub(crate) is_connected: bool,
+    pub(crate) connection_error: Option<String>,
+}
+
+impl Status {
+    pub(crate) fn record_change(&mut self, change: SatelliteChange) {
+        self.statistics.satellite_change_count += 1;
+        self.statistics.failover_count += u64::from(change.cause == ChangeCause::Failover);
+        if self.changes.len() == MAX_RETAINED_CHANGES {
+            self.changes.pop_front();
+        }
+        self.changes.push_back(change);
+    }
+}
