@@ -1,0 +1,37 @@
+//! The contract between the archive and the ordered store that holds it on disk.
+
+use std::ops::ControlFlow;
+
+/// A failed operation of a [`KeyValueStore`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The store's files are corrupt, and it stays unusable until [`KeyValueStore::reset`].
+    #[error("the store is corrupt: {0}")]
+    Corrupt(String),
+    /// The operation failed, for example on a full disk, and may succeed later.
+    #[error("the store is unavailable: {0}")]
+    Unavailable(String),
+}
+
+/// Receives the key and value of each entry of a range, and may end the scan.
+pub type EntryVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// A durable map from bytes to bytes, in lexicographic key order. Every method blocks.
+pub trait KeyValueStore: Send + Sync {
+    /// Returns the value of `key`.
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// Visits the entries whose keys are in `first..=last`, in ascending order.
+    fn scan_range(
+        &self,
+        first: &[u8],
+        last: &[u8],
+        visit: &mut EntryVisitor<'_>,
+    ) -> Result<(), StoreError>;
+
+    /// Writes all `entries`, whose keys are distinct, atomically, and returns once they are synced.
+    fn write_batch(&self, entries: Vec<(Vec<u8>, Vec<u8>)>) -> Result<(), StoreError>;
+
+    /// Replaces a corrupt store with an empty one.
+    fn reset(&self) -> Result<(), StoreError>;
+}

@@ -1,0 +1,43 @@
+//! The calls between services: one variant for each module.
+#![expect(missing_docs, reason = "the modules describe their calls")]
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::import::ImportBatch;
+
+use crate::{accounts, archive, messaging, outbox, publishing};
+
+/// A call to the holder of a cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CellCall {
+    Accounts(accounts::CellCall),
+    Messaging(messaging::CellCall),
+    Publishing(publishing::CellCall),
+    Outbox(outbox::CellCall),
+    Import(ImportBatch),
+}
+
+/// The reply to a [`CellCall`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CellReply {
+    Accounts(accounts::CellReply),
+    Messaging(messaging::CellReply),
+    Publishing(publishing::CellReply),
+    Outbox(outbox::CellReply),
+    Imported,
+}
+
+/// A call to one worker of one satellite.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WorkerCall {
+    Publishing(publishing::WorkerCall),
+    Outbox(outbox::WorkerCall),
+    Archive(archive::WorkerCall),
+}
+
+/// The reply to a [`WorkerCall`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WorkerReply {
+    Publishing(publishing::WorkerReply),
+    Outbox(outbox::WorkerReply),
+    Archive(archive::WorkerReply),
+}

@@ -1,0 +1,166 @@
+//! The entry points that the node core calls, each of which dispatches to the modules.
+
+use std::time::Duration;
+
+use zimra_protocol::admin::AccountSelector;
+use zimra_protocol::api::{Event, Operation, Request, Response};
+use zimra_protocol::import::ImportBatch;
+use zimra_protocol::{CellId, Cursor, Error, MonotonicTime, Priority, SatelliteId, Token};
+use zimra_social::{Effect, Effects};
+
+use crate::{CallOptions, CellCall, CellReply, Service, WorkerCall, WorkerReply};
+use crate::{accounts, archive, messaging, outbox, publishing};
+
+const IMPORT_OPTIONS: CallOptions = CallOptions {
+    timeout: Duration::from_secs(10),
+    priority: Priority::Bulk,
+    handler_time: Duration::from_secs(2),
+};
+
+impl Service {
+    /// Returns the home cell of the request's token. Sign-up and sign-in have none, and run on the
+    /// access satellite.
+    pub fn find_home_cell(&self, request: &Request) -> Result<Option<CellId>, Error> {
+        accounts::find_home_cell(self, request)
+    }
+
+    /// Answers a feed load synchronously if its home cell is readable and all bodies are cached.
+    pub fn try_handle_request(&self, request: &Request) -> Option<Response> {
+        publishing::try_handle_request(self, request)
+    }
+
+    /// Answers a request on the holder of its home cell. `terminal` identifies the sender for
+    /// throttling.
+    pub async fn handle_request(
+        &self,
+        request: &Request,
+        terminal: u64,
+    ) -> Result<Response, Error> {
+        match &request.operation {
+            Operation::Account(operation) => {
+                accounts::handle_request(self, request, operation, terminal).await
+            }
+            Operation::Post(operation) => {
+                publishing::handle_request(self, request, operation).await
+            }
+            Operation::Conversation(operation) => {
+                messaging::handle_request(self, request, operation).await
+            }
+        }
+    }
+
+    /// Passes the events after `since` to `send`, on the access satellite, until an error occurs.
+    pub async fn stream_events(
+        &self,
+        token: Token,
+        since: Option<Cursor>,
+        send: impl Fn(Vec<Event>, Cursor),
+    ) -> Error {
+        messaging::stream_events(self, token, since, send).await
+    }
+
+    /// Answers a call on the holder of `cell`.
+    pub async fn handle_cell_call(
+        &self,
+        cell: CellId,
+        call: &CellCall,
+    ) -> Result<CellReply, Error> {
+        match call {
+            CellCall::Accounts(call) => {
+                accounts::handle_cell_call(self, cell, call).await.map(CellReply::Accounts)
+            }
+            CellCall::Messaging(call) => {
+                messaging::handle_cell_call(self, cell, call).await.map(CellReply::Messaging)
+            }
+            CellCall::Publishing(call) => {
+                publishing::handle_cell_call(self, cell, call).await.map(CellReply::Publishing)
+            }
+            CellCall::Outbox(call) => {
+                outbox::handle_cell_call(self, cell, call).await.map(CellReply::Outbox)
+            }
+            CellCall::Import(batch) => {
+                self.propose_command(cell, batch.clone()).await.map(|()| CellReply::Imported)
+            }
+        }
+    }
+
+    /// Answers a call to this worker.
+    pub async fn handle_worker_call(&self, call: &WorkerCall) -> Result<WorkerReply, Error> {
+        match call {
+            WorkerCall::Publishing(call) => {
+                publishing::handle_worker_call(self, call).await.map(WorkerReply::Publishing)
+            }
+            WorkerCall::Outbox(call) => {
+                outbox::handle_worker_call(self, call).await.map(WorkerReply::Outbox)
+            }
+            WorkerCall::Archive(call) => {
+                archive::handle_worker_call(self, call).await.map(WorkerReply::Archive)
+            }
+        }
+    }
+
+    /// Imports `batch` into `cell`, and creates the cell if necessary. It runs on any worker.
+    pub async fn import_batch(&self, cell: CellId, batch: ImportBatch) -> Result<(), Error> {
+        self.host.create_cell(cell).await?;
+        self.host.call_cell(cell, CellCall::Import(batch), IMPORT_OPTIONS).await.map(drop)
+    }
+
+    /// Suspends or reinstates an account. It runs on any worker.
+    pub async fn suspend_account(
+        &self,
+        account: AccountSelector,
+        is_suspended: bool,
+    ) -> Result<(), Error> {
+        accounts::suspend_account(self, account, is_suspended).await
+    }
+
+    /// Acts on a command that was applied while this worker holds `cell`. The core calls it before
+    /// the proposer's future resolves.
+    pub fn handle_effects(&self, cell: CellId, effects: Effects) {
+        for effect in effects {
+            match effect {
+                Effect::Accounts(effect) => accounts::handle_effect(self, cell, effect),
+                Effect::Messaging(effect) => messaging::handle_effect(self, cell, effect),
+                Effect::Publishing(effect) => publishing::handle_effect(self, cell, effect),
+                Effect::Outbox(class) => outbox::handle_new_entries(self, cell, class),
+            }
+        }
+    }
+
+    /// Starts the background work of `cell` at the first readable moment of a lease.
+    pub fn handle_lease_acquired(&self, cell: CellId) {
+        outbox::handle_lease_acquired(self, cell);
+        archive::handle_lease_acquired(self, cell);
+    }
+
+    /// Drops the volatile state of `cell`. A planned handoff has a `successor`.
+    pub fn handle_lease_released(&self, cell: CellId, successor: Option<SatelliteId>) {
+        accounts::handle_lease_released(self, cell);
+        messaging::handle_lease_released(self, cell);
+        publishing::handle_lease_released(self, cell, successor);
+        outbox::handle_lease_released(self, cell);
+        archive::handle_lease_released(self, cell);
+    }
+
+    /// Prepares for handing `cell` to `successor` at the time `at`.
+    pub fn prepare_handoff(&self, cell: CellId, successor: SatelliteId, at: MonotonicTime) {
+        publishing::prepare_handoff(self, cell, successor, at);
+        outbox::prepare_handoff(self, cell);
+    }
+
+    /// Returns how long the oldest failed delivery of `cell` has been waiting.
+    pub fn get_outbox_age(&self, cell: CellId) -> Duration {
+        outbox::get_backlog_age(self, cell)
+    }
+
+    /// Returns this worker's metrics. A counter's name ends in `_total`.
+    pub fn list_metrics(&self) -> Vec<(&'static str, u64)> {
+        [
+            messaging::list_metrics(self),
+            publishing::list_metrics(self),
+            outbox::list_metrics(self),
+            archive::list_metrics(self),
+        ]
+        .concat()
+    }
+}

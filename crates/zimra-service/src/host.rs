@@ -1,0 +1,112 @@
+//! [`Host`]: what the node core provides to request handlers.
+
+use std::any::Any;
+use std::cell::Ref;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use zimra_protocol::api::Receipt;
+use zimra_protocol::{
+    AccountKey, CellId, Error, JobPool, MonotonicTime, Now, Priority, SatelliteId, WorkerAddress,
+};
+use zimra_social::{CellState, Command, Outcome};
+
+use crate::{CellCall, CellReply, WorkerCall, WorkerReply};
+
+/// The result of a blocking job.
+pub type JobOutput = Box<dyn Any + Send>;
+
+/// One worker's clock, replicas, network and single-threaded executor.
+pub trait Host {
+    /// Returns the time of the current turn.
+    fn get_time(&self) -> Now;
+
+    /// Fills `buffer` from a cryptographically secure generator.
+    fn fill_random(&self, buffer: &mut [u8]);
+
+    /// Returns committed state under a valid read lease, or `NotHolder`, which may be brief. The
+    /// `Ref` may be held while calling any method of the host, but not across an `await`.
+    fn read_cell(&self, cell: CellId) -> Result<Ref<'_, CellState>, Error>;
+
+    /// Returns the committed state of any local replica, which may be stale.
+    fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>>;
+
+    /// Queues `command` in call order, even if the future is dropped, and resolves once it is
+    /// applied. After `NotHolder` it may or may not be applied; after `Overloaded` it is not.
+    fn propose(
+        &self,
+        cell: CellId,
+        command: &Command,
+    ) -> LocalBoxFuture<'static, Result<(Outcome, Receipt), Error>>;
+
+    /// Runs [`crate::Service::handle_cell_call`] at least once on the holder of `cell`, following
+    /// handoffs and failovers. It fails with `OutcomeUnknown` after `options.timeout`.
+    fn call_cell(
+        &self,
+        cell: CellId,
+        call: CellCall,
+        options: CallOptions,
+    ) -> LocalBoxFuture<'static, Result<CellReply, Error>>;
+
+    /// Sends `call` once to [`crate::Service::handle_worker_call`] on the worker `to`. It fails
+    /// with `OutcomeUnknown` after `options.timeout`.
+    fn call_worker(
+        &self,
+        to: WorkerAddress,
+        call: WorkerCall,
+        options: CallOptions,
+    ) -> LocalBoxFuture<'static, Result<WorkerReply, Error>>;
+
+    /// Returns the probable holder of `cell`, avoiding satellites that recently timed out.
+    fn locate_cell(&self, cell: CellId) -> SatelliteId;
+
+    /// Creates `cell` unless it exists, and resolves once it is active.
+    fn create_cell(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
+
+    /// Assigns a normalized `handle` to `account` unless it is taken, and returns its owner.
+    fn claim_handle(
+        &self,
+        handle: &str,
+        account: AccountKey,
+    ) -> LocalBoxFuture<'static, Result<AccountKey, Error>>;
+
+    /// Returns the owner of a normalized `handle`.
+    fn look_up_handle(
+        &self,
+        handle: &str,
+    ) -> LocalBoxFuture<'static, Result<Option<AccountKey>, Error>>;
+
+    /// Resolves at `deadline`, or in the next turn if that has passed.
+    fn sleep_until(&self, deadline: MonotonicTime) -> LocalBoxFuture<'static, ()>;
+
+    /// Runs `task` on this worker. It is first polled after the caller returns or yields.
+    fn spawn_task(&self, task: LocalBoxFuture<'static, ()>);
+
+    /// Runs blocking `work` on a thread of `pool`. It fails with `Overloaded` if the queue is full.
+    fn run_job(
+        &self,
+        pool: JobPool,
+        work: Box<dyn FnOnce() -> JobOutput + Send>,
+    ) -> LocalBoxFuture<'static, Result<JobOutput, Error>>;
+}
+
+/// How a call is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallOptions {
+    /// The time after which the call fails.
+    pub timeout: Duration,
+    /// The class of the call's frames.
+    pub priority: Priority,
+    /// How long the handler may wait, as in a long poll, before the call counts as lost.
+    pub handler_time: Duration,
+}
+
+impl Default for CallOptions {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_millis(1700),
+            priority: Priority::Interactive,
+            handler_time: Duration::ZERO,
+        }
+    }
+}

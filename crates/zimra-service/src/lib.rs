@@ -1,0 +1,26 @@
+//! The request handlers of a satellite, as async functions without I/O.
+//!
+//! - [`Service`] is the entry point, one for each worker. [`SharedState`] is what the workers of a
+//!   satellite share.
+//! - [`Host`] is all that a handler can do: read and propose to local cells, and send a
+//!   [`CellCall`] or [`WorkerCall`]. The node core implements it.
+//! - The modules `accounts`, `messaging` and `publishing` implement the API. `outbox` delivers
+//!   notices between cells, and `archive` stores old records.
+//!
+//! The core runs a request again on the next holder after a lease change, so every handler is
+//! idempotent.
+
+mod accounts;
+mod archive;
+mod calls;
+mod dispatch;
+mod host;
+mod messaging;
+mod outbox;
+mod publishing;
+mod records;
+mod service;
+
+pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
+pub use host::{CallOptions, Host, JobOutput};
+pub use service::{Service, SharedState};

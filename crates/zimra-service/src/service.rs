@@ -1,0 +1,163 @@
+//! [`Service`]: the state that handlers share, and typed wrappers of the [`Host`] methods.
+
+use std::ops::Deref;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use zimra_config::ClusterConfig;
+use zimra_orbit::Schedule;
+use zimra_protocol::api::Receipt;
+use zimra_protocol::{CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, WorkerAddress};
+use zimra_social::{Command, Outcome, TypedRequest};
+
+use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
+use crate::{accounts, archive, messaging, outbox, publishing};
+
+/// The state that all workers of one satellite share.
+#[derive(Clone)]
+pub struct SharedState {
+    pub(crate) cipher: IdCipher,
+    pub(crate) publishing: Arc<publishing::SatelliteState>,
+    pub(crate) archive: Arc<archive::Holder>,
+}
+
+impl SharedState {
+    /// Creates the state from the cluster's secret `id_key` and the satellite's `archive` store.
+    pub fn new(cluster: &ClusterConfig, id_key: [u8; 16], archive: Arc<dyn KeyValueStore>) -> Self {
+        Self {
+            cipher: IdCipher::new(id_key),
+            publishing: Arc::new(publishing::SatelliteState::new(cluster)),
+            archive: Arc::new(archive::Holder::new(archive)),
+        }
+    }
+}
+
+/// The request handlers of one worker. Clones share their state.
+#[derive(Clone)]
+pub struct Service(Rc<ServiceState>);
+
+/// The fields of a [`Service`]. All of them are volatile.
+pub struct ServiceState {
+    pub(crate) host: Rc<dyn Host>,
+    pub(crate) address: WorkerAddress,
+    pub(crate) cluster: Arc<ClusterConfig>,
+    pub(crate) schedule: Arc<Schedule>,
+    pub(crate) shared: SharedState,
+    pub(crate) accounts: accounts::WorkerState,
+    pub(crate) messaging: messaging::WorkerState,
+    pub(crate) publishing: publishing::WorkerState,
+    pub(crate) outbox: outbox::WorkerState,
+    pub(crate) archive: archive::WorkerState,
+}
+
+impl Deref for Service {
+    type Target = ServiceState;
+
+    fn deref(&self) -> &ServiceState {
+        &self.0
+    }
+}
+
+impl Service {
+    /// Creates the service of the worker at `address`. It calls no method of `host`.
+    pub fn new(
+        host: Rc<dyn Host>,
+        address: WorkerAddress,
+        cluster: Arc<ClusterConfig>,
+        schedule: Arc<Schedule>,
+        shared: SharedState,
+    ) -> Self {
+        Self(Rc::new(ServiceState {
+            host,
+            address,
+            cluster,
+            schedule,
+            shared,
+            accounts: accounts::WorkerState::default(),
+            messaging: messaging::WorkerState::default(),
+            publishing: publishing::WorkerState::default(),
+            outbox: outbox::WorkerState::default(),
+            archive: archive::WorkerState::default(),
+        }))
+    }
+
+    /// Proposes `command` at once, and resolves to its output. A refusal becomes the error.
+    pub(crate) fn propose_command<C: TypedRequest<Command, Outcome>>(
+        &self,
+        cell: CellId,
+        command: C,
+    ) -> impl Future<Output = Result<C::Output, Error>> + use<C> {
+        self.propose_with_receipt(cell, command).map_ok(|(output, _)| output)
+    }
+
+    /// Like [`Self::propose_command`], with a receipt if the cluster is emulated.
+    pub(crate) fn propose_with_receipt<C: TypedRequest<Command, Outcome>>(
+        &self,
+        cell: CellId,
+        command: C,
+    ) -> impl Future<Output = Result<(C::Output, Option<Receipt>), Error>> + use<C> {
+        let is_emulated = self.cluster.get_emulation().is_some();
+        self.host.propose(cell, &command.into()).map(move |result| match result? {
+            (Outcome::Refused(error), _) => Err(error),
+            (outcome, receipt) => {
+                Ok((require_output(C::extract_output(outcome))?, is_emulated.then_some(receipt)))
+            }
+        })
+    }
+
+    /// Calls the holder of `cell` with the default options.
+    pub(crate) fn call_cell<C: TypedRequest<CellCall, CellReply>>(
+        &self,
+        cell: CellId,
+        call: C,
+    ) -> impl Future<Output = Result<C::Output, Error>> + use<C> {
+        self.call_cell_with(cell, call, CallOptions::default())
+    }
+
+    pub(crate) fn call_cell_with<C: TypedRequest<CellCall, CellReply>>(
+        &self,
+        cell: CellId,
+        call: C,
+        options: CallOptions,
+    ) -> impl Future<Output = Result<C::Output, Error>> + use<C> {
+        let reply = self.host.call_cell(cell, call.into(), options);
+        reply.map(|reply| require_output(C::extract_output(reply?)))
+    }
+
+    pub(crate) fn call_worker<C: TypedRequest<WorkerCall, WorkerReply>>(
+        &self,
+        to: WorkerAddress,
+        call: C,
+        options: CallOptions,
+    ) -> impl Future<Output = Result<C::Output, Error>> + use<C> {
+        let reply = self.host.call_worker(to, call.into(), options);
+        reply.map(|reply| require_output(C::extract_output(reply?)))
+    }
+
+    pub(crate) async fn run_job<T: Send + 'static>(
+        &self,
+        pool: JobPool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let output = self.host.run_job(pool, Box::new(|| Box::new(work()))).await?;
+        require_output(output.downcast().ok().map(|output| *output))
+    }
+
+    pub(crate) fn sleep_for(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
+        self.host.sleep_until(self.host.get_time().monotonic + duration)
+    }
+
+    /// Runs `task` in the background with a clone of this service.
+    pub(crate) fn spawn_task(&self, task: impl AsyncFnOnce(Self) + 'static) {
+        let service = self.clone();
+        self.host.spawn_task(Box::pin(async move { task(service).await }));
+    }
+}
+
+fn require_output<T>(output: Option<T>) -> Result<T, Error> {
+    output
+        .ok_or_else(|| Error::new(ErrorCode::Internal, "the reply type does not match the request"))
+}

@@ -1,0 +1,47 @@
+//! Placeholder, to be replaced by the module's owner.
+#![allow(unused, missing_docs)]
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::Error;
+use zimra_protocol::import::ImportBatch;
+
+use crate::checkpoint::checkpoint_fields;
+use crate::outbox::DeliveryClass;
+use crate::{CellState, DenseTable, Effects, define_requests};
+
+#[derive(Default)]
+pub struct Accounts {
+    rows: DenseTable<u32>,
+}
+
+checkpoint_fields!(Accounts { rows });
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Example;
+
+define_requests! {
+    Accounts: Command -> Outcome {
+        Example -> u64,
+    }
+}
+
+#[derive(Debug)]
+pub enum Effect {}
+
+pub(crate) fn apply_command(
+    state: &mut CellState,
+    command: Command,
+    effects: &mut Effects,
+) -> Result<Outcome, Error> {
+    todo!()
+}
+
+pub(crate) fn import_batch(state: &mut CellState, batch: &ImportBatch) -> Result<(), Error> {
+    Ok(())
+}
+
+impl Accounts {
+    pub fn get_account_count(&self) -> u32 {
+        self.rows.len()
+    }
+}

@@ -1,0 +1,127 @@
+//! The checkpoint format.
+//!
+//! The state is a list of sections, usually tables, numbered in the order in which
+//! [`checkpoint_fields`] names them. A chunk is the format version followed by pairs of a section
+//! number and one entry. An entry is never split, so no single value may grow without bound.
+//! Equal states give equal chunks, whatever the layout of their pages.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use zimra_protocol::codec::{self, DecodeError};
+
+/// Changes with the list of sections and with the encoding of any entry.
+const FORMAT_VERSION: u8 = 1;
+const CHUNK_BYTES: usize = 64 * 1024;
+
+/// Appends a section's next entry to the buffer, or returns `false` if there is none.
+pub(crate) type Encoder = Box<dyn FnMut(&mut Vec<u8>) -> bool + Send>;
+
+/// A part of the state that is saved as a sequence of entries.
+///
+/// A type with a derived index implements it by encoding its table alone, and by updating the
+/// index in `load_entry`.
+pub(crate) trait Section {
+    /// Returns an encoder of the current entries, which later changes do not affect.
+    fn create_encoder(&self) -> Encoder;
+
+    /// Consumes one entry from the start of `input`.
+    fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError>;
+}
+
+/// A section, or a struct of sections. See [`checkpoint_fields`].
+pub(crate) trait Checkpoint {
+    fn collect_encoders(&self, encoders: &mut Vec<Encoder>);
+
+    fn collect_sections<'a>(&'a mut self, sections: &mut Vec<&'a mut dyn Section>);
+}
+
+impl<T: Section> Checkpoint for T {
+    fn collect_encoders(&self, encoders: &mut Vec<Encoder>) {
+        encoders.push(self.create_encoder());
+    }
+
+    fn collect_sections<'a>(&'a mut self, sections: &mut Vec<&'a mut dyn Section>) {
+        sections.push(self);
+    }
+}
+
+/// Implements [`Checkpoint`] for a struct by saving the named fields.
+macro_rules! checkpoint_fields {
+    ($type:ty { $($field:ident),+ $(,)? }) => {
+        impl $crate::checkpoint::Checkpoint for $type {
+            fn collect_encoders(&self, encoders: &mut Vec<$crate::checkpoint::Encoder>) {
+                $($crate::checkpoint::Checkpoint::collect_encoders(&self.$field, encoders);)+
+            }
+
+            fn collect_sections<'a>(
+                &'a mut self,
+                sections: &mut Vec<&'a mut dyn $crate::checkpoint::Section>,
+            ) {
+                $($crate::checkpoint::Checkpoint::collect_sections(&mut self.$field, sections);)+
+            }
+        }
+    };
+}
+pub(crate) use checkpoint_fields;
+
+/// A counter that starts at 0.
+impl Section for u64 {
+    fn create_encoder(&self) -> Encoder {
+        let mut remaining = (*self != 0).then_some(*self);
+        Box::new(move |buffer| {
+            remaining.take().inspect(|value| codec::encode_into(value, buffer)).is_some()
+        })
+    }
+
+    fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        *self = decode_entry(input)?;
+        Ok(())
+    }
+}
+
+/// Consumes one value from the start of `input`.
+pub(crate) fn decode_entry<T: DeserializeOwned>(input: &mut &[u8]) -> Result<T, DecodeError> {
+    let (value, remainder) =
+        postcard::take_from_bytes(input).map_err(|error| DecodeError(error.to_string()))?;
+    *input = remainder;
+    Ok(value)
+}
+
+/// Returns the lazily encoded chunks of `state`. There is at least one.
+pub(crate) fn take_checkpoint(state: &dyn Checkpoint) -> impl Iterator<Item = Bytes> + use<> {
+    let mut encoders = Vec::new();
+    state.collect_encoders(&mut encoders);
+    let mut encoders = (0..=u8::MAX).zip(encoders).peekable();
+    std::iter::from_fn(move || {
+        encoders.peek()?;
+        let mut chunk = vec![FORMAT_VERSION];
+        while chunk.len() < CHUNK_BYTES
+            && let Some((section_number, encode_next)) = encoders.peek_mut()
+        {
+            chunk.push(*section_number);
+            if !encode_next(&mut chunk) {
+                chunk.pop();
+                encoders.next();
+            }
+        }
+        Some(chunk.into_boxed_slice().into())
+    })
+}
+
+pub(crate) fn load_chunk(state: &mut dyn Checkpoint, mut chunk: &[u8]) -> Result<(), DecodeError> {
+    let version: u8 = decode_entry(&mut chunk)?;
+    if version != FORMAT_VERSION {
+        return Err(DecodeError(format!(
+            "the checkpoint has format version {version}, expected {FORMAT_VERSION}"
+        )));
+    }
+    let mut sections = Vec::new();
+    state.collect_sections(&mut sections);
+    while let Some(&number) = chunk.split_off_first() {
+        sections
+            .get_mut(usize::from(number))
+            .ok_or_else(|| DecodeError(format!("the checkpoint has unknown section {number}")))?
+            .load_entry(&mut chunk)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! The input and output of the state machine: one variant for each module.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zimra_protocol::Error;
+use zimra_protocol::import::ImportBatch;
+
+use crate::{TypedRequest, accounts, messaging, outbox, publishing, streams};
+
+/// An entry of a cell's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the modules describe their commands")]
+pub enum Command {
+    Accounts(accounts::Command),
+    Messaging(messaging::Command),
+    Publishing(publishing::Command),
+    Streams(streams::Command),
+    Outbox(outbox::Command),
+    Import(ImportBatch),
+}
+
+/// The result of a [`Command`], for its proposer.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the modules describe their outcomes")]
+pub enum Outcome {
+    Accounts(accounts::Outcome),
+    Messaging(messaging::Outcome),
+    Publishing(publishing::Outcome),
+    Streams(streams::Outcome),
+    Outbox(outbox::Outcome),
+    Imported,
+    /// The command violates a rule of its module.
+    Refused(Error),
+}
+
+/// A committed change on which the holder acts, for example by waking an event stream.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the modules describe their effects")]
+pub enum Effect {
+    Accounts(accounts::Effect),
+    Messaging(messaging::Effect),
+    Publishing(publishing::Effect),
+    /// The outbox has new entries of this class.
+    Outbox(outbox::DeliveryClass),
+}
+
+/// The effects of one command, in order.
+pub type Effects = SmallVec<[Effect; 2]>;
+
+/// Everything that applying one command returns.
+#[derive(Debug)]
+pub struct Applied {
+    /// The result for the proposer.
+    pub outcome: Outcome,
+    /// The changes for the holder to act on.
+    pub effects: Effects,
+}
+
+impl From<ImportBatch> for Command {
+    fn from(batch: ImportBatch) -> Self {
+        Self::Import(batch)
+    }
+}
+
+impl TypedRequest<Command, Outcome> for ImportBatch {
+    type Output = ();
+
+    fn extract_output(outcome: Outcome) -> Option<()> {
+        matches!(outcome, Outcome::Imported).then_some(())
+    }
+}

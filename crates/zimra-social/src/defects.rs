@@ -1,0 +1,28 @@
+//! Deliberate defects, which the simulator enables to show that its checks can fail.
+
+use std::cell::Cell;
+
+#[cfg(not(debug_assertions))]
+compile_error!("the feature `defects` requires debug assertions, so that no release contains it");
+
+/// A deliberate defect of the cell state machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// Loading a checkpoint drops idempotency keys, so a retry after a handoff is stored twice.
+    DropIdempotencyKeys,
+    /// The outbox drops the entry of every third version, so other cells never learn of it.
+    DropOutboxEntry,
+}
+
+thread_local! {
+    static ENABLED_DEFECT: Cell<Option<Defect>> = const { Cell::new(None) };
+}
+
+/// Selects the defect of all state machines that run on the calling thread.
+pub fn set_defect(defect: Option<Defect>) {
+    ENABLED_DEFECT.set(defect);
+}
+
+pub(crate) fn is_enabled(defect: Defect) -> bool {
+    ENABLED_DEFECT.get() == Some(defect)
+}

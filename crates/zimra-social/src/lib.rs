@@ -1,0 +1,25 @@
+//! The deterministic state machine of one cell. It knows nothing of satellites and does no I/O.
+//!
+//! - [`CellState`] applies a [`Command`] and returns an [`Outcome`] for the proposer and
+//!   [`Effects`] for the holder. [`accounts`], [`messaging`] and [`publishing`] hold the rules.
+//! - [`streams`] stores the numbered records of conversations, posts and reply lists.
+//! - [`outbox`] records what other cells have yet to learn.
+//! - All state is in a [`Table`] or [`DenseTable`], whose pages a checkpoint shares.
+
+pub mod accounts;
+mod checkpoint;
+mod command;
+#[cfg(feature = "defects")]
+pub mod defects;
+pub mod messaging;
+pub mod outbox;
+pub mod publishing;
+mod state;
+pub mod streams;
+mod table;
+mod typed_request;
+
+pub use command::{Applied, Command, Effect, Effects, Outcome};
+pub use state::CellState;
+pub use table::{DenseTable, Shared, Table};
+pub use typed_request::TypedRequest;

@@ -1,0 +1,235 @@
+//! The outbox: the one mechanism by which a change in one cell reaches other cells.
+//!
+//! A command publishes a [`Topic`], which appends one entry whatever the number of destinations.
+//! The holder turns entries into [`Notice`]s from the current state, and sends them.
+//!
+//! An entry leaves the queue only by a [`Settle`] command, which in the same step moves every
+//! destination that did not commit its notice to the backlog. A backlog entry leaves only once its
+//! destination has committed. So every published version reaches every destination at least once,
+//! across any change of holder, and an unreachable cell holds back no other. Notices may be
+//! duplicated and reordered: applying them must be idempotent and commutative.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{CellId, Timestamp};
+
+use crate::checkpoint::checkpoint_fields;
+use crate::{CellState, Effects, Table, define_requests, messaging, publishing};
+
+/// A piece of state whose changes other cells must learn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the modules describe their topics")]
+pub enum Topic {
+    Messaging(messaging::Topic),
+    Publishing(publishing::Topic),
+}
+
+/// What a destination cell commits about a [`Topic`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the modules describe their notices")]
+pub enum Notice {
+    Messaging(messaging::Notice),
+    Publishing(publishing::Notice),
+}
+
+/// How soon the notices of a topic are sent. Each class has its own queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeliveryClass {
+    /// Within tens of milliseconds.
+    Interactive,
+    /// In large batches, within about a second.
+    Bulk,
+}
+
+impl DeliveryClass {
+    /// Every class, in the order of the discriminants.
+    pub const ALL: [Self; 2] = [Self::Interactive, Self::Bulk];
+}
+
+/// The published versions of a topic that one notice must cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    /// The lowest version.
+    pub first: u64,
+    /// The highest version.
+    pub last: u64,
+}
+
+impl Versions {
+    /// Extends the range to cover `other`.
+    pub fn merge(&mut self, other: Self) {
+        *self = Self { first: self.first.min(other.first), last: self.last.max(other.last) };
+    }
+}
+
+/// Versions of a topic that one destination did not commit at the first attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BacklogEntry {
+    /// The undelivered versions.
+    pub versions: Versions,
+    /// Changes whenever more is deferred, so that an earlier delivery cannot remove the entry.
+    pub position: u64,
+    /// The time of the first deferral.
+    pub deferred_at: Timestamp,
+}
+
+/// Applies notices from other cells.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ApplyNotices(pub Vec<Notice>);
+
+/// Records the holder's progress through one queue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settle {
+    /// The queue.
+    pub class: DeliveryClass,
+    /// The entries below this position reached all destinations except those in `deferred`.
+    pub end_position: u64,
+    /// Failed deliveries, which move to the backlog.
+    pub deferred: Vec<(CellId, Topic, Versions)>,
+    /// Backlog entries that were delivered, each with its [`BacklogEntry::position`].
+    pub redelivered: Vec<(CellId, Topic, u64)>,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
+define_requests! {
+    Outbox: Command -> Outcome {
+        ApplyNotices -> (),
+        Settle -> (),
+    }
+}
+
+/// The changes that other cells have yet to learn.
+#[derive(Default)]
+pub struct Outbox {
+    interactive: Queue,
+    bulk: Queue,
+}
+
+checkpoint_fields!(Outbox { interactive, bulk });
+
+impl Outbox {
+    /// Records that `topic` changed. `version` tells the topic's module which part to send, for
+    /// example a sequence number; a topic that is always sent whole may pass 0.
+    pub fn publish_topic(&mut self, topic: Topic, version: u64) {
+        #[cfg(feature = "defects")]
+        if crate::defects::is_enabled(crate::defects::Defect::DropOutboxEntry) && version % 3 == 2 {
+            return;
+        }
+        let queue = self.get_queue_mut(match topic {
+            Topic::Messaging(topic) => topic.get_delivery_class(),
+            Topic::Publishing(topic) => topic.get_delivery_class(),
+        });
+        let position = queue.allocate_position();
+        queue.entries.insert(position, (topic, version));
+    }
+
+    /// Returns the queue of `class`.
+    pub fn get_queue(&self, class: DeliveryClass) -> &Queue {
+        match class {
+            DeliveryClass::Interactive => &self.interactive,
+            DeliveryClass::Bulk => &self.bulk,
+        }
+    }
+
+    fn get_queue_mut(&mut self, class: DeliveryClass) -> &mut Queue {
+        match class {
+            DeliveryClass::Interactive => &mut self.interactive,
+            DeliveryClass::Bulk => &mut self.bulk,
+        }
+    }
+}
+
+/// The unsettled entries and the backlog of one [`DeliveryClass`].
+#[derive(Default)]
+pub struct Queue {
+    end_position: u64,
+    entries: Table<u64, (Topic, u64)>,
+    /// The topic is always `Some`. `None` sorts first, and is the start of a destination's range.
+    backlog: Table<(CellId, Option<Topic>), BacklogEntry>,
+}
+
+checkpoint_fields!(Queue { end_position, entries, backlog });
+
+impl Queue {
+    /// Returns a position above those of all entries.
+    pub fn get_end_position(&self) -> u64 {
+        self.end_position
+    }
+
+    /// Lists the position, topic and version of the entries from `start_position` on.
+    pub fn list_entries(&self, start_position: u64) -> impl Iterator<Item = (u64, Topic, u64)> {
+        let entries = self.entries.range(start_position..);
+        entries.map(|(&position, &(topic, version))| (position, topic, version))
+    }
+
+    /// Lists the cells that have a backlog, with one search for each.
+    pub fn list_backlog_destinations(&self) -> impl Iterator<Item = CellId> {
+        let find_next = |lowest| self.backlog.range((lowest, None)..).next().map(|(key, _)| key.0);
+        std::iter::successors(find_next(CellId(0)), move |cell| {
+            find_next(CellId(cell.0.checked_add(1)?))
+        })
+    }
+
+    /// Lists the backlog of `destination`.
+    pub fn list_backlog(&self, destination: CellId) -> impl Iterator<Item = (Topic, BacklogEntry)> {
+        self.backlog
+            .range((destination, None)..)
+            .take_while(move |((cell, _), _)| *cell == destination)
+            .filter_map(|(&(_, topic), &entry)| Some((topic?, entry)))
+    }
+
+    /// Returns the earliest time at which an entry of the backlog was deferred.
+    pub fn find_oldest_deferral(&self) -> Option<Timestamp> {
+        self.backlog.iter().map(|(_, entry)| entry.deferred_at).min()
+    }
+
+    fn allocate_position(&mut self) -> u64 {
+        self.end_position += 1;
+        self.end_position - 1
+    }
+
+    fn settle_entries(&mut self, command: Settle) {
+        loop {
+            let Some((&position, _)) = self.entries.range(..command.end_position).next_back()
+            else {
+                break;
+            };
+            self.entries.remove(&position);
+        }
+        for (cell, topic, position) in command.redelivered {
+            let key = (cell, Some(topic));
+            if self.backlog.get(&key).is_some_and(|entry| entry.position == position) {
+                self.backlog.remove(&key);
+            }
+        }
+        for (cell, topic, versions) in command.deferred {
+            let position = self.allocate_position();
+            let create_entry = || BacklogEntry { versions, position, deferred_at: command.now };
+            let entry = self.backlog.get_or_insert_with((cell, Some(topic)), create_entry);
+            entry.versions.merge(versions);
+            entry.position = position;
+        }
+    }
+}
+
+pub(crate) fn apply_command(
+    state: &mut CellState,
+    command: Command,
+    effects: &mut Effects,
+) -> Outcome {
+    match command {
+        Command::ApplyNotices(ApplyNotices(notices)) => {
+            for notice in notices {
+                match notice {
+                    Notice::Messaging(notice) => messaging::apply_notice(state, notice, effects),
+                    Notice::Publishing(notice) => publishing::apply_notice(state, notice, effects),
+                }
+            }
+            Outcome::ApplyNotices(())
+        }
+        Command::Settle(command) => {
+            state.outbox.get_queue_mut(command.class).settle_entries(command);
+            Outcome::Settle(())
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! [`CellState`]: the replicated state of one cell, and the dispatch of commands to its modules.
+
+use bytes::Bytes;
+use zimra_protocol::codec::{self, DecodeError};
+use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
+
+use crate::accounts::{self, Accounts};
+use crate::checkpoint::{self, checkpoint_fields};
+use crate::messaging::{self, Messaging};
+use crate::outbox::{self, DeliveryClass, Outbox};
+use crate::publishing::{self, Publishing};
+use crate::streams::Streams;
+use crate::{Applied, Command, Effect, Effects, Outcome};
+
+/// Everything that moves with a cell from satellite to satellite.
+pub struct CellState {
+    /// The cell.
+    pub cell: CellId,
+    /// Accounts and sessions.
+    pub accounts: Accounts,
+    /// Conversations and inboxes.
+    pub messaging: Messaging,
+    /// Follows, blocks and feeds.
+    pub publishing: Publishing,
+    /// The records of conversations, posts and reply lists.
+    pub streams: Streams,
+    /// The changes that other cells have yet to learn.
+    pub outbox: Outbox,
+}
+
+checkpoint_fields!(CellState { accounts, messaging, publishing, streams, outbox });
+
+impl CellState {
+    /// Returns the empty state of `cell`.
+    pub fn from_cell(cell: CellId) -> Self {
+        Self {
+            cell,
+            accounts: Accounts::default(),
+            messaging: Messaging::default(),
+            publishing: Publishing::default(),
+            streams: Streams::new(cell),
+            outbox: Outbox::default(),
+        }
+    }
+
+    /// Returns the number of accounts whose home is the cell.
+    pub fn get_account_count(&self) -> u32 {
+        self.accounts.get_account_count()
+    }
+
+    /// Applies a decoded command.
+    pub fn execute_command(&mut self, command: Command) -> Applied {
+        let get_end = |state: &Self, class| state.outbox.get_queue(class).get_end_position();
+        let previous_ends = DeliveryClass::ALL.map(|class| (class, get_end(self, class)));
+        let mut effects = Effects::new();
+        let outcome = self.dispatch_command(command, &mut effects).unwrap_or_else(Outcome::Refused);
+        for (class, previous_end) in previous_ends {
+            if get_end(self, class) != previous_end {
+                effects.push(Effect::Outbox(class));
+            }
+        }
+        Applied { outcome, effects }
+    }
+
+    fn dispatch_command(
+        &mut self,
+        command: Command,
+        effects: &mut Effects,
+    ) -> Result<Outcome, Error> {
+        match command {
+            Command::Accounts(command) => {
+                accounts::apply_command(self, command, effects).map(Outcome::Accounts)
+            }
+            Command::Messaging(command) => {
+                messaging::apply_command(self, command, effects).map(Outcome::Messaging)
+            }
+            Command::Publishing(command) => {
+                publishing::apply_command(self, command, effects).map(Outcome::Publishing)
+            }
+            Command::Streams(command) => Ok(Outcome::Streams(self.streams.apply_command(command))),
+            Command::Outbox(command) => {
+                Ok(Outcome::Outbox(outbox::apply_command(self, command, effects)))
+            }
+            Command::Import(batch) => {
+                accounts::import_batch(self, &batch)?;
+                publishing::import_batch(self, &batch)?;
+                messaging::import_batch(self, &batch)?;
+                Ok(Outcome::Imported)
+            }
+        }
+    }
+}
+
+impl StateMachine for CellState {
+    type Output = Applied;
+
+    fn new(group: GroupId) -> Self {
+        match group {
+            GroupId::Cell { cell, .. } => Self::from_cell(cell),
+            GroupId::Directory(_) => unreachable!("a directory shard has its own state machine"),
+        }
+    }
+
+    fn apply_command(&mut self, command: &Bytes) -> Applied {
+        match codec::decode(command) {
+            Ok(command) => self.execute_command(command),
+            Err(error) => Applied {
+                outcome: Outcome::Refused(Error::new(ErrorCode::Internal, error.to_string())),
+                effects: Effects::new(),
+            },
+        }
+    }
+
+    fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
+        Box::new(checkpoint::take_checkpoint(self))
+    }
+
+    fn load_chunk(&mut self, chunk: &Bytes) -> Result<(), DecodeError> {
+        checkpoint::load_chunk(self, chunk)
+    }
+}

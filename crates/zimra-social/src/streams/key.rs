@@ -1,0 +1,91 @@
+//! The names of streams, and their division into archive partitions.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, PostKey};
+
+/// The accounts of partition 0, which is a small cell's only partition. These two sizes decide
+/// where records are stored, so changing them breaks existing clusters.
+const FIRST_PARTITION_ACCOUNTS: u32 = 2048;
+/// The accounts of each further partition.
+const PARTITION_ACCOUNTS: u32 = 32_768;
+
+const KIND_BITS: u32 = 2;
+const POSTS_KIND: u64 = 0;
+const REPLIES_KIND: u64 = 1;
+const GROUP_KIND: u64 = 2;
+const DIRECT_KIND: u64 = 3;
+
+/// A stream of numbered records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum StreamKey {
+    /// The messages of a conversation.
+    Conversation(ConversationKey),
+    /// The posts of an author.
+    Posts(AccountKey),
+    /// The references to the replies to a post.
+    Replies(PostKey),
+}
+
+impl StreamKey {
+    /// Returns the cell that stores the stream.
+    pub fn get_home_cell(self) -> CellId {
+        match self {
+            Self::Conversation(conversation) => conversation.get_home_cell(),
+            Self::Posts(author) | Self::Replies(PostKey { author, .. }) => author.cell,
+        }
+    }
+
+    /// Returns the stream's name within its home cell.
+    pub fn to_id(self) -> StreamId {
+        let (owner, kind, value) = match self {
+            Self::Posts(author) => (author, POSTS_KIND, 0),
+            Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
+            Self::Conversation(ConversationKey::Group { creator, number }) => {
+                (creator, GROUP_KIND, number.into())
+            }
+            Self::Conversation(ConversationKey::Direct(lower, higher)) => {
+                let is_lower_local = lower.cell == self.get_home_cell();
+                let (owner, peer) = if is_lower_local { (lower, higher) } else { (higher, lower) };
+                // It is 0 for a peer in the same cell, which shortens the encoding.
+                let cell_difference = u64::from(peer.cell.0 ^ owner.cell.0);
+                (owner, DIRECT_KIND, cell_difference << 32 | u64::from(peer.index))
+            }
+        };
+        StreamId { owner: owner.index, discriminator: value << KIND_BITS | kind }
+    }
+}
+
+/// The compact name of a stream within its home cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId {
+    /// The index of the local account under which the stream is stored.
+    pub owner: u32,
+    /// Distinguishes the streams of one owner.
+    pub discriminator: u64,
+}
+
+impl StreamId {
+    /// Stands for every stream of another cell. No [`StreamKey`] has this id.
+    pub(super) const FOREIGN: Self = Self { owner: u32::MAX, discriminator: u64::MAX };
+
+    /// Returns the number of the archive partition that holds the stream's old records. Account
+    /// indexes are dense, so a cell gains partitions as it grows and no stream ever moves.
+    pub fn get_partition(self) -> u32 {
+        self.owner
+            .checked_sub(FIRST_PARTITION_ACCOUNTS)
+            .map_or(0, |offset| offset / PARTITION_ACCOUNTS + 1)
+    }
+
+    /// Returns the owners of the streams in `partition`.
+    pub fn list_owners(partition: u32) -> RangeInclusive<u32> {
+        let last = (FIRST_PARTITION_ACCOUNTS - 1)
+            .saturating_add(partition.saturating_mul(PARTITION_ACCOUNTS));
+        last.saturating_sub(PARTITION_ACCOUNTS - 1)..=last
+    }
+
+    pub(super) fn is_reply_list(self) -> bool {
+        self.discriminator % (1 << KIND_BITS) == REPLIES_KIND
+    }
+}

@@ -1,0 +1,206 @@
+//! Streams: the numbered records of conversations, authors' posts and reply lists.
+//!
+//! A stream's records up to its archived sequence number are in the archive, and the rest are in
+//! the cell's tail. Deduplication is exact: the tail is searched when an append is applied, and a
+//! key that may be archived is accepted only if the proposer searched the archive up to the
+//! boundary that is current at that moment.
+
+mod key;
+mod partition;
+mod record;
+mod tail;
+mod watermarks;
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{CellId, Error, ErrorCode};
+
+pub use key::{StreamId, StreamKey};
+pub use partition::{
+    BatchPlan, Command, Manifest, Outcome, Partition, RecordRange, SealBatch, TrimBatch,
+};
+pub use record::{Body, Record};
+
+use crate::Table;
+use crate::checkpoint::checkpoint_fields;
+use tail::Tail;
+use watermarks::Watermarks;
+
+/// A stream and a sequence number.
+pub type RecordId = (StreamId, u64);
+
+/// A request to append a record, which a module embeds in its command.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    /// The stream.
+    pub stream: StreamKey,
+    /// The new record.
+    pub record: Record,
+    /// The proposer found the record's key in no archived record up to this sequence number.
+    pub checked_sequence: u64,
+}
+
+/// The result of an [`Append`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppendOutcome {
+    /// The record is new, and has this sequence number.
+    Appended(u64),
+    /// The append is a retry of this record, which may since have been deleted.
+    Duplicate(u64, Record),
+    /// Nothing was stored, because the key may be in archived records that were not checked.
+    NeedsArchiveCheck,
+}
+
+/// All that remains in the cell of a fully archived stream.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Header {
+    archived_sequence: u64,
+    tail_length: u64,
+    watermarks: Watermarks,
+}
+
+impl Header {
+    fn get_last_sequence(&self) -> u64 {
+        self.archived_sequence + self.tail_length
+    }
+}
+
+/// The streams whose home is one cell. A stream of another cell reads as empty.
+pub struct Streams {
+    cell: CellId,
+    headers: Table<StreamId, Header>,
+    tail: Tail,
+    /// Deleted records whose payload an archive holder may still have.
+    erasures: Table<RecordId, ()>,
+    partitions: Table<u32, Partition>,
+}
+
+checkpoint_fields!(Streams { headers, tail, erasures, partitions });
+
+impl Streams {
+    pub(crate) fn new(cell: CellId) -> Self {
+        Self {
+            cell,
+            headers: Table::default(),
+            tail: Tail::default(),
+            erasures: Table::default(),
+            partitions: Table::default(),
+        }
+    }
+
+    /// Returns the sequence number of the last record, or 0. Records are numbered from 1.
+    pub fn get_last_sequence(&self, stream: StreamKey) -> u64 {
+        self.headers.get(&self.resolve_key(stream)).map_or(0, Header::get_last_sequence)
+    }
+
+    /// Returns the sequence number of the last record that is only in the archive, or 0.
+    pub fn get_archived_sequence(&self, stream: StreamKey) -> u64 {
+        self.headers.get(&self.resolve_key(stream)).map_or(0, |header| header.archived_sequence)
+    }
+
+    /// Returns a record, unless it is archived or does not exist.
+    pub fn get_tail_record(&self, stream: StreamKey, sequence: u64) -> Option<&Record> {
+        self.tail.get_record((self.resolve_key(stream), sequence))
+    }
+
+    /// Lists the records within `sequences` that are not archived, with their sequence numbers.
+    pub fn list_tail_records(
+        &self,
+        stream: StreamKey,
+        sequences: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = (u64, &Record)> {
+        let id = self.resolve_key(stream);
+        let records = self.tail.list_records((id, *sequences.start())..=(id, *sequences.end()));
+        records.map(|((_, sequence), record)| (sequence, record))
+    }
+
+    /// Returns whether a record is deleted although the archive may still return its payload.
+    pub fn is_erasure_pending(&self, stream: StreamKey, sequence: u64) -> bool {
+        self.erasures.contains_key(&(self.resolve_key(stream), sequence))
+    }
+
+    /// Appends a record unless its key was used before.
+    ///
+    /// `permission` is the module's decision on a new record. It does not apply to a retry, which
+    /// gets its first result even if, for example, the sender has since left the group.
+    pub fn append_record(
+        &mut self,
+        append: Append,
+        permission: Result<(), Error>,
+    ) -> Result<AppendOutcome, Error> {
+        let Append { stream, record, checked_sequence } = append;
+        let id = self.resolve_key(stream);
+        if let Some((sequence, original)) = self.tail.find_original(id, &record) {
+            original.check_retry(&record)?;
+            return Ok(AppendOutcome::Duplicate(sequence, original.clone()));
+        }
+        if let Some(header) = self.headers.get(&id)
+            && checked_sequence < header.archived_sequence
+            && header.watermarks.may_contain_key(id, &record)
+        {
+            return Ok(AppendOutcome::NeedsArchiveCheck);
+        }
+        permission?;
+        Ok(AppendOutcome::Appended(self.push_record(stream, record)))
+    }
+
+    /// Appends a record without deduplication, and returns its sequence number.
+    pub fn push_record(&mut self, stream: StreamKey, record: Record) -> u64 {
+        debug_assert_eq!(stream.get_home_cell(), self.cell, "the stream belongs to another cell");
+        let id = self.resolve_key(stream);
+        let header = self.headers.get_or_insert_with(id, || {
+            self.partitions.get_or_default(id.get_partition());
+            Header::default()
+        });
+        header.tail_length += 1;
+        let sequence = header.get_last_sequence();
+        self.tail.insert_record((id, sequence), record);
+        sequence
+    }
+
+    /// Appends those of `records`, numbered from `first_sequence`, that the stream does not have.
+    pub fn import_records(
+        &mut self,
+        stream: StreamKey,
+        first_sequence: u64,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Result<(), Error> {
+        if stream.get_home_cell() != self.cell {
+            return Err(Error::new(
+                ErrorCode::InvalidRequest,
+                "the stream belongs to another cell",
+            ));
+        }
+        let next_sequence = self.get_last_sequence(stream) + 1;
+        if !(1..=next_sequence).contains(&first_sequence) {
+            let detail =
+                format!("first_sequence must be 1 to {next_sequence}, but is {first_sequence}");
+            return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("first_sequence"));
+        }
+        for record in records.into_iter().skip((next_sequence - first_sequence) as usize) {
+            self.push_record(stream, record);
+        }
+        Ok(())
+    }
+
+    /// Replaces a record with a tombstone, in the archive too. Returns whether anything changed.
+    ///
+    /// The cell does not know an archived record's sender, or that the archive already holds its
+    /// tombstone. So a handler reads the record before it proposes the deletion.
+    pub fn delete_record(&mut self, stream: StreamKey, sequence: u64) -> bool {
+        let id = (self.resolve_key(stream), sequence);
+        if (1..=self.get_archived_sequence(stream)).contains(&sequence) {
+            return self.erasures.insert(id, ()).is_none();
+        }
+        let had_payload = self.tail.erase_payload(id);
+        if had_payload && self.is_sealed(id) {
+            self.erasures.insert(id, ());
+        }
+        had_payload
+    }
+
+    fn resolve_key(&self, stream: StreamKey) -> StreamId {
+        if stream.get_home_cell() == self.cell { stream.to_id() } else { StreamId::FOREIGN }
+    }
+}

@@ -1,0 +1,213 @@
+//! The cell's side of archiving: the version of each partition, and the batch in transit.
+//!
+//! A batch is sealed by a committed command before it is sent, so every holder of the cell sends
+//! the same records under one version. A record deleted after sealing may reach one archive holder
+//! as a payload and another as a tombstone; its erasure in the next batch makes them equal.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{Timestamp, codec};
+
+use super::{Record, RecordId, StreamId, Streams};
+use crate::{Shared, define_requests};
+
+/// Bounds the time for which trimming a batch occupies a worker.
+const MAX_BATCH_RECORDS: usize = 4096;
+const MAX_BATCH_BYTES: usize = 1024 * 1024;
+
+/// Consecutive records of one stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordRange {
+    /// The stream.
+    pub stream: StreamId,
+    /// The first sequence number.
+    pub first: u64,
+    /// The last sequence number.
+    pub last: u64,
+}
+
+impl RecordRange {
+    /// Lists the ids of the records.
+    pub fn list_ids(self) -> impl DoubleEndedIterator<Item = RecordId> {
+        (self.first..=self.last).map(move |sequence| (self.stream, sequence))
+    }
+}
+
+/// The changes that take a partition from one version to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The version that an archive holder must have before it accepts the batch.
+    pub base_version: u64,
+    /// The new version. It is at least the time of sealing in microseconds, so that a cell that
+    /// lost state in a forced recovery reuses no version. Nothing else depends on that clock.
+    pub version: u64,
+    /// The new records, in stream order, with one range for each stream.
+    pub ranges: Vec<RecordRange>,
+    /// The records of earlier batches that become tombstones.
+    pub erasures: Vec<RecordId>,
+}
+
+/// The part of a cell's history that one archive shard holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Partition {
+    /// The version of the last trimmed batch, or 0. A holder with a lower version is stale.
+    pub version: u64,
+    /// The version of the last trimmed batch that had erasures.
+    pub erasure_version: u64,
+    /// Whether one of the three archive holders has not confirmed `version`.
+    pub is_under_replicated: bool,
+    /// The batch that is sealed but not trimmed.
+    pub sealed_batch: Option<Shared<Manifest>>,
+}
+
+/// A candidate for a partition's next batch.
+#[derive(Clone, Debug)]
+pub struct BatchPlan {
+    /// The content.
+    pub manifest: Manifest,
+    /// The encoded size of the records.
+    pub size_bytes: usize,
+    /// The creation time of the oldest record.
+    pub oldest_time: Option<Timestamp>,
+    /// Whether the batch reached a size limit.
+    pub is_full: bool,
+}
+
+/// Fixes the content of a partition's next batch. It does nothing if the plan is out of date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealBatch {
+    /// The partition's number.
+    pub partition: u32,
+    /// The content, from [`Streams::plan_batch`].
+    pub manifest: Manifest,
+}
+
+/// Records that at least two archive holders synced a version, and removes its batch from the tail.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrimBatch {
+    /// The partition's number.
+    pub partition: u32,
+    /// The version. Repeating the current version only updates `is_under_replicated`.
+    pub version: u64,
+    /// Whether the third holder has not confirmed the version.
+    pub is_under_replicated: bool,
+}
+
+define_requests! {
+    Streams: Command -> Outcome {
+        SealBatch -> (),
+        TrimBatch -> (),
+    }
+}
+
+impl Streams {
+    /// Returns a partition that has at least one stream.
+    pub fn get_partition(&self, number: u32) -> Option<&Partition> {
+        self.partitions.get(&number)
+    }
+
+    /// Lists the partitions with their numbers.
+    pub fn list_partitions(&self) -> impl Iterator<Item = (u32, &Partition)> {
+        self.partitions.iter().map(|(number, partition)| (*number, partition))
+    }
+
+    /// Plans a batch of the pending erasures of `partition` and its records created by `cutoff`.
+    pub fn plan_batch(&self, partition: u32, cutoff: Timestamp, now: Timestamp) -> BatchPlan {
+        let (first_owner, last_owner) = StreamId::list_owners(partition).into_inner();
+        let ids = (StreamId { owner: first_owner, discriminator: 0 }, 0)
+            ..=(StreamId { owner: last_owner, discriminator: u64::MAX }, u64::MAX);
+        let erasures = self.erasures.range(ids.clone()).map(|(id, ())| *id);
+        let erasures: Vec<_> = erasures.take(MAX_BATCH_RECORDS).collect();
+        let base_version = self.get_partition(partition).map_or(0, |partition| partition.version);
+        let version = now.0.max(base_version + 1);
+        let mut plan = BatchPlan {
+            is_full: erasures.len() == MAX_BATCH_RECORDS,
+            manifest: Manifest { base_version, version, ranges: Vec::new(), erasures },
+            size_bytes: 0,
+            oldest_time: None,
+        };
+        // Holders' clocks differ, so an old record can follow a recent one. Only a prefix leaves.
+        let mut recent_stream = None;
+        let old_records = self.tail.list_records(ids).filter(|((stream, _), record)| {
+            if record.created_at > cutoff {
+                recent_stream = Some(*stream);
+            }
+            recent_stream != Some(*stream)
+        });
+        for (record_count, (id, record)) in (1..).zip(old_records) {
+            plan.add_record(id, record);
+            if record_count == MAX_BATCH_RECORDS || plan.size_bytes >= MAX_BATCH_BYTES {
+                plan.is_full = true;
+                break;
+            }
+        }
+        plan
+    }
+
+    /// Returns the records of a sealed batch, in the order of its ranges.
+    pub fn copy_batch_records(&self, manifest: &Manifest) -> Vec<Record> {
+        let records = manifest.ranges.iter().flat_map(|range| {
+            self.tail.list_records((range.stream, range.first)..=(range.stream, range.last))
+        });
+        records.map(|(_, record)| record.clone()).collect()
+    }
+
+    pub(crate) fn apply_command(&mut self, command: Command) -> Outcome {
+        match command {
+            Command::SealBatch(SealBatch { partition, manifest }) => {
+                let partition = self.partitions.get_or_default(partition);
+                if partition.version == manifest.base_version {
+                    partition.sealed_batch.get_or_insert_with(|| Shared::new(manifest));
+                }
+                Outcome::SealBatch(())
+            }
+            Command::TrimBatch(command) => {
+                self.trim_batch(&command);
+                Outcome::TrimBatch(())
+            }
+        }
+    }
+
+    /// Returns whether a record of the tail is part of a sealed batch.
+    pub(super) fn is_sealed(&self, (stream, sequence): RecordId) -> bool {
+        let partition = self.get_partition(stream.get_partition());
+        partition.and_then(|partition| partition.sealed_batch.as_ref()).is_some_and(|manifest| {
+            let index = manifest.ranges.binary_search_by_key(&stream, |range| range.stream);
+            index.is_ok_and(|index| sequence <= manifest.ranges[index].last)
+        })
+    }
+
+    fn trim_batch(&mut self, command: &TrimBatch) {
+        let Some(partition) = self.partitions.get_mut(&command.partition) else { return };
+        let manifest = partition.sealed_batch.take_if(|batch| batch.version == command.version);
+        if manifest.is_some() || partition.version == command.version {
+            partition.version = command.version;
+            partition.is_under_replicated = command.is_under_replicated;
+        }
+        let Some(manifest) = manifest else { return };
+        for id in &manifest.erasures {
+            partition.erasure_version = command.version;
+            self.erasures.remove(id);
+        }
+        for range in &manifest.ranges {
+            let Some(header) = self.headers.get_mut(&range.stream) else { continue };
+            // Removal in descending order moves the fewest entries of a page.
+            for record in range.list_ids().rev().map_while(|id| self.tail.remove_record(id)) {
+                header.watermarks.add_key(range.stream, &record);
+                header.archived_sequence += 1;
+                header.tail_length -= 1;
+            }
+        }
+    }
+}
+
+impl BatchPlan {
+    fn add_record(&mut self, (stream, sequence): RecordId, record: &Record) {
+        match self.manifest.ranges.last_mut() {
+            Some(range) if range.stream == stream => range.last = sequence,
+            _ => self.manifest.ranges.push(RecordRange { stream, first: sequence, last: sequence }),
+        }
+        self.size_bytes += codec::measure_size(record);
+        let oldest_time = self.oldest_time.get_or_insert(record.created_at);
+        *oldest_time = record.created_at.min(*oldest_time);
+    }
+}

@@ -1,0 +1,74 @@
+//! [`Record`]: one message, post or reply reference.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, Timestamp};
+
+/// One element of a stream. Deletion is the only change that it ever undergoes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The account that wrote the record.
+    pub sender: AccountKey,
+    /// The key of the write. A record without a key is never deduplicated.
+    pub idempotency_key: Option<IdempotencyKey>,
+    /// The time at which the holder accepted the write.
+    pub created_at: Timestamp,
+    /// The content.
+    pub body: Body,
+}
+
+/// The content of a record. Its `Debug` form omits users' text.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Bytes that the stream's module encodes. A retry must produce the same bytes.
+    Payload(Bytes),
+    /// The truncated SHA-256 hash of a deleted payload.
+    Tombstone([u8; 16]),
+}
+
+impl Record {
+    /// Returns the payload, or `None` if the record is deleted.
+    pub fn get_payload(&self) -> Option<&Bytes> {
+        match &self.body {
+            Body::Payload(payload) => Some(payload),
+            Body::Tombstone(_) => None,
+        }
+    }
+
+    /// Replaces the payload with its hash. Returns whether there was a payload.
+    pub fn erase_payload(&mut self) -> bool {
+        let had_payload = self.get_payload().is_some();
+        self.body = Body::Tombstone(self.hash_payload());
+        had_payload
+    }
+
+    /// Returns `IdempotencyConflict` unless `retry` has the payload that this record was given.
+    pub fn check_retry(&self, retry: &Self) -> Result<(), Error> {
+        if self.body == retry.body || self.hash_payload() == retry.hash_payload() {
+            return Ok(());
+        }
+        Err(Error::from(ErrorCode::IdempotencyConflict).with_field("Idempotency-Key"))
+    }
+
+    fn hash_payload(&self) -> [u8; 16] {
+        match &self.body {
+            Body::Payload(payload) => {
+                let digest = Sha256::digest(payload);
+                std::array::from_fn(|index| digest[index])
+            }
+            Body::Tombstone(hash) => *hash,
+        }
+    }
+}
+
+impl fmt::Debug for Body {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Payload(payload) => write!(formatter, "Payload({} bytes)", payload.len()),
+            Self::Tombstone(_) => formatter.write_str("Tombstone"),
+        }
+    }
+}

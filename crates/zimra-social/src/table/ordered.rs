@@ -1,0 +1,241 @@
+//! [`Table`]: a copy-on-write ordered map, as a B+ tree of two levels.
+
+use std::borrow::Borrow;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zimra_protocol::codec::{self, DecodeError};
+
+use super::{PAGE_CAPACITY, encode_pages};
+use crate::checkpoint::{Encoder, Section, decode_entry};
+
+/// A copy-on-write map in key order. An empty table allocates nothing.
+///
+/// It uses no hash, so users may choose its keys and replicated state may depend on its order.
+#[derive(Clone, Debug)]
+pub struct Table<K, V> {
+    /// `separators[i]` is greater than all keys of `pages[i]`, and at most those of `pages[i + 1]`.
+    separators: Vec<K>,
+    /// No page is empty.
+    pages: Vec<Arc<Page<K, V>>>,
+    len: usize,
+}
+
+/// Keys are apart from values, so that a search touches few cache lines.
+#[derive(Clone, Debug)]
+struct Page<K, V> {
+    keys: Vec<K>,
+    values: Vec<V>,
+}
+
+/// The index of a page, and an index within that page.
+type Position = (usize, usize);
+
+impl<K, V> Default for Table<K, V> {
+    fn default() -> Self {
+        Self { separators: Vec::new(), pages: Vec::new(), len: 0 }
+    }
+}
+
+impl<K: Ord + Clone, V: Clone> Table<K, V> {
+    /// Returns the number of entries.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Returns whether there are no entries.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Returns whether `key` has a value.
+    pub fn contains_key<Q: Ord + ?Sized>(&self, key: &Q) -> bool
+    where
+        K: Borrow<Q>,
+    {
+        self.find_position(key).is_ok()
+    }
+
+    /// Returns the value of `key`.
+    pub fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>
+    where
+        K: Borrow<Q>,
+    {
+        let (page_index, index) = self.find_position(key).ok()?;
+        Some(&self.pages[page_index].values[index])
+    }
+
+    /// Returns the value of `key` for writing.
+    pub fn get_mut<Q: Ord + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
+    where
+        K: Borrow<Q>,
+    {
+        self.find_position(key).ok().map(|position| self.get_value_mut(position))
+    }
+
+    /// Returns the value of `key` for writing, after inserting `create_value()` if there is none.
+    pub fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> &mut V {
+        let position = self
+            .find_position(&key)
+            .unwrap_or_else(|position| self.insert_entry(position, key, create_value()));
+        self.get_value_mut(position)
+    }
+
+    /// Returns the value of `key` for writing, after inserting the default if there is none.
+    pub fn get_or_default(&mut self, key: K) -> &mut V
+    where
+        V: Default,
+    {
+        self.get_or_insert_with(key, V::default)
+    }
+
+    /// Sets the value of `key`, and returns the previous value.
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        match self.find_position(&key) {
+            Ok(position) => Some(std::mem::replace(self.get_value_mut(position), value)),
+            Err(position) => {
+                self.insert_entry(position, key, value);
+                None
+            }
+        }
+    }
+
+    /// Removes `key`, and returns its value.
+    pub fn remove<Q: Ord + ?Sized>(&mut self, key: &Q) -> Option<V>
+    where
+        K: Borrow<Q>,
+    {
+        let (page_index, index) = self.find_position(key).ok()?;
+        let page = Arc::make_mut(&mut self.pages[page_index]);
+        page.keys.remove(index);
+        let value = page.values.remove(index);
+        self.len -= 1;
+        if self.len == 0 {
+            *self = Self::default();
+        } else {
+            self.merge_sparse_pages(page_index.saturating_sub(1));
+        }
+        Some(value)
+    }
+
+    /// Iterates over all entries in key order.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
+        self.pages.iter().flat_map(|page| page.keys.iter().zip(&page.values))
+    }
+
+    /// Iterates over the entries within `bounds` in key order. Inverted bounds select nothing.
+    pub fn range<R: RangeBounds<K>>(
+        &self,
+        bounds: R,
+    ) -> impl DoubleEndedIterator<Item = (&K, &V)> + use<'_, K, V, R> {
+        let find_boundary = |key, is_after_key| match self.find_position::<K>(key) {
+            Ok((page_index, index)) => (page_index, index + usize::from(is_after_key)),
+            Err(position) => position,
+        };
+        let (first_page, start) = match bounds.start_bound() {
+            Bound::Included(key) => find_boundary(key, false),
+            Bound::Excluded(key) => find_boundary(key, true),
+            Bound::Unbounded => (0, 0),
+        };
+        let (last_page, end) = match bounds.end_bound() {
+            Bound::Included(key) => find_boundary(key, true),
+            Bound::Excluded(key) => find_boundary(key, false),
+            Bound::Unbounded => (self.pages.len(), 0),
+        };
+        (first_page..self.pages.len().min(last_page + 1)).flat_map(move |page_index| {
+            let page = &self.pages[page_index];
+            let end = if page_index == last_page { end } else { page.keys.len() };
+            let start = if page_index == first_page { start.min(end) } else { 0 };
+            page.keys[start..end].iter().zip(&page.values[start..end])
+        })
+    }
+
+    /// Returns the position of `key`, or the position at which to insert it.
+    fn find_position<Q: Ord + ?Sized>(&self, key: &Q) -> Result<Position, Position>
+    where
+        K: Borrow<Q>,
+    {
+        let page_index = self.separators.partition_point(|separator| separator.borrow() <= key);
+        let page = self.pages.get(page_index).ok_or((0, 0))?;
+        match page.keys.binary_search_by(|other| other.borrow().cmp(key)) {
+            Ok(index) => Ok((page_index, index)),
+            Err(index) => Err((page_index, index)),
+        }
+    }
+
+    fn get_value_mut(&mut self, (page_index, index): Position) -> &mut V {
+        &mut Arc::make_mut(&mut self.pages[page_index]).values[index]
+    }
+
+    /// Inserts an absent key and returns its position, which a page split changes.
+    fn insert_entry(
+        &mut self,
+        (mut page_index, mut index): Position,
+        key: K,
+        value: V,
+    ) -> Position {
+        self.len += 1;
+        // Ascending keys, as in a checkpoint, start a new page and leave the previous one full.
+        if self.pages.is_empty() || (page_index + 1, index) == (self.pages.len(), PAGE_CAPACITY) {
+            if !self.pages.is_empty() {
+                self.separators.push(key.clone());
+            }
+            self.pages.push(Arc::new(Page { keys: vec![key], values: vec![value] }));
+            return (self.pages.len() - 1, 0);
+        }
+        if self.pages[page_index].keys.len() == PAGE_CAPACITY {
+            self.split_page(page_index);
+            if index > PAGE_CAPACITY / 2 {
+                (page_index, index) = (page_index + 1, index - PAGE_CAPACITY / 2);
+            }
+        }
+        let page = Arc::make_mut(&mut self.pages[page_index]);
+        page.keys.insert(index, key);
+        page.values.insert(index, value);
+        (page_index, index)
+    }
+
+    fn split_page(&mut self, page_index: usize) {
+        let lower = Arc::make_mut(&mut self.pages[page_index]);
+        let keys = lower.keys.split_off(PAGE_CAPACITY / 2);
+        let values = lower.values.split_off(PAGE_CAPACITY / 2);
+        self.separators.insert(page_index, keys[0].clone());
+        self.pages.insert(page_index + 1, Arc::new(Page { keys, values }));
+    }
+
+    /// Merges page `lower_index` with the next if one is empty or both fit in half a page.
+    fn merge_sparse_pages(&mut self, lower_index: usize) {
+        let [lower, upper, ..] = &self.pages[lower_index..] else { return };
+        let (lower_len, upper_len) = (lower.keys.len(), upper.keys.len());
+        if lower_len.min(upper_len) > 0 && lower_len + upper_len > PAGE_CAPACITY / 2 {
+            return;
+        }
+        self.separators.remove(lower_index);
+        let upper = Arc::unwrap_or_clone(self.pages.remove(lower_index + 1));
+        let lower = Arc::make_mut(&mut self.pages[lower_index]);
+        lower.keys.extend(upper.keys);
+        lower.values.extend(upper.values);
+    }
+}
+
+/// An entry is the tuple of a key and its value.
+impl<K, V> Section for Table<K, V>
+where
+    K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static,
+    V: Clone + Serialize + DeserializeOwned + Send + Sync + 'static,
+{
+    fn create_encoder(&self) -> Encoder {
+        encode_pages(self.pages.clone(), |page, index, buffer| {
+            let entry = page.keys.get(index).zip(page.values.get(index));
+            entry.map(|entry| codec::encode_into(&entry, buffer))
+        })
+    }
+
+    fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        let (key, value) = decode_entry(input)?;
+        self.insert(key, value);
+        Ok(())
+    }
+}
