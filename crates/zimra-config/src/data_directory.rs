@@ -36,9 +36,19 @@ impl DataDirectory {
         self.root.join("credentials")
     }
 
+    /// Returns the directory that the launcher of the host with index `host` locks and listens in.
+    pub fn get_launcher_directory(&self, host: usize) -> PathBuf {
+        self.root.join("launchers").join(host.to_string())
+    }
+
+    /// Returns the parent of all satellites' directories.
+    pub fn get_satellites_directory(&self) -> PathBuf {
+        self.root.join("satellites")
+    }
+
     /// Returns the directory that is the disk of `satellite`.
     pub fn get_satellite_directory(&self, satellite: SatelliteId) -> PathBuf {
-        self.root.join("satellites").join(satellite.to_string())
+        self.get_satellites_directory().join(satellite.to_string())
     }
 
     /// Reads and validates `cluster.toml`.

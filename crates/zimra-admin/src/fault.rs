@@ -1,0 +1,235 @@
+//! Fault injection into an emulated cluster.
+//!
+//! A satellite emulates network, disk and clock faults itself, so they can come from any machine.
+//! Signals and disk damage go through the launcher's control socket, on the satellite's host.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use zimra_protocol::admin::{AdminRequest, Fault};
+use zimra_protocol::{CellId, ErrorCode, SatelliteId};
+
+use crate::AdminClient;
+use crate::launcher::{self, DiskDamage, ProcessCommand};
+
+const INJECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A fault. Each has a duration, which for a fault that ends the process is the time until restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::Subcommand)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum FaultKind {
+    /// Kill the process
+    #[command(alias = "reset")]
+    Kill,
+    /// Stop the process, then resume it
+    Pause,
+    /// End the process and lose its unsynced writes
+    PowerLoss,
+    /// Kill the process and restart it on an empty disk
+    EmptyDisk,
+    /// Copy the disk, wait, then kill the process and restart it on the copy
+    OldDisk {
+        /// The time between the copy and the kill
+        #[arg(long, default_value_t = 2000)]
+        age_ms: u64,
+    },
+    /// Kill the process and restart it with random bits of its disk inverted
+    BitFlip {
+        /// The number of bits
+        #[arg(long, default_value_t = 1)]
+        bit_count: u16,
+    },
+    /// Delay every sync
+    SlowDisk {
+        /// The delay
+        #[arg(long, default_value_t = 200)]
+        sync_delay_ms: u64,
+    },
+    /// Report the disk as full
+    FullDisk,
+    /// Drop frames exchanged with other satellites; clients stay connected
+    Cutoff {
+        /// The frames to drop
+        #[arg(long, value_enum, default_value_t, ignore_case = true)]
+        #[serde(default)]
+        direction: CutoffDirection,
+    },
+    /// Cut the link to one neighbour; routes detour after the detection delay
+    LinkCut {
+        /// The neighbour's id [default: the satellite that follows in the same plane]
+        #[arg(long)]
+        neighbour: Option<u16>,
+    },
+    /// Limit the traffic with other satellites
+    LinkThrottle {
+        /// The limit in each direction
+        #[arg(long, default_value_t = 125_000)]
+        bytes_per_second: u64,
+    },
+    /// Step the wall clock to an offset, and step it back afterwards
+    #[command(alias = "clock-step")]
+    ClockOffset {
+        /// The offset from true time
+        #[arg(long, default_value_t = 50, allow_negative_numbers = true)]
+        offset_ms: i64,
+    },
+}
+
+/// The frames that a cutoff drops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum CutoffDirection {
+    /// All frames
+    #[default]
+    Both,
+    /// Frames to the satellite
+    Inbound,
+    /// Frames from the satellite
+    Outbound,
+}
+
+/// The satellite at which a fault is aimed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultTarget {
+    /// This satellite.
+    Satellite(SatelliteId),
+    /// The holder of the cell's lease, as the replicas report it.
+    Owner(CellId),
+    /// The scheduled owner of the cell's next tenure.
+    Successor(CellId),
+}
+
+impl AdminClient {
+    /// Returns the satellite that `target` denotes now.
+    pub async fn resolve_target(&self, target: FaultTarget) -> Result<SatelliteId> {
+        match target {
+            FaultTarget::Satellite(satellite) => Ok(satellite),
+            FaultTarget::Owner(cell) => {
+                let owner = self.get_cell_status(cell).await.owner;
+                Ok(owner
+                    .with_context(|| format!("no satellite holds the lease of cell {cell}"))?
+                    .id)
+            }
+            FaultTarget::Successor(cell) => {
+                let schedule = &self.cluster.schedule;
+                let handoff = schedule.get_tenure(cell, SystemTime::now().into()).end;
+                Ok(schedule.get_tenure(cell, handoff).owner)
+            }
+        }
+    }
+
+    /// Starts the fault `kind` on `satellite` and returns. The fault ends after `duration`.
+    pub async fn inject_fault(
+        &self,
+        satellite: SatelliteId,
+        kind: FaultKind,
+        duration: Duration,
+    ) -> Result<()> {
+        let config = &self.cluster.config;
+        ensure!(config.emulation.enabled, "faults need a cluster with `emulation.enabled = true`");
+        let satellite_count = config.constellation.get_satellite_count();
+        ensure!(
+            config.constellation.contains(satellite),
+            "satellite {satellite} does not exist: ids are below {satellite_count}"
+        );
+        let injection = Injection { client: self, satellite, duration };
+        match kind {
+            FaultKind::Kill => injection.kill_process(None).await,
+            FaultKind::Pause => injection.control_process(ProcessCommand::Pause(duration)).await,
+            FaultKind::PowerLoss => injection.cut_power().await,
+            FaultKind::EmptyDisk => injection.kill_process(Some(DiskDamage::Erase)).await,
+            FaultKind::OldDisk { age_ms } => {
+                injection.control_process(ProcessCommand::SaveDisk).await?;
+                tokio::time::sleep(Duration::from_millis(age_ms)).await;
+                injection.kill_process(Some(DiskDamage::RollBack)).await
+            }
+            FaultKind::BitFlip { bit_count } => {
+                injection.kill_process(Some(DiskDamage::FlipBits(bit_count))).await
+            }
+            FaultKind::SlowDisk { sync_delay_ms } => {
+                injection.send_fault(Fault::SlowDisk { sync_delay_ms }).await
+            }
+            FaultKind::FullDisk => injection.send_fault(Fault::FullDisk).await,
+            FaultKind::Cutoff { direction } => injection.cut_off(direction).await,
+            FaultKind::LinkCut { neighbour } => injection.cut_link(neighbour).await,
+            FaultKind::LinkThrottle { bytes_per_second } => {
+                injection.send_fault(Fault::LinkThrottle { bytes_per_second }).await
+            }
+            FaultKind::ClockOffset { offset_ms } => {
+                injection.send_fault(Fault::ClockOffset { offset_ms }).await
+            }
+        }
+    }
+}
+
+/// The steps of one fault.
+struct Injection<'a> {
+    client: &'a AdminClient,
+    satellite: SatelliteId,
+    duration: Duration,
+}
+
+impl Injection<'_> {
+    async fn kill_process(&self, damage: Option<DiskDamage>) -> Result<()> {
+        self.control_process(ProcessCommand::Kill { downtime: self.duration, damage }).await?;
+        self.announce_outage(Fault::RouterDown(self.satellite)).await
+    }
+
+    async fn cut_power(&self) -> Result<()> {
+        self.control_process(ProcessCommand::ExpectExit { downtime: self.duration }).await?;
+        let request = self.build_request(Fault::PowerLoss);
+        match self.client.send_request(self.satellite, request, INJECTION_TIMEOUT).await {
+            Err(error) if error.code != ErrorCode::OutcomeUnknown => Err(error.into()),
+            // The process may exit before it replies.
+            _ => self.announce_outage(Fault::RouterDown(self.satellite)).await,
+        }
+    }
+
+    async fn cut_off(&self, direction: CutoffDirection) -> Result<()> {
+        let inbound = direction != CutoffDirection::Outbound;
+        let outbound = direction != CutoffDirection::Inbound;
+        self.send_fault(Fault::Cutoff { inbound, outbound }).await?;
+        self.announce_outage(Fault::RouterDown(self.satellite)).await
+    }
+
+    async fn cut_link(&self, neighbour: Option<u16>) -> Result<()> {
+        let neighbours = self.client.cluster.config.constellation.list_neighbours(self.satellite);
+        let [_, previous_slot, ..] = neighbours;
+        let neighbour = neighbour.map_or(previous_slot, SatelliteId);
+        ensure!(
+            neighbours.contains(&neighbour),
+            "satellite {} has no link to {neighbour}: its neighbours are {:?}",
+            self.satellite,
+            neighbours.map(|satellite| satellite.0)
+        );
+        self.announce_outage(Fault::LinkCut(self.satellite, neighbour)).await
+    }
+
+    /// Tells the link emulation of every running satellite about a change of the grid.
+    async fn announce_outage(&self, outage: Fault) -> Result<()> {
+        let (satellites, request) = (self.client.list_satellites(), self.build_request(outage));
+        let results =
+            self.client.broadcast_request(satellites, &request, ANNOUNCEMENT_TIMEOUT).await;
+        ensure!(
+            results.iter().any(|(_, result)| result.is_ok()),
+            "no satellite accepted the fault"
+        );
+        Ok(())
+    }
+
+    async fn send_fault(&self, fault: Fault) -> Result<()> {
+        let request = self.build_request(fault);
+        self.client.send_request(self.satellite, request, INJECTION_TIMEOUT).await?;
+        Ok(())
+    }
+
+    async fn control_process(&self, command: ProcessCommand) -> Result<()> {
+        launcher::control_process(&self.client.cluster, self.satellite, command).await
+    }
+
+    fn build_request(&self, fault: Fault) -> AdminRequest {
+        AdminRequest::InjectFault { fault, duration_ms: self.duration.as_millis() as u64 }
+    }
+}

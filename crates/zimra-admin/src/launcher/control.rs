@@ -1,0 +1,181 @@
+//! The launcher's control socket: one JSON request and one JSON reply per connection.
+//!
+//! Only the launcher signals satellites, because only a parent knows that a process id has not been
+//! reused. The socket is in a directory that only the launcher's user can enter.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
+use zimra_protocol::SatelliteId;
+
+use super::supervisor::{ProcessCommand, SupervisorHandle};
+use crate::Cluster;
+
+const MAX_MESSAGE_BYTES: u64 = 1 << 20;
+const MAX_CONNECTIONS: usize = 256;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+type Handles = BTreeMap<SatelliteId, SupervisorHandle>;
+/// A command to execute, if any, before the processes are listed.
+type Request = Option<(SatelliteId, ProcessCommand)>;
+type Reply = Result<ProcessList, String>;
+
+/// The processes of one host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessList {
+    /// The parent of all satellites. The CPU time of exited ones is in its `cutime` and `cstime`.
+    pub launcher_pid: u32,
+    /// The process id of each running or paused satellite.
+    pub satellites: BTreeMap<SatelliteId, u32>,
+}
+
+/// Asks the launcher of the host with index `host`, on this machine, for its processes.
+pub async fn list_processes(cluster: &Cluster, host: usize) -> Result<ProcessList> {
+    send_request(cluster, host, None).await
+}
+
+/// Makes the launcher of `satellite`, on this machine, execute `command`.
+pub(crate) async fn control_process(
+    cluster: &Cluster,
+    satellite: SatelliteId,
+    command: ProcessCommand,
+) -> Result<()> {
+    let host = cluster.schedule.get_host(satellite);
+    send_request(cluster, host, Some((satellite, command))).await.map(drop)
+}
+
+async fn send_request(cluster: &Cluster, host: usize, request: Request) -> Result<ProcessList> {
+    let connect = async {
+        let directory = File::open(cluster.directory.get_launcher_directory(host))?;
+        UnixStream::connect(get_socket_path(&directory)).await
+    };
+    let mut stream = connect.await.with_context(|| {
+        format!(
+            "cannot reach the `zimra up` of host {}: run this command on that machine, with the \
+             same user and --data-dir",
+            cluster.config.hosts[host]
+        )
+    })?;
+    write_message(&mut stream, &request).await?;
+    read_message::<Reply>(&mut stream).await?.map_err(|message| anyhow!(message))
+}
+
+/// Opens the launcher directory of `host` with an exclusive lock, which ends with the process.
+pub(super) fn lock_host(cluster: &Cluster, host: usize) -> Result<File> {
+    let path = cluster.directory.get_launcher_directory(host);
+    let directory = DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&path)
+        .and_then(|()| File::open(&path))
+        .with_context(|| format!("cannot create {}", path.display()))?;
+    match directory.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!(
+            "another `zimra up` is using {}: stop it, or pass another --data-dir",
+            cluster.directory.get_root().display()
+        ),
+        result => Ok(result.map(|()| directory)?),
+    }
+}
+
+/// Names the socket through the descriptor of `directory`, since its path has a 108-byte limit.
+fn get_socket_path(directory: &File) -> PathBuf {
+    format!("/proc/self/fd/{}/control.sock", directory.as_raw_fd()).into()
+}
+
+/// The listening socket, and the lock that makes this process the host's only launcher.
+pub(super) struct ControlSocket {
+    locked_directory: File,
+    listener: std::os::unix::net::UnixListener,
+}
+
+impl ControlSocket {
+    pub(super) fn bind(cluster: &Cluster, host: usize) -> Result<Self> {
+        let locked_directory = lock_host(cluster, host)?;
+        let path = get_socket_path(&locked_directory);
+        if path.exists() {
+            fs::remove_file(&path)?;
+        }
+        let listener = std::os::unix::net::UnixListener::bind(path)
+            .context("cannot create the control socket")?;
+        listener.set_nonblocking(true)?;
+        Ok(Self { locked_directory, listener })
+    }
+
+    /// Answers requests until the future is dropped.
+    pub(super) async fn serve(&self, handles: Handles, allows_faults: bool) {
+        let listener = self.listener.try_clone().and_then(UnixListener::from_std);
+        let listener = listener.expect("the descriptor limit has been checked");
+        let handles = Arc::new(handles);
+        let mut connections = JoinSet::new();
+        loop {
+            if connections.len() == MAX_CONNECTIONS {
+                connections.join_next().await;
+            }
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    connections.spawn(serve_connection(stream, handles.clone(), allows_faults));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a control connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
+
+impl Drop for ControlSocket {
+    fn drop(&mut self) {
+        // A socket file that remains is removed at the next start.
+        let _ = fs::remove_file(get_socket_path(&self.locked_directory));
+    }
+}
+
+async fn serve_connection(
+    mut stream: UnixStream,
+    handles: Arc<Handles>,
+    allows_faults: bool,
+) -> Result<()> {
+    let request = read_message(&mut stream).await?;
+    let reply: Reply = execute_request(request, &handles, allows_faults)
+        .await
+        .map_err(|error| format!("{error:#}"));
+    write_message(&mut stream, &reply).await
+}
+
+async fn execute_request(
+    request: Request,
+    handles: &Handles,
+    allows_faults: bool,
+) -> Result<ProcessList> {
+    if let Some((satellite, command)) = request {
+        ensure!(allows_faults, "the cluster was started without emulation");
+        let handle = handles.get(&satellite).context("the satellite belongs to another host")?;
+        handle.execute_command(command).await?;
+    }
+    let satellites = handles.iter().filter_map(|(id, handle)| Some((*id, handle.get_pid()?)));
+    Ok(ProcessList { launcher_pid: std::process::id(), satellites: satellites.collect() })
+}
+
+async fn write_message(stream: &mut UnixStream, message: &impl Serialize) -> Result<()> {
+    stream.write_all(&serde_json::to_vec(message)?).await?;
+    Ok(stream.shutdown().await?)
+}
+
+async fn read_message<T: DeserializeOwned>(stream: &mut UnixStream) -> Result<T> {
+    let mut bytes = Vec::new();
+    stream.take(MAX_MESSAGE_BYTES).read_to_end(&mut bytes).await?;
+    serde_json::from_slice(&bytes).context("malformed message on the control socket")
+}

@@ -1,0 +1,114 @@
+//! [`Launcher`]: runs one host's satellites as child processes.
+//!
+//! No satellite outlives its launcher, even after SIGKILL: each asks the kernel to kill it when the
+//! thread that started it ends. That is why all of them are started by one dedicated thread.
+//! Satellites are stopped with SIGKILL too, since everything acknowledged is already synced.
+
+mod control;
+mod disk;
+mod preflight;
+mod supervisor;
+
+use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time;
+use zimra_transport::Role;
+
+use self::control::ControlSocket;
+pub(crate) use self::control::control_process;
+pub use self::control::{ProcessList, list_processes};
+pub(crate) use self::disk::DiskDamage;
+pub use self::preflight::raise_descriptor_limit;
+pub(crate) use self::supervisor::ProcessCommand;
+use self::supervisor::Supervisor;
+use crate::Cluster;
+
+const LISTEN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The running satellites of one host. Dropping it stops them and waits until they have exited.
+#[derive(Debug)]
+pub struct Launcher {
+    cluster: Cluster,
+    host: usize,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Launcher {
+    /// Starts `executable node` for each satellite of the host with index `host`, after checking
+    /// the data directory, the descriptor limit and the ports. It does not wait for the satellites.
+    pub fn start(cluster: &Cluster, host: usize, executable: &Path) -> Result<Self> {
+        preflight::check_executable(executable)?;
+        cluster.load_credential(Role::Host)?;
+        let socket = ControlSocket::bind(cluster, host)?;
+        cluster.check_satellite_data()?;
+        raise_descriptor_limit(cluster)?;
+        preflight::check_ports(cluster, host)?;
+        let (stop_sender, stop) = oneshot::channel();
+        let supervision =
+            supervise_host(cluster.clone(), host, executable.to_owned(), socket, stop);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let thread = thread::Builder::new()
+            .name("launcher".to_owned())
+            .spawn(move || runtime.block_on(supervision))?;
+        Ok(Self { cluster: cluster.clone(), host, running: Some((stop_sender, thread)) })
+    }
+
+    /// Fails if a launcher for the host with index `host` uses the data directory of `cluster`.
+    pub fn check_stopped(cluster: &Cluster, host: usize) -> Result<()> {
+        control::lock_host(cluster, host).map(drop)
+    }
+
+    /// Waits until every satellite of the host accepts connections. It needs no credential.
+    pub async fn wait_until_listening(&self, timeout: Duration) -> Result<()> {
+        let deadline = time::Instant::now() + timeout;
+        for satellite in self.cluster.list_host_satellites(self.host) {
+            let address = self.cluster.config.get_address(&self.cluster.schedule, satellite);
+            let connect = async {
+                while TcpStream::connect(address).await.is_err() {
+                    time::sleep(LISTEN_POLL_INTERVAL).await;
+                }
+            };
+            let is_listening = time::timeout_at(deadline, connect).await.is_ok();
+            anyhow::ensure!(is_listening, "satellite {satellite} did not start within {timeout:?}");
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Launcher {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.running.take() {
+            drop(stop_sender);
+            // After a panic of the thread, the kernel has killed the satellites.
+            let _ = thread.join();
+        }
+    }
+}
+
+async fn supervise_host(
+    cluster: Cluster,
+    host: usize,
+    executable: PathBuf,
+    socket: ControlSocket,
+    stop: oneshot::Receiver<()>,
+) {
+    let mut supervisors = JoinSet::new();
+    let handles = cluster.list_host_satellites(host).into_iter().map(|satellite| {
+        let (supervisor, handle) = Supervisor::new(&cluster.directory, satellite, &executable);
+        supervisors.spawn(supervisor.run());
+        (satellite, handle)
+    });
+    let handles = handles.collect();
+    // A supervisor stops its satellite when its handle is dropped, which happens with the server.
+    tokio::select! {
+        () = socket.serve(handles, cluster.config.emulation.enabled) => {}
+        _ = stop => {}
+    }
+    supervisors.join_all().await;
+}

@@ -1,0 +1,207 @@
+//! [`Supervisor`]: keeps one satellite's process running, and applies process-level faults to it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+use tokio::process::{Child, Command};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task;
+use tokio::time::{self, Instant};
+use zimra_config::DataDirectory;
+use zimra_protocol::SatelliteId;
+
+use super::disk::{self, DiskDamage};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+/// Also the uptime after which the backoff returns to its minimum.
+const MAX_BACKOFF: Duration = Duration::from_secs(10);
+
+/// A fault, or a step of one, that only the parent process can apply.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ProcessCommand {
+    /// Kills the process, applies `damage`, and restarts the process after `downtime`.
+    Kill { downtime: Duration, damage: Option<DiskDamage> },
+    /// Stops the process for this long.
+    Pause(Duration),
+    /// Makes the restart after the next exit wait for `downtime`.
+    ExpectExit { downtime: Duration },
+    /// Copies the disk, for a later [`DiskDamage::RollBack`].
+    SaveDisk,
+}
+
+type QueuedCommand = (ProcessCommand, oneshot::Sender<Result<()>>);
+
+/// Controls a [`Supervisor`], which stops its process when this is dropped.
+pub(super) struct SupervisorHandle {
+    commands: mpsc::Sender<QueuedCommand>,
+    pid: watch::Receiver<Option<u32>>,
+}
+
+impl SupervisorHandle {
+    pub(super) async fn execute_command(&self, command: ProcessCommand) -> Result<()> {
+        let (result_sender, result) = oneshot::channel();
+        self.commands.send((command, result_sender)).await?;
+        result.await?
+    }
+
+    pub(super) fn get_pid(&self) -> Option<u32> {
+        *self.pid.borrow()
+    }
+}
+
+pub(super) struct Supervisor {
+    satellite: SatelliteId,
+    disk: PathBuf,
+    command_line: Command,
+    commands: mpsc::Receiver<QueuedCommand>,
+    pid: watch::Sender<Option<u32>>,
+    child: Option<Child>,
+    /// When to start the process if there is none, or to resume it if there is one.
+    resume_at: Option<Instant>,
+    started_at: Instant,
+    backoff: Duration,
+    expected_downtime: Option<Duration>,
+}
+
+impl Supervisor {
+    pub(super) fn new(
+        directory: &DataDirectory,
+        satellite: SatelliteId,
+        executable: &Path,
+    ) -> (Self, SupervisorHandle) {
+        let mut command_line = Command::new(executable);
+        command_line
+            .args(["node", "--satellite", &satellite.to_string(), "--data-dir"])
+            .arg(directory.get_root())
+            .args(["--parent-pid", &std::process::id().to_string()])
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            // In its own group, a satellite does not receive the SIGINT of the launcher's terminal.
+            .process_group(0);
+        let (command_sender, commands) = mpsc::channel(1);
+        let (pid, pid_receiver) = watch::channel(None);
+        let supervisor = Self {
+            satellite,
+            disk: directory.get_satellite_directory(satellite),
+            command_line,
+            commands,
+            pid,
+            child: None,
+            resume_at: Some(Instant::now()),
+            started_at: Instant::now(),
+            backoff: MIN_BACKOFF,
+            expected_downtime: None,
+        };
+        (supervisor, SupervisorHandle { commands: command_sender, pid: pid_receiver })
+    }
+
+    pub(super) async fn run(mut self) {
+        loop {
+            let resume_at = self.resume_at.unwrap_or(self.started_at);
+            tokio::select! {
+                biased;
+                Some(status) = wait_for_exit(&mut self.child) => self.handle_exit(status),
+                queued = self.commands.recv() => {
+                    let Some((command, result_sender)) = queued else { break };
+                    let _ = result_sender.send(self.execute_command(command).await);
+                }
+                () = time::sleep_until(resume_at), if self.resume_at.is_some() => self.resume_process(),
+            }
+        }
+        if let Err(error) = self.kill_process().await {
+            tracing::error!(satellite = %self.satellite, %error, "cannot stop the satellite");
+        }
+    }
+
+    fn resume_process(&mut self) {
+        self.resume_at = None;
+        if self.child.is_some() {
+            return self.send_signal(Signal::CONT);
+        }
+        self.started_at = Instant::now();
+        match self.command_line.spawn() {
+            Ok(child) => self.set_child(Some(child)),
+            Err(error) => self.handle_exit(Err(error)),
+        }
+    }
+
+    fn handle_exit(&mut self, status: io::Result<ExitStatus>) {
+        let delay = self.expected_downtime.unwrap_or_else(|| {
+            let delay =
+                if self.started_at.elapsed() >= MAX_BACKOFF { MIN_BACKOFF } else { self.backoff };
+            self.backoff = (delay * 2).min(MAX_BACKOFF);
+            let cause = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+            tracing::warn!(satellite = %self.satellite, cause, ?delay, "restarting the satellite");
+            delay
+        });
+        self.set_child(None);
+        self.resume_at = Some(Instant::now() + delay);
+    }
+
+    async fn execute_command(&mut self, command: ProcessCommand) -> Result<()> {
+        let disk = self.disk.clone();
+        match command {
+            ProcessCommand::Kill { downtime, damage } => {
+                self.kill_process().await?;
+                self.resume_at = Some(Instant::now() + downtime);
+                if let Some(damage) = damage {
+                    task::spawn_blocking(move || disk::damage_disk(&disk, damage)).await??;
+                }
+            }
+            ProcessCommand::Pause(duration) => {
+                self.check_running()?;
+                self.send_signal(Signal::STOP);
+                self.resume_at = Some(Instant::now() + duration);
+            }
+            ProcessCommand::ExpectExit { downtime } => {
+                self.check_running()?;
+                self.expected_downtime = Some(downtime);
+            }
+            ProcessCommand::SaveDisk => {
+                // The process is stopped, so that the copy is a state that a crash could leave.
+                self.send_signal(Signal::STOP);
+                self.resume_at.get_or_insert_with(Instant::now);
+                task::spawn_blocking(move || disk::save_disk(&disk)).await??;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_running(&self) -> Result<()> {
+        self.child
+            .as_ref()
+            .map(drop)
+            .with_context(|| format!("satellite {} is not running", self.satellite))
+    }
+
+    async fn kill_process(&mut self) -> io::Result<()> {
+        if let Some(child) = &mut self.child {
+            child.kill().await?;
+        }
+        self.set_child(None);
+        Ok(())
+    }
+
+    fn set_child(&mut self, child: Option<Child>) {
+        self.pid.send_replace(child.as_ref().and_then(Child::id));
+        self.child = child;
+        self.expected_downtime = None;
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        let pid = self.child.as_ref().and_then(|child| Pid::from_raw(child.id()? as i32));
+        if let Some(Err(error)) = pid.map(|pid| kill_process(pid, signal)) {
+            tracing::error!(satellite = %self.satellite, ?signal, %error, "cannot signal the satellite");
+        }
+    }
+}
+
+/// Returns `None` at once if there is no process.
+async fn wait_for_exit(child: &mut Option<Child>) -> Option<io::Result<ExitStatus>> {
+    Some(child.as_mut()?.wait().await)
+}

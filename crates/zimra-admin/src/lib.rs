@@ -1,0 +1,19 @@
+//! Operating a cluster, for the command line, the tests and the load generator.
+//!
+//! - [`Cluster`] creates or opens a data directory.
+//! - [`Launcher`] runs one host's satellites as child processes and restarts them.
+//! - [`AdminClient`] sends admin requests. On top of them it reports a [`ClusterStatus`] or a
+//!   [`CellStatus`], injects a [`FaultKind`], drains hosts and overrides recovery.
+
+mod client;
+mod cluster;
+mod fault;
+mod launcher;
+mod maintenance;
+mod status;
+
+pub use client::AdminClient;
+pub use cluster::Cluster;
+pub use fault::{CutoffDirection, FaultKind, FaultTarget};
+pub use launcher::{Launcher, ProcessList, list_processes, raise_descriptor_limit};
+pub use status::{CellState, CellStatus, ClusterStatus, GroupName, GroupStatus, SatelliteStatus};

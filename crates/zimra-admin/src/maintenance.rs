@@ -1,0 +1,131 @@
+//! Operator procedures: draining and replacing hosts, overriding recovery, suspending accounts.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::time::{self, Instant};
+use zimra_protocol::SatelliteId;
+use zimra_protocol::admin::{AccountSelector, AdminRequest, CoreRequest, ReplicaFilter};
+
+use crate::{AdminClient, Cluster, ClusterStatus, GroupName, GroupStatus};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The number of satellites that are asked to route a request before it fails.
+const ROUTING_ATTEMPT_COUNT: usize = 5;
+
+impl AdminClient {
+    /// Polls the cluster's status until `is_done` accepts it or `timeout` has passed, and returns
+    /// the last status.
+    pub async fn wait_for_status(
+        &self,
+        timeout: Duration,
+        is_done: impl Fn(&ClusterStatus) -> bool,
+    ) -> ClusterStatus {
+        let start = Instant::now();
+        loop {
+            let poll_start = Instant::now();
+            let status = self.get_cluster_status().await;
+            if is_done(&status) || start.elapsed() >= timeout {
+                return status;
+            }
+            // A large cluster is polled at most half of the time.
+            time::sleep(poll_start.elapsed().max(POLL_INTERVAL)).await;
+        }
+    }
+
+    /// Moves all cells and leases off the host with index `host`, and returns when stopping the
+    /// host would interrupt no group. The drain lasts until it is cancelled or the host restarts.
+    pub async fn drain_host(&self, host: usize, timeout: Duration) -> Result<()> {
+        let satellites = self.cluster.list_host_satellites(host);
+        let start = Instant::now();
+        loop {
+            // This is repeated because a satellite that restarts is no longer draining.
+            self.set_draining(host, true).await?;
+            let status = self.get_cluster_status().await;
+            let mut dependents =
+                status.groups.iter().filter(|group| depends_on(group, &satellites));
+            let Some(first) = dependents.next() else { return Ok(()) };
+            ensure!(
+                start.elapsed() < timeout,
+                "the host is still draining after {timeout:?}: {} and {} other groups depend on it",
+                first.name,
+                dependents.count()
+            );
+            time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Starts or ends the draining of the host with index `host`, without waiting for its effect.
+    pub async fn set_draining(&self, host: usize, is_draining: bool) -> Result<()> {
+        let satellites = self.cluster.list_host_satellites(host);
+        let request = AdminRequest::SetDraining(is_draining);
+        let results = self.broadcast_request(satellites, &request, REQUEST_TIMEOUT).await;
+        let name = &self.cluster.config.hosts[host];
+        ensure!(results.iter().any(|(_, result)| result.is_ok()), "no satellite of {name} answers");
+        Ok(())
+    }
+
+    /// Gives the satellites of the stopped host with index `host` to the machine `new_name`, in
+    /// this machine's `cluster.toml`.
+    pub async fn replace_host(&self, host: usize, new_name: &str) -> Result<Cluster> {
+        let reports =
+            self.fetch_reports(self.cluster.list_host_satellites(host), ReplicaFilter::None).await;
+        let mut config = (*self.cluster.config).clone();
+        ensure!(
+            reports.values().all(Result::is_err),
+            "host {} still runs satellites: drain and stop it first",
+            config.hosts[host]
+        );
+        config.hosts[host] = new_name.trim().to_owned();
+        self.cluster.update_config(config)
+    }
+
+    /// Recovers the unavailable group `name` from its reachable replicas, which loses the writes
+    /// that only the others have. It returns when the group serves again.
+    pub async fn force_recovery(&self, name: GroupName, timeout: Duration) -> Result<()> {
+        let status = self.get_cluster_status().await;
+        let group = status.find_group(name);
+        ensure!(
+            !group.is_some_and(GroupStatus::is_available),
+            "{name} is available and needs no recovery"
+        );
+        let (satellite, group) = group
+            .and_then(|group| group.newest_replica)
+            .with_context(|| format!("no reachable satellite has a replica of {name}"))?;
+        let request = AdminRequest::Core(CoreRequest::ForceRecovery { group });
+        self.send_request(satellite, request, REQUEST_TIMEOUT).await?;
+        let is_recovered =
+            |status: &ClusterStatus| status.find_group(name).is_some_and(GroupStatus::is_available);
+        let status = self.wait_for_status(timeout, is_recovered).await;
+        ensure!(is_recovered(&status), "{name} is still unavailable after {timeout:?}");
+        Ok(())
+    }
+
+    /// Suspends or reinstates `account`.
+    pub async fn set_suspended(&self, account: AccountSelector, is_suspended: bool) -> Result<()> {
+        let request = AdminRequest::Core(CoreRequest::Suspend { account, is_suspended });
+        let mut failures = Vec::new();
+        // Satellites with consecutive ids are on different hosts.
+        for satellite in self.list_satellites().into_iter().take(ROUTING_ATTEMPT_COUNT) {
+            match self.send_request(satellite, request.clone(), REQUEST_TIMEOUT).await {
+                Err(error) if error.code.is_retryable() => failures.push(error.detail),
+                result => return Ok(result.map(drop)?),
+            }
+        }
+        bail!("no satellite completed the request: {}", failures.join("; "))
+    }
+}
+
+/// Returns whether stopping `satellites` could interrupt `group` or take a voter from a cell.
+/// A directory shard never moves, so it only needs its lease and a quorum elsewhere.
+fn depends_on(group: &GroupStatus, satellites: &[SatelliteId]) -> bool {
+    if !group.voters.iter().any(|voter| satellites.contains(voter)) {
+        return false;
+    }
+    let is_remaining =
+        |voter: &SatelliteId| !satellites.contains(voter) && !group.unreachable.contains(voter);
+    matches!(group.name, GroupName::Cell(_))
+        || !group.holder.as_ref().is_some_and(is_remaining)
+        || group.voters.iter().filter(|voter| is_remaining(voter)).count() <= group.voters.len() / 2
+}

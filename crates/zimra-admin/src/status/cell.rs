@@ -1,0 +1,109 @@
+//! One cell, as its replicas report it.
+
+use std::time::SystemTime;
+
+use serde::Serialize;
+use zimra_protocol::admin::ReplicaFilter;
+use zimra_protocol::{CellId, LeaseNumber, SatelliteId, Timestamp};
+
+use super::group::{serialize_cell, summarize_groups};
+use super::{GroupName, GroupStatus, RECHECK_COUNT, RECHECK_INTERVAL, Reports, SatelliteStatus};
+use crate::AdminClient;
+
+/// The previous owner, the three voters and the next learner.
+const LIKELY_REPLICA_COUNT: usize = 5;
+
+/// Whether a cell serves requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CellState {
+    /// A satellite holds its lease.
+    Available,
+    /// No satellite serves it, and it has replicas or may have them on unreachable satellites.
+    Unavailable,
+    /// It has not been created, because nobody has signed up in it.
+    Absent,
+}
+
+/// The lease and replicas of one cell.
+#[derive(Clone, Debug, Serialize)]
+pub struct CellStatus {
+    /// The cell.
+    #[serde(serialize_with = "serialize_cell")]
+    pub cell: CellId,
+    /// Whether the cell serves requests.
+    pub state: CellState,
+    /// The number of the current lease; 0 for an absent cell.
+    pub lease_number: LeaseNumber,
+    /// The holder of the lease.
+    pub owner: Option<SatelliteStatus>,
+    /// The other voters, with the next owner first.
+    pub replicas: Vec<SatelliteStatus>,
+    /// The replicas that are being staged.
+    pub learners: Vec<SatelliteId>,
+    /// The voters that do not answer, including those that a recovery is waiting for.
+    pub unreachable: Vec<SatelliteId>,
+    /// The satellite that should hold the lease now.
+    pub scheduled_owner: SatelliteId,
+    /// The time until the next scheduled handoff.
+    pub next_handoff_ms: u64,
+}
+
+impl AdminClient {
+    /// Asks the scheduled replicas of `cell` about it, and all satellites if none of them serves it.
+    pub async fn get_cell_status(&self, cell: CellId) -> CellStatus {
+        let (group, mut reports) = self.locate_cell(cell).await;
+        // A created cell is on at least two satellites, so one that does not answer cannot hide it.
+        let state = match &group {
+            Some(group) if group.is_available() => CellState::Available,
+            None if reports.values().filter(|report| report.is_err()).count() < 2 => {
+                CellState::Absent
+            }
+            _ => CellState::Unavailable,
+        };
+        let group =
+            group.unwrap_or_else(|| GroupStatus::from_missing_voters(GroupName::Cell(cell), &[]));
+        let mut replicas = group.voters;
+        let unasked = replicas.iter().copied().filter(|id| !reports.contains_key(id)).collect();
+        reports.extend(self.fetch_reports(unasked, ReplicaFilter::None).await);
+
+        let now = Timestamp::from(SystemTime::now());
+        let tenures: Vec<_> =
+            self.cluster.schedule.list_tenures(cell, now).take(LIKELY_REPLICA_COUNT).collect();
+        replicas.retain(|voter| Some(*voter) != group.holder);
+        replicas.sort_by_key(|voter| {
+            tenures.iter().take_while(|tenure| tenure.owner != *voter).count()
+        });
+        CellStatus {
+            cell,
+            state,
+            lease_number: group.lease_number,
+            owner: group.holder.map(|id| self.describe_satellite(id, &reports)),
+            replicas: replicas.iter().map(|id| self.describe_satellite(*id, &reports)).collect(),
+            learners: group.learners,
+            unreachable: group.unreachable,
+            scheduled_owner: tenures[0].owner,
+            next_handoff_ms: (tenures[0].end - now).as_millis() as u64,
+        }
+    }
+
+    async fn locate_cell(&self, cell: CellId) -> (Option<GroupStatus>, Reports) {
+        let find_group =
+            |reports: &Reports| summarize_groups(reports).remove(&GroupName::Cell(cell));
+        let schedule = &self.cluster.schedule;
+        let previous_tenure = Timestamp::from(SystemTime::now()) - schedule.get_tenure_length();
+        let tenures = schedule.list_tenures(cell, previous_tenure).take(LIKELY_REPLICA_COUNT);
+        let likely_replicas = tenures.map(|tenure| tenure.owner).collect();
+        let mut reports = self.fetch_reports(likely_replicas, ReplicaFilter::Cell(cell)).await;
+        for _ in 0..RECHECK_COUNT {
+            if find_group(&reports).is_some_and(|group| group.is_available()) {
+                break;
+            }
+            tokio::time::sleep(RECHECK_INTERVAL).await;
+            let mut satellites = self.list_satellites();
+            satellites.retain(|satellite| !matches!(reports.get(satellite), Some(Err(_))));
+            reports.extend(self.fetch_reports(satellites, ReplicaFilter::Cell(cell)).await);
+        }
+        (find_group(&reports), reports)
+    }
+}

@@ -1,0 +1,136 @@
+//! The health of the whole cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use serde::Serialize;
+use zimra_protocol::admin::ReplicaFilter;
+use zimra_protocol::{SatelliteId, Timestamp};
+
+use super::group::summarize_groups;
+use super::{GroupName, GroupStatus, RECHECK_COUNT, RECHECK_INTERVAL, Reports, SatelliteStatus};
+use crate::AdminClient;
+
+/// A handoff is late when it has not happened this long after its scheduled time.
+const LATE_HANDOFF_THRESHOLD: Duration = Duration::from_secs(2);
+/// An older outbox entry means that a feed lags by more than is promised.
+const MAX_HEALTHY_OUTBOX_AGE_MS: u64 = 10_000;
+
+/// The state of all satellites and groups.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// The cluster's identity.
+    pub cluster_id: String,
+    /// Whether every satellite answers, every group is served and has three reachable voters, and
+    /// no outbox entry is older than 10 s.
+    pub healthy: bool,
+    /// The number of cells with a reachable replica.
+    pub cell_count: usize,
+    /// The satellites that did not answer.
+    pub unreachable: Vec<SatelliteId>,
+    /// The groups that no satellite serves.
+    pub unavailable: Vec<GroupStatus>,
+    /// The served groups with fewer than three reachable voters.
+    pub under_replicated: Vec<GroupStatus>,
+    /// The cells that another satellite than the scheduled owner serves.
+    pub late_handoffs: Vec<GroupStatus>,
+    /// The age of the oldest undelivered outbox entry.
+    pub outbox_age_ms: u64,
+    /// The satellites' metrics, summed.
+    pub metrics: BTreeMap<String, u64>,
+    /// All satellites, in order of id.
+    pub satellites: Vec<SatelliteStatus>,
+    /// All groups, in order of name.
+    #[serde(skip)]
+    pub groups: Vec<GroupStatus>,
+}
+
+impl ClusterStatus {
+    /// Returns the status of the group `name`.
+    pub fn find_group(&self, name: GroupName) -> Option<&GroupStatus> {
+        let index = self.groups.binary_search_by_key(&name, |group| group.name).ok()?;
+        Some(&self.groups[index])
+    }
+}
+
+impl AdminClient {
+    /// Asks every satellite for its status. Satellites that do not answer are listed as such.
+    pub async fn get_cluster_status(&self) -> ClusterStatus {
+        let start = Timestamp::from(SystemTime::now());
+        let reports = self.fetch_reports(self.list_satellites(), ReplicaFilter::All).await;
+        let groups = self.collect_groups(&reports).await;
+        let select_groups = |predicate: &dyn Fn(&GroupStatus) -> bool| -> Vec<_> {
+            groups.iter().filter(|group| predicate(group)).cloned().collect()
+        };
+        let unavailable = select_groups(&|group| !group.is_available());
+        let under_replicated =
+            select_groups(&|group| group.is_available() && group.is_under_replicated());
+        let unreachable: Vec<_> =
+            reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
+        let outbox_age_ms = groups.iter().map(|group| group.outbox_age_ms).max().unwrap_or(0);
+        ClusterStatus {
+            cluster_id: self.cluster.config.cluster_id.clone(),
+            healthy: unreachable.is_empty()
+                && unavailable.is_empty()
+                && under_replicated.is_empty()
+                && outbox_age_ms <= MAX_HEALTHY_OUTBOX_AGE_MS,
+            cell_count: groups
+                .iter()
+                .filter(|group| matches!(group.name, GroupName::Cell(_)))
+                .count(),
+            unreachable,
+            unavailable,
+            under_replicated,
+            late_handoffs: select_groups(&|group| self.is_handoff_late(group, start)),
+            outbox_age_ms,
+            metrics: sum_metrics(&reports),
+            satellites: reports.keys().map(|id| self.describe_satellite(*id, &reports)).collect(),
+            groups,
+        }
+    }
+
+    /// Summarizes the groups, asks again about those without a holder, and adds missing shards.
+    async fn collect_groups(&self, reports: &Reports) -> Vec<GroupStatus> {
+        let mut groups = summarize_groups(reports);
+        for _ in 0..RECHECK_COUNT {
+            let mut satellites = BTreeSet::new();
+            for group in groups.values().filter(|group| !group.is_available()) {
+                satellites.extend(group.voters.iter().chain(&group.learners));
+            }
+            satellites.retain(|satellite| matches!(reports.get(satellite), Some(Ok(_))));
+            if satellites.is_empty() {
+                break;
+            }
+            tokio::time::sleep(RECHECK_INTERVAL).await;
+            let reports = self.fetch_reports(Vec::from_iter(satellites), ReplicaFilter::All).await;
+            groups.extend(
+                summarize_groups(&reports).into_iter().filter(|(_, group)| group.is_available()),
+            );
+        }
+        for shard in 0..self.cluster.config.directory_shard_count {
+            let name = GroupName::DirectoryShard(shard);
+            let voters = self.cluster.schedule.get_directory_satellites(shard);
+            groups.entry(name).or_insert_with(|| GroupStatus::from_missing_voters(name, &voters));
+        }
+        groups.into_values().collect()
+    }
+
+    /// Returns whether the holder, reported after `start`, is not a recently scheduled owner.
+    fn is_handoff_late(&self, group: &GroupStatus, start: Timestamp) -> bool {
+        let (GroupName::Cell(cell), Some(holder)) = (group.name, group.holder) else {
+            return false;
+        };
+        let now = Timestamp::from(SystemTime::now());
+        let tenures = self.cluster.schedule.list_tenures(cell, start - LATE_HANDOFF_THRESHOLD);
+        tenures.take_while(|tenure| tenure.start <= now).all(|tenure| tenure.owner != holder)
+    }
+}
+
+fn sum_metrics(reports: &Reports) -> BTreeMap<String, u64> {
+    let mut sums = BTreeMap::<String, u64>::new();
+    for (name, value) in reports.values().flatten().flat_map(|status| &status.metrics) {
+        let sum = sums.entry(name.clone()).or_default();
+        *sum = sum.saturating_add(*value);
+    }
+    sums
+}

@@ -1,0 +1,80 @@
+//! The status of the cluster and of single cells, aggregated from the satellites' own reports.
+
+mod cell;
+mod cluster;
+mod group;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use zimra_protocol::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaFilter};
+use zimra_protocol::{Error, ErrorCode, SatelliteId};
+
+pub use self::cell::{CellState, CellStatus};
+pub use self::cluster::ClusterStatus;
+pub use self::group::{GroupName, GroupStatus};
+use crate::AdminClient;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Reports are not simultaneous, so a group in mid-handoff can appear to have no holder. It counts
+/// as unavailable only after this many further reports, [`RECHECK_INTERVAL`] apart.
+const RECHECK_COUNT: usize = 2;
+const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+type Reports = BTreeMap<SatelliteId, Result<NodeStatus, Error>>;
+
+/// One satellite's process.
+#[derive(Clone, Debug, Serialize)]
+pub struct SatelliteStatus {
+    /// The satellite.
+    pub id: SatelliteId,
+    /// Its orbital plane.
+    pub plane: u16,
+    /// Its index in that plane.
+    pub slot: u16,
+    /// The machine that runs it.
+    pub host: String,
+    /// Its process id, if it answered.
+    pub pid: Option<u32>,
+    /// Its data directory, if it answered.
+    pub data_dir: Option<String>,
+    /// Whether it is giving away its cells.
+    pub is_draining: bool,
+    /// Why it did not answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+impl AdminClient {
+    /// Asks each of `satellites` for its status, with the replicas that `filter` selects.
+    pub async fn fetch_reports(
+        &self,
+        satellites: Vec<SatelliteId>,
+        filter: ReplicaFilter,
+    ) -> Reports {
+        let request = AdminRequest::GetStatus(filter);
+        let extract_status = |response| match response {
+            AdminResponse::Status(status) => Ok(status),
+            _ => Err(Error::new(ErrorCode::Internal, "the reply to GetStatus is not a status")),
+        };
+        let results = self.broadcast_request(satellites, &request, STATUS_TIMEOUT).await;
+        results.into_iter().map(|(id, result)| (id, result.and_then(extract_status))).collect()
+    }
+
+    fn describe_satellite(&self, id: SatelliteId, reports: &Reports) -> SatelliteStatus {
+        let config = &self.cluster.config;
+        let report = reports.get(&id).map(Result::as_ref);
+        let status = report.and_then(Result::ok);
+        SatelliteStatus {
+            id,
+            plane: config.constellation.get_plane(id),
+            slot: config.constellation.get_slot(id),
+            host: config.get_address(&self.cluster.schedule, id).0.to_owned(),
+            pid: status.map(|status| status.pid),
+            data_dir: status.map(|status| status.data_directory.clone()),
+            is_draining: status.is_some_and(|status| status.is_draining),
+            error: report.and_then(Result::err).map(|error| error.detail.to_string()),
+        }
+    }
+}
