@@ -1,0 +1,164 @@
+//! [`Checker`]: indexes the writes of a history, then checks one account at a time.
+//!
+//! Servers number every entry, so no check searches for an order. Operations stay encoded, grouped
+//! by account, until their account is checked. Time and memory are therefore linear in the size of
+//! the history, apart from sorting within an account or stream.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use zimra_protocol::{AccountKey, ConversationKey, Timestamp, codec};
+
+use crate::checks::{self, AccountHistory, Delivery, Leases, Relations, Streams, Timing};
+use crate::{Call, FeedLag, Operation, Record, Reply, ViolationKind, Violations};
+
+/// The limits that a history is checked against. The default is the product's promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckOptions {
+    /// The largest difference between two clocks of the history.
+    pub clock_allowance: Duration,
+    /// The time after its acknowledgement within which a write must reach other accounts.
+    pub lag_limit: Duration,
+    /// The time within which a write must get a result or a retry signal.
+    pub write_timeout: Duration,
+    /// Neither time limit runs before this time. A test whose faults exceed those that the product
+    /// tolerates without delay sets it to their end.
+    pub time_limits_start: Timestamp,
+}
+
+impl Default for CheckOptions {
+    fn default() -> Self {
+        Self {
+            clock_allowance: Duration::ZERO,
+            lag_limit: Duration::from_secs(10),
+            write_timeout: Duration::from_secs(2),
+            time_limits_start: Timestamp(0),
+        }
+    }
+}
+
+/// How much a history contained, which shows what the checks had to work on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Statistics {
+    /// All operations, including events.
+    pub operation_count: u64,
+    /// The distinct messages and posts that were acknowledged.
+    pub acknowledged_write_count: u64,
+    /// Those of them that their writer read after [`Call::StartReadBack`].
+    pub read_back_write_count: u64,
+    /// The receipts.
+    pub receipt_count: u64,
+    /// The distinct leases in receipts and lease records.
+    pub lease_count: u64,
+}
+
+/// The result of checking a history.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// The broken promises.
+    pub violations: Violations,
+    /// The size of the history.
+    pub statistics: Statistics,
+    /// The live deliveries of messages to accounts other than their senders.
+    pub deliveries: Vec<Delivery>,
+    /// The lag of feeds.
+    pub feed_lag: FeedLag,
+}
+
+#[derive(Default)]
+struct AccountRecords {
+    following: Vec<AccountKey>,
+    conversations: Vec<ConversationKey>,
+    encoded_operations: Vec<u8>,
+    operation_lengths: Vec<u32>,
+}
+
+/// Checks a history. Records may be added in any order, except that one device's operations with
+/// equal start times must be added in the order in which they happened.
+#[derive(Default)]
+pub struct Checker {
+    options: CheckOptions,
+    accounts: FxHashMap<AccountKey, AccountRecords>,
+    streams: Streams,
+    relations: Relations,
+    leases: Leases,
+    findings: Findings,
+}
+
+impl Checker {
+    /// Creates a checker with an empty history.
+    pub fn new(options: CheckOptions) -> Self {
+        Self { options, ..Self::default() }
+    }
+
+    /// Adds `record` to the history.
+    pub fn add_record(&mut self, record: Record) {
+        match record {
+            Record::Operation(operation) => self.add_operation(&operation),
+            Record::LeaseAcquired { cell, lease_number, holder, time } => {
+                let violations = &mut self.findings.violations;
+                self.leases.add_holder(cell, lease_number, holder, time, violations);
+            }
+            Record::ImportedStream { stream, digests } => self.streams.add_import(stream, digests),
+            Record::ImportedAccount { account, following, conversations } => {
+                let records = self.accounts.entry(account).or_default();
+                records.following = following;
+                records.conversations = conversations;
+            }
+        }
+    }
+
+    /// Runs the checks.
+    pub fn finish(self) -> Findings {
+        let Self { options, accounts, mut streams, relations, mut leases, mut findings } = self;
+        let timing = Timing(options);
+        streams.index_writes(&mut leases, &mut findings);
+        for (account, records) in accounts {
+            let history = decode_history(account, records, timing);
+            checks::check_account(&history, &mut streams, &relations, &mut findings);
+        }
+        streams.check_order(timing, &mut findings.violations);
+        leases.check_stale_writes(timing, &mut findings);
+        findings
+    }
+
+    fn add_operation(&mut self, operation: &Operation) {
+        self.findings.statistics.operation_count += 1;
+        self.check_reply(operation);
+        self.streams.add_operation(operation, &mut self.findings.violations);
+        self.relations.add_operation(operation);
+        self.leases.add_operation(operation, &mut self.findings);
+        if operation.call != Call::OtherWrite {
+            let records = self.accounts.entry(operation.account).or_default();
+            let offset = records.encoded_operations.len();
+            codec::encode_into(operation, &mut records.encoded_operations);
+            records.operation_lengths.push((records.encoded_operations.len() - offset) as u32);
+        }
+    }
+
+    fn check_reply(&mut self, operation: &Operation) {
+        let violations = &mut self.findings.violations;
+        if operation.reply == Reply::Malformed {
+            let description = format_args!("the response does not answer the request");
+            violations.push(ViolationKind::MalformedReply, &[operation], description);
+        }
+        let CheckOptions { write_timeout, time_limits_start, .. } = self.options;
+        let first_answer = operation.first_retry_signal.unwrap_or(operation.end);
+        let wait = first_answer - operation.start.max(time_limits_start);
+        if operation.call.is_write() && wait > write_timeout {
+            let description = format_args!("a write had no answer for {wait:?}");
+            violations.push(ViolationKind::UnansweredWrite, &[operation], description);
+        }
+    }
+}
+
+fn decode_history(account: AccountKey, records: AccountRecords, timing: Timing) -> AccountHistory {
+    let mut remaining = records.encoded_operations.as_slice();
+    let decode_operation = |&length: &u32| {
+        let bytes = remaining.split_off(..length as usize).expect("the lengths match the buffer");
+        codec::decode(bytes).expect("the checker encoded the operation")
+    };
+    let operations = records.operation_lengths.iter().map(decode_operation).collect();
+    AccountHistory::new(account, operations, records.following, records.conversations, timing)
+}

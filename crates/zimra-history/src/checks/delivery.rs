@@ -1,0 +1,154 @@
+//! Checks that an event stream delivers each conversation's messages once, in order and in time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zimra_protocol::{CellId, ConversationKey, Timestamp};
+
+use super::{AccountHistory, Relations, Streams};
+use crate::{Call, Findings, Operation, Reply, StreamKey, ViolationKind, Violations};
+
+/// The arrival of a message at a recipient whose event stream was open when it was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    /// The start of the first attempt to send the message.
+    pub sent_at: Timestamp,
+    /// The time from `sent_at` to the event's arrival.
+    pub delay: Duration,
+    /// The home cells of the sender, the conversation and the recipient.
+    pub cells: [CellId; 3],
+}
+
+struct Subscription<'a> {
+    opening: &'a Operation,
+    /// The last delivered sequence number of each conversation, and its event.
+    last_events: FxHashMap<ConversationKey, (u64, &'a Operation)>,
+}
+
+struct DeliveryCheck<'a> {
+    history: &'a AccountHistory,
+    streams: &'a Streams,
+    relations: &'a Relations,
+}
+
+pub(super) fn check_delivery(
+    history: &AccountHistory,
+    streams: &Streams,
+    relations: &Relations,
+    findings: &mut Findings,
+) {
+    let check = DeliveryCheck { history, streams, relations };
+    let conversations = list_conversations(history);
+    let mut subscriptions = FxHashMap::default();
+    for operation in &history.operations {
+        match (operation.call, &operation.reply) {
+            (Call::Subscribe, Reply::Done) => {
+                let last_events = FxHashMap::default();
+                let subscription = Subscription { opening: operation, last_events };
+                subscriptions.insert(operation.device, subscription);
+            }
+            (_, &Reply::MessageEvent { conversation, entry }) => {
+                if let Some(subscription) = subscriptions.get_mut(&operation.device) {
+                    let sequence = entry.sequence;
+                    check.check_event(subscription, conversation, sequence, operation, findings);
+                }
+            }
+            (Call::Unsubscribe, _) => {
+                let Some(subscription) = subscriptions.remove(&operation.device) else { continue };
+                for &conversation in &conversations {
+                    let violations = &mut findings.violations;
+                    check.check_undelivered(&subscription, conversation, operation, violations);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the conversations of which the account is known to be a member.
+fn list_conversations(history: &AccountHistory) -> BTreeSet<ConversationKey> {
+    let mut conversations: BTreeSet<_> = history.imported_conversations.iter().copied().collect();
+    let mut add_stream = |stream| {
+        if let StreamKey::Conversation(conversation) = stream {
+            conversations.insert(conversation);
+        }
+    };
+    for operation in &history.operations {
+        match (operation.call, &operation.reply) {
+            (Call::Append { stream, .. }, Reply::Appended { .. }) => add_stream(stream),
+            _ => operation.visit_entries(|stream, _| add_stream(stream)),
+        }
+    }
+    conversations
+}
+
+impl DeliveryCheck<'_> {
+    fn check_event<'a>(
+        &self,
+        subscription: &mut Subscription<'a>,
+        conversation: ConversationKey,
+        sequence: u64,
+        event: &'a Operation,
+        findings: &mut Findings,
+    ) {
+        let key = StreamKey::Conversation(conversation);
+        let find_live_entry = |sequence| {
+            let entry = self.streams.get(key).get_entry(sequence)?;
+            let timing = self.history.global_timing;
+            timing.is_before(subscription.opening.end, entry.sent_at).then_some(entry)
+        };
+        let predecessor = sequence.saturating_sub(1);
+        let (has_gap, previous) = match subscription.last_events.get(&conversation) {
+            Some(&(last_sequence, previous)) if sequence <= last_sequence => {
+                let description = format_args!("{key} delivered #{sequence} again or out of order");
+                let operations = [previous, event];
+                findings.violations.push(
+                    ViolationKind::DuplicateDelivery,
+                    &operations,
+                    description,
+                );
+                return;
+            }
+            Some(&(last_sequence, previous)) => (last_sequence != predecessor, previous),
+            None => (find_live_entry(predecessor).is_some(), subscription.opening),
+        };
+        if has_gap && self.relations.has_full_view(event.account, key) {
+            let description = format_args!("{key} did not deliver #{predecessor}");
+            findings.violations.push(ViolationKind::DeliveryGap, &[previous, event], description);
+        }
+        if let Some(entry) = find_live_entry(sequence)
+            && entry.account != event.account
+        {
+            findings.deliveries.push(Delivery {
+                sent_at: entry.sent_at,
+                delay: event.end - entry.sent_at,
+                cells: [entry.account.cell, conversation.get_home_cell(), event.account.cell],
+            });
+        }
+        subscription.last_events.insert(conversation, (sequence, event));
+    }
+
+    /// Checks that no message of `conversation` was overdue when the stream was closed.
+    fn check_undelivered(
+        &self,
+        subscription: &Subscription<'_>,
+        conversation: ConversationKey,
+        closing: &Operation,
+        violations: &mut Violations,
+    ) {
+        let (key, timing) = (StreamKey::Conversation(conversation), self.history.global_timing);
+        let Subscription { opening, last_events } = subscription;
+        let last_sequence = last_events.get(&conversation).map_or(0, |(sequence, _)| *sequence);
+        let mut undelivered = self.streams.get(key).list_acknowledged_after(last_sequence);
+        if let Some((sequence, _, acknowledged_at)) =
+            undelivered.find(|(_, entry, _)| timing.is_before(opening.end, entry.sent_at))
+            && timing.get_deadline(acknowledged_at) < closing.start
+            && self.relations.has_full_view(closing.account, key)
+        {
+            let wait = closing.start - acknowledged_at;
+            let description = format_args!("{key} had not delivered #{sequence} after {wait:?}");
+            violations.push(ViolationKind::DeliveryGap, &[opening, closing], description);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The checks. [`Streams`], [`Relations`] and [`Leases`] index the writes of the whole history;
+//! the other modules each check one account's operations against them.
+
+mod delivery;
+mod feed_expectations;
+mod feeds;
+mod leases;
+mod monotonic_reads;
+mod pages;
+mod relations;
+mod streams;
+
+use rustc_hash::FxHashSet;
+use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
+
+pub use delivery::Delivery;
+pub(crate) use leases::Leases;
+pub(crate) use relations::Relations;
+pub(crate) use streams::Streams;
+
+use crate::{CheckOptions, Findings, Operation, Reply};
+
+/// A time after every time of a history.
+const END_OF_TIME: Timestamp = Timestamp(u64::MAX);
+
+/// Compares times that may come from different clocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Timing(pub(crate) CheckOptions);
+
+impl Timing {
+    /// Returns whether `earlier` certainly precedes `later`.
+    fn is_before(self, earlier: Timestamp, later: Timestamp) -> bool {
+        earlier + self.0.clock_allowance < later
+    }
+
+    /// Returns the time, on any clock, after which all accounts must see an acknowledged write.
+    fn get_deadline(self, acknowledged_at: Timestamp) -> Timestamp {
+        acknowledged_at.max(self.0.time_limits_start) + self.0.lag_limit + self.0.clock_allowance
+    }
+}
+
+/// Everything that one account did, on all of its devices.
+pub(crate) struct AccountHistory {
+    account: AccountKey,
+    /// In order of start time.
+    operations: Vec<Operation>,
+    imported_following: FxHashSet<AccountKey>,
+    imported_conversations: Vec<ConversationKey>,
+    /// Compares times of different accounts.
+    global_timing: Timing,
+    /// Compares times of this account, with no allowance if they all come from one clock.
+    own_timing: Timing,
+}
+
+impl AccountHistory {
+    pub(crate) fn new(
+        account: AccountKey,
+        mut operations: Vec<Operation>,
+        imported_following: Vec<AccountKey>,
+        imported_conversations: Vec<ConversationKey>,
+        global_timing: Timing,
+    ) -> Self {
+        operations.sort_by_key(|operation| operation.start);
+        let mut own_timing = global_timing;
+        if operations.windows(2).all(|pair| pair[0].clock == pair[1].clock) {
+            own_timing.0.clock_allowance = std::time::Duration::ZERO;
+        }
+        Self {
+            account,
+            operations,
+            imported_following: imported_following.into_iter().collect(),
+            imported_conversations,
+            global_timing,
+            own_timing,
+        }
+    }
+}
+
+pub(crate) fn check_account(
+    history: &AccountHistory,
+    streams: &mut Streams,
+    relations: &Relations,
+    findings: &mut Findings,
+) {
+    check_contents(history, streams, findings);
+    pages::check_pages(history, streams, relations, &mut findings.violations);
+    pages::check_read_back(history, streams, relations, findings);
+    monotonic_reads::check_monotonic_reads(history, streams, relations, &mut findings.violations);
+    delivery::check_delivery(history, streams, relations, findings);
+    feeds::check_feed(history, streams, relations, findings);
+}
+
+/// Compares every entry that the account received with what was sent and what others received.
+fn check_contents(history: &AccountHistory, streams: &mut Streams, findings: &mut Findings) {
+    // Feed pages mostly repeat posts. A small set is far cheaper to search than all streams.
+    let mut checked_posts = FxHashSet::default();
+    for operation in &history.operations {
+        if let Reply::Feed { posts, .. } = &operation.reply {
+            for &(post, digest) in posts.iter().filter(|item| checked_posts.insert(**item)) {
+                streams.check_post(post, digest, operation, &mut findings.violations);
+            }
+        } else {
+            operation.visit_entries(|stream, entry| {
+                streams.check_entry(stream, entry, operation, &mut findings.violations);
+            });
+        }
+    }
+}

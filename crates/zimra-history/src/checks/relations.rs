@@ -1,0 +1,116 @@
+//! When follows, blocks and memberships certainly held, given concurrent and unanswered changes.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
+
+use super::{END_OF_TIME, Timing};
+use crate::{Call, Fingerprint, Operation, Relation, Reply, StreamKey};
+
+/// All attempts with one key to change a relation. It took effect within `start..end`, if at all.
+#[derive(Clone, Copy)]
+struct Change {
+    key: Fingerprint,
+    is_set: bool,
+    start: Timestamp,
+    /// The first acknowledgement, or [`END_OF_TIME`].
+    end: Timestamp,
+}
+
+/// The changes of one relation from one account to another.
+#[derive(Clone, Copy)]
+pub(super) struct Timeline<'a>(&'a [Change]);
+
+impl Timeline<'_> {
+    /// Returns the number of changes to `value` that may have taken effect.
+    pub(super) fn count_changes(self, value: bool) -> usize {
+        self.0.iter().filter(|change| change.is_set == value).count()
+    }
+
+    /// Returns the time until which the relation certainly stays `value`, if it certainly is
+    /// `value` at `time`. The result may precede `time`, which also means that nothing is certain.
+    pub(super) fn find_certain_end(
+        self,
+        value: bool,
+        initial_value: bool,
+        time: Timestamp,
+        timing: Timing,
+    ) -> Option<Timestamp> {
+        let list_changes = |is_set| self.0.iter().filter(move |change| change.is_set == is_set);
+        let established_after = list_changes(value)
+            .filter(|change| timing.is_before(change.end, time))
+            .map(|change| change.start)
+            .max()
+            .or((initial_value == value).then_some(Timestamp(0)))?;
+        let reversals =
+            list_changes(!value).filter(|change| !timing.is_before(change.end, established_after));
+        Some(reversals.map(|change| change.start).min().unwrap_or(END_OF_TIME))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Relations {
+    changes: FxHashMap<AccountKey, BTreeMap<(Relation, AccountKey), Vec<Change>>>,
+    changed_memberships: FxHashSet<(ConversationKey, AccountKey)>,
+}
+
+impl Relations {
+    pub(crate) fn add_operation(&mut self, operation: &Operation) {
+        if operation.reply.is_refusal() {
+            return;
+        }
+        match operation.call {
+            Call::SetRelation { relation, target, is_set, key } => {
+                let start = operation.start;
+                let end = if operation.reply == Reply::Done { operation.end } else { END_OF_TIME };
+                let relations = self.changes.entry(operation.account).or_default();
+                let changes = relations.entry((relation, target)).or_default();
+                match changes.iter_mut().rfind(|it| (it.key, it.is_set) == (key, is_set)) {
+                    Some(change) => {
+                        change.start = change.start.min(start);
+                        change.end = change.end.min(end);
+                    }
+                    None => changes.push(Change { key, is_set, start, end }),
+                }
+            }
+            Call::ChangeMember { conversation, member } => {
+                self.changed_memberships.insert((conversation, member));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn get_timeline(
+        &self,
+        source: AccountKey,
+        relation: Relation,
+        target: AccountKey,
+    ) -> Timeline<'_> {
+        let changes = self.changes.get(&source).and_then(|all| all.get(&(relation, target)));
+        Timeline(changes.map_or(&[], Vec::as_slice))
+    }
+
+    /// Returns the accounts to which `source` changed a relation, possibly with repetitions.
+    pub(super) fn list_targets(&self, source: AccountKey) -> impl Iterator<Item = AccountKey> {
+        self.changes.get(&source).into_iter().flatten().map(|(&(_, target), _)| target)
+    }
+
+    /// Returns the time from which either of two accounts may block the other.
+    pub(super) fn find_first_block(&self, pair: [AccountKey; 2]) -> Option<Timestamp> {
+        [(pair[0], pair[1]), (pair[1], pair[0])]
+            .into_iter()
+            .flat_map(|(source, target)| self.get_timeline(source, Relation::Block, target).0)
+            .filter_map(|change| change.is_set.then_some(change.start))
+            .min()
+    }
+
+    /// Returns whether `account` may read all of `stream`. An account that was added to a group or
+    /// removed from it sees only parts, so nothing is required to be in its pages.
+    pub(super) fn has_full_view(&self, account: AccountKey, stream: StreamKey) -> bool {
+        match stream {
+            StreamKey::Conversation(key) => !self.changed_memberships.contains(&(key, account)),
+            StreamKey::Posts(author) => self.find_first_block([account, author]).is_none(),
+        }
+    }
+}

@@ -1,0 +1,341 @@
+//! The one content of each sequence number of each stream, and the write that it came from.
+//!
+//! Acknowledged writes claim their sequence numbers first. An entry that a read reveals at another
+//! number must then match a write with the same digest that has no number yet. Identical texts and
+//! digest collisions are therefore not mistaken for duplicates.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+
+use rustc_hash::FxHashMap;
+use zimra_protocol::{AccountKey, CellId, LeaseNumber, PostKey, Timestamp};
+
+use super::{Leases, Timing};
+use crate::display::{format_account, format_time};
+use crate::{
+    Call, Content, Digest, Entry, Findings, Fingerprint, Operation, Reply, StreamKey,
+    ViolationKind, Violations,
+};
+
+/// One attempt to append, or after [`Streams::index_writes`] all attempts with one key and text.
+struct Write {
+    digest: Digest,
+    writer: AccountKey,
+    key: Fingerprint,
+    is_reply: bool,
+    is_refused: bool,
+    sent_at: Timestamp,
+    acknowledged_at: Option<Timestamp>,
+    sequence: Option<u64>,
+    lease: Option<(CellId, LeaseNumber)>,
+}
+
+/// What is known about an entry that was not imported.
+#[derive(Clone, Copy)]
+pub(super) struct StoredEntry {
+    content: Content,
+    /// The writer, or for a group change the first account found to have read it.
+    pub(super) account: AccountKey,
+    pub(super) is_reply: bool,
+    /// A time before the entry was stored.
+    pub(super) sent_at: Timestamp,
+    /// The earliest time at which a client knew the entry's sequence number.
+    observed_at: Timestamp,
+    pub(super) acknowledged_at: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub(super) struct Stream {
+    imported: Vec<Digest>,
+    /// Sorted by digest after [`Streams::index_writes`].
+    writes: Vec<Write>,
+    entries: BTreeMap<u64, StoredEntry>,
+    /// The start of the first request to delete each sequence number that was not refused.
+    deletions: BTreeMap<u64, Timestamp>,
+}
+
+static EMPTY_STREAM: Stream = Stream {
+    imported: Vec::new(),
+    writes: Vec::new(),
+    entries: BTreeMap::new(),
+    deletions: BTreeMap::new(),
+};
+
+#[derive(Default)]
+pub(crate) struct Streams(FxHashMap<StreamKey, Stream>);
+
+impl Streams {
+    pub(super) fn get(&self, key: StreamKey) -> &Stream {
+        self.0.get(&key).unwrap_or(&EMPTY_STREAM)
+    }
+
+    pub(crate) fn add_import(&mut self, key: StreamKey, digests: Vec<Digest>) {
+        self.0.entry(key).or_default().imported = digests;
+    }
+
+    pub(crate) fn add_operation(&mut self, operation: &Operation, violations: &mut Violations) {
+        match operation.call {
+            Call::Append { stream, key, digest, is_reply } => {
+                let mut write = Write {
+                    digest,
+                    writer: operation.account,
+                    key,
+                    is_reply,
+                    is_refused: operation.reply.is_refusal(),
+                    sent_at: operation.start,
+                    acknowledged_at: None,
+                    sequence: None,
+                    lease: None,
+                };
+                if let Reply::Appended { entry, receipt } = &operation.reply {
+                    if ![Content::Text(digest), Content::Deleted].contains(&entry.content) {
+                        let description = format_args!("{stream} acknowledged another text");
+                        violations.push(ViolationKind::WrongText, &[operation], description);
+                        return;
+                    }
+                    write.acknowledged_at = Some(operation.end);
+                    write.sequence = Some(entry.sequence);
+                    write.lease = receipt.as_ref().map(|found| (found.cell, found.lease_number));
+                }
+                self.0.entry(stream).or_default().writes.push(write);
+            }
+            Call::Delete { stream, sequence } if !operation.reply.is_refusal() => {
+                let deletions = &mut self.0.entry(stream).or_default().deletions;
+                let requested_at = deletions.entry(sequence).or_insert(operation.start);
+                *requested_at = operation.start.min(*requested_at);
+            }
+            _ => {}
+        }
+    }
+
+    /// Merges retries, and gives acknowledged writes their sequence numbers.
+    pub(crate) fn index_writes(&mut self, leases: &mut Leases, findings: &mut Findings) {
+        for (&key, stream) in &mut self.0 {
+            stream.merge_retries(key, &mut findings.violations);
+            stream.store_acknowledged_writes(key, findings);
+            for write in &stream.writes {
+                if let Some((cell, lease_number)) = write.lease {
+                    leases.add_write(cell, lease_number, write.sent_at);
+                }
+            }
+            stream.writes.sort_by_key(|write| (write.digest, write.sent_at));
+        }
+    }
+
+    pub(super) fn check_post(
+        &mut self,
+        post: PostKey,
+        digest: Digest,
+        read: &Operation,
+        violations: &mut Violations,
+    ) {
+        let entry = Entry { sequence: post.sequence.into(), content: Content::Text(digest) };
+        self.check_entry(StreamKey::Posts(post.author), entry, read, violations);
+    }
+
+    /// Checks an `entry` that `read` returned, and remembers it if it is new.
+    pub(super) fn check_entry(
+        &mut self,
+        key: StreamKey,
+        entry: Entry,
+        read: &Operation,
+        violations: &mut Violations,
+    ) {
+        if let Err((kind, reason)) = self.0.entry(key).or_default().observe_entry(entry, read) {
+            violations.push(kind, &[read], format_args!("{key} returned {entry}, but {reason}"));
+        }
+    }
+
+    /// Checks that sequence numbers agree with real time.
+    pub(crate) fn check_order(&self, timing: Timing, violations: &mut Violations) {
+        for (key, stream) in &self.0 {
+            let mut earliest_successor = (super::END_OF_TIME, 0);
+            for (&sequence, entry) in stream.entries.iter().rev() {
+                let (observed_at, successor) = earliest_successor;
+                if timing.is_before(observed_at, entry.sent_at) {
+                    let description = format_args!(
+                        "#{sequence} of {key} was first sent at {}, but #{successor} existed at {}",
+                        format_time(entry.sent_at),
+                        format_time(observed_at),
+                    );
+                    violations.push(ViolationKind::ReorderedWrite, &[], description);
+                }
+                earliest_successor = earliest_successor.min((entry.observed_at, sequence));
+            }
+        }
+    }
+}
+
+/// The kind of a violation, and the fact that an entry contradicts.
+type Contradiction = (ViolationKind, String);
+
+impl Stream {
+    pub(super) fn get_imported_count(&self) -> u64 {
+        self.imported.len() as u64
+    }
+
+    /// Returns an upper bound on the number of messages or posts.
+    pub(super) fn count_possible_entries(&self) -> usize {
+        self.imported.len() + self.writes.len()
+    }
+
+    pub(super) fn count_possible_deletions(&self) -> usize {
+        self.deletions.len()
+    }
+
+    pub(super) fn get_entry(&self, sequence: u64) -> Option<&StoredEntry> {
+        self.entries.get(&sequence)
+    }
+
+    /// Returns the time from which the entry numbered `sequence` may be deleted.
+    pub(super) fn get_deletion_time(&self, sequence: u64) -> Option<Timestamp> {
+        self.deletions.get(&sequence).copied()
+    }
+
+    /// Returns the acknowledged entries above `sequence`, each with its number and the time of its
+    /// acknowledgement.
+    pub(super) fn list_acknowledged_after(
+        &self,
+        sequence: u64,
+    ) -> impl Iterator<Item = (u64, &StoredEntry, Timestamp)> {
+        self.entries
+            .range((Bound::Excluded(sequence), Bound::Unbounded))
+            .filter_map(|(&sequence, entry)| Some((sequence, entry, entry.acknowledged_at?)))
+    }
+
+    fn merge_retries(&mut self, key: StreamKey, violations: &mut Violations) {
+        // Within one key, the attempt that was acknowledged first comes first and absorbs the others.
+        self.writes.sort_by_key(|write| {
+            (write.writer, write.key, write.acknowledged_at.unwrap_or(super::END_OF_TIME))
+        });
+        for [first, second] in self.writes.array_windows() {
+            if (first.writer, first.key) == (second.writer, second.key)
+                && let (Some(first_sequence), Some(sequence)) = (first.sequence, second.sequence)
+                && first_sequence != sequence
+            {
+                let description = format_args!(
+                    "{key} acknowledged one idempotency key of {} as #{first_sequence} and \
+                     #{sequence}",
+                    format_account(first.writer),
+                );
+                violations.push(ViolationKind::DuplicateWrite, &[], description);
+            }
+        }
+        let get_identity = |write: &Write| (write.writer, write.key, write.digest);
+        self.writes.sort_by_key(get_identity);
+        self.writes.dedup_by(|retry, first| {
+            let is_retry = get_identity(retry) == get_identity(first);
+            if is_retry {
+                first.sent_at = first.sent_at.min(retry.sent_at);
+                first.is_refused &= retry.is_refused;
+            }
+            is_retry
+        });
+    }
+
+    fn store_acknowledged_writes(&mut self, key: StreamKey, findings: &mut Findings) {
+        for write in &self.writes {
+            let (Some(sequence), Some(observed_at)) = (write.sequence, write.acknowledged_at)
+            else {
+                continue;
+            };
+            findings.statistics.acknowledged_write_count += 1;
+            let content = Content::Text(write.digest);
+            if let Some((_, holder)) = self.find_conflict(Entry { sequence, content }) {
+                let description = format_args!(
+                    "{key} acknowledged {content} as #{sequence} at {}, but {holder}",
+                    format_time(observed_at),
+                );
+                findings.violations.push(ViolationKind::DivergentOrder, &[], description);
+                continue;
+            }
+            let Write { writer: account, is_reply, sent_at, acknowledged_at, .. } = *write;
+            let entry =
+                StoredEntry { content, account, is_reply, sent_at, observed_at, acknowledged_at };
+            self.entries.insert(sequence, entry);
+        }
+    }
+
+    fn observe_entry(&mut self, entry: Entry, read: &Operation) -> Result<(), Contradiction> {
+        if entry.content == Content::Deleted {
+            return match self.get_deletion_time(entry.sequence) {
+                Some(_) => Ok(()),
+                None => Err((ViolationKind::LostWrite, "no client deleted it".into())),
+            };
+        }
+        if let Some(contradiction) = self.find_conflict(entry) {
+            return Err(contradiction);
+        }
+        if let Some(stored) = self.entries.get_mut(&entry.sequence) {
+            stored.observed_at = stored.observed_at.min(read.end);
+        } else if self.get_imported(entry.sequence).is_none() {
+            self.store_unacknowledged_entry(entry, read)?;
+        }
+        Ok(())
+    }
+
+    fn get_imported(&self, sequence: u64) -> Option<Content> {
+        let index = usize::try_from(sequence.checked_sub(1)?).ok()?;
+        self.imported.get(index).copied().map(Content::Text)
+    }
+
+    /// Returns a contradiction if the sequence number of `entry` has another content.
+    fn find_conflict(&self, entry: Entry) -> Option<Contradiction> {
+        if let Some(imported) = self.get_imported(entry.sequence) {
+            return (imported != entry.content)
+                .then(|| (ViolationKind::WrongText, format!("it was imported as {imported}")));
+        }
+        let stored = self.get_entry(entry.sequence).filter(|it| it.content != entry.content)?;
+        let kind = match entry.content {
+            Content::Text(digest) if self.find_writes(digest).is_empty() => {
+                ViolationKind::WrongText
+            }
+            _ if stored.acknowledged_at.is_some() => ViolationKind::LostWrite,
+            _ => ViolationKind::DivergentOrder,
+        };
+        Some((kind, format!("it was {} at {}", stored.content, format_time(stored.observed_at))))
+    }
+
+    fn find_writes(&self, digest: Digest) -> Range<usize> {
+        self.writes.partition_point(|write| write.digest < digest)
+            ..self.writes.partition_point(|write| write.digest <= digest)
+    }
+
+    fn store_unacknowledged_entry(
+        &mut self,
+        Entry { sequence, content }: Entry,
+        read: &Operation,
+    ) -> Result<(), Contradiction> {
+        let mut stored = StoredEntry {
+            content,
+            account: read.account,
+            is_reply: false,
+            sent_at: Timestamp(0),
+            observed_at: read.end,
+            acknowledged_at: None,
+        };
+        if let Content::Text(digest) = content {
+            let range = self.find_writes(digest);
+            let writes = &mut self.writes[range];
+            let is_unmatched = |write: &Write| write.sequence.is_none() && !write.is_refused;
+            let index = writes.iter().position(is_unmatched);
+            let index = index.ok_or_else(|| explain_unmatched_entry(writes))?;
+            writes[index].sequence = Some(sequence);
+            // Writes of one text are indistinguishable, so only the earliest start is certain.
+            stored.sent_at = writes[0].sent_at;
+            stored.account = writes[index].writer;
+            stored.is_reply = writes[index].is_reply;
+        }
+        self.entries.insert(sequence, stored);
+        Ok(())
+    }
+}
+
+/// Explains why none of `writes`, which all have an entry's digest, can be that entry.
+fn explain_unmatched_entry(writes: &[Write]) -> Contradiction {
+    match writes.iter().find_map(|write| write.sequence) {
+        Some(sequence) => (ViolationKind::DuplicateWrite, format!("that write is #{sequence}")),
+        None if writes.is_empty() => (ViolationKind::WrongText, "no client sent that".into()),
+        None => (ViolationKind::RefusedWriteStored, "that write was refused".into()),
+    }
+}

@@ -1,0 +1,259 @@
+//! The records of a history. Their encoding is positional, so a change needs a new file version.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use zimra_protocol::api::{MessageRange, Receipt};
+use zimra_protocol::{
+    AccountId, AccountKey, CellId, ConversationKey, ErrorCode, LeaseNumber, PostKey, SatelliteId,
+    Timestamp,
+};
+
+/// One fact of a history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Record {
+    /// Something that a client sent or received.
+    Operation(Operation),
+    /// A satellite reported that it held a lease at `time`.
+    LeaseAcquired { cell: CellId, lease_number: LeaseNumber, holder: SatelliteId, time: Timestamp },
+    /// The entries numbered 1, 2 and so on that `stream` had before the first operation.
+    ImportedStream { stream: StreamKey, digests: Vec<Digest> },
+    /// The follows and memberships that `account` had before its first operation.
+    ImportedAccount {
+        account: AccountKey,
+        following: Vec<AccountKey>,
+        conversations: Vec<ConversationKey>,
+    },
+}
+
+/// A call and its reply. A retry may be part of the same operation, or one more with the same key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Operation {
+    /// The account that made the call.
+    pub account: AccountKey,
+    /// Distinguishes the account's devices. A device has at most one event stream at a time.
+    pub device: u32,
+    /// Names the clock of `start` and `end`. A clock never runs backward.
+    pub clock: u16,
+    /// A time before the call was first sent.
+    pub start: Timestamp,
+    /// A time after the reply arrived, or the time at which the client stopped waiting.
+    pub end: Timestamp,
+    /// The arrival of the first retry signal that preceded the reply.
+    pub first_retry_signal: Option<Timestamp>,
+    /// What the client asked for.
+    pub call: Call,
+    /// What it received.
+    pub reply: Reply,
+}
+
+/// A sequence of numbered entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum StreamKey {
+    /// The messages of a conversation.
+    Conversation(ConversationKey),
+    /// The posts of an author.
+    Posts(AccountKey),
+}
+
+/// A 32-bit hash of a text and its writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 4]);
+
+impl Digest {
+    /// Hashes `content` together with the account that wrote it.
+    pub fn new(writer: AccountId, content: &[u8]) -> Self {
+        Self((xxh3_64_with_seed(content, xxh3_64(&writer.0)) as u32).to_le_bytes())
+    }
+}
+
+/// A 64-bit hash of an idempotency key or a cursor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 8]);
+
+impl Fingerprint {
+    /// Hashes `bytes`.
+    pub fn new(bytes: &[u8]) -> Self {
+        Self(xxh3_64(bytes).to_le_bytes())
+    }
+}
+
+/// A relation from one account to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Relation {
+    /// The first follows the second.
+    Follow,
+    /// The first blocks the second.
+    Block,
+}
+
+/// Where a page of a feed starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedPosition {
+    /// At the newest post.
+    Newest,
+    /// Below a `next_cursor`.
+    Before(Fingerprint),
+    /// Above a `since_cursor`.
+    Since(Fingerprint),
+}
+
+/// What a client asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Call {
+    /// Sends a message or publishes a post.
+    Append { stream: StreamKey, key: Fingerprint, digest: Digest, is_reply: bool },
+    /// Deletes a message or post.
+    Delete { stream: StreamKey, sequence: u64 },
+    /// Raises the account's read position.
+    MarkRead { conversation: ConversationKey, sequence: u64 },
+    /// Starts or ends the account's relation to `target`.
+    SetRelation { relation: Relation, target: AccountKey, is_set: bool, key: Fingerprint },
+    /// Adds `member` to a group or removes it.
+    ChangeMember { conversation: ConversationKey, member: AccountKey },
+    /// A write of which only the answer deadline is checked.
+    OtherWrite,
+    /// Reads a page of messages.
+    ListMessages { conversation: ConversationKey, range: MessageRange },
+    /// Reads one conversation, or a page of the conversation list.
+    ListConversations { is_first_page: bool },
+    /// Reads a page of the posts of `author`.
+    ListPosts { author: AccountKey, is_first_page: bool },
+    /// Reads one post.
+    GetPost(PostKey),
+    /// Reads a page of the account's feed.
+    GetFeed(FeedPosition),
+    /// A read of which only the returned posts, if any, are checked.
+    OtherRead,
+    /// Opens the device's event stream, which must deliver every message sent after the
+    /// operation's `end`. Resuming a stream from its last cursor is not recorded.
+    Subscribe,
+    /// Receives one event. The operation's `start` and `end` are its arrival.
+    ReceiveEvent,
+    /// Closes the device's event stream.
+    Unsubscribe,
+    /// Declares that the account's later operations read all of its acknowledged appends.
+    StartReadBack,
+}
+
+impl Call {
+    /// Returns whether the call changes users' data.
+    pub fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Append { .. }
+                | Self::Delete { .. }
+                | Self::MarkRead { .. }
+                | Self::SetRelation { .. }
+                | Self::ChangeMember { .. }
+                | Self::OtherWrite
+        )
+    }
+}
+
+/// What a client received.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Reply {
+    /// Success, with nothing to check.
+    Done,
+    /// The stored entry of an append.
+    Appended { entry: Entry, receipt: Option<Receipt> },
+    /// Messages, oldest first.
+    Messages { entries: Vec<Entry>, has_more: bool },
+    /// Conversations.
+    Conversations { rows: Vec<ConversationRow>, has_more: bool },
+    /// Posts, in the order of the response.
+    Posts { posts: Vec<(PostKey, Digest)>, has_more: bool },
+    /// A page of a feed, newest first.
+    Feed {
+        posts: Vec<(PostKey, Digest)>,
+        next_cursor: Option<Fingerprint>,
+        since_cursor: Fingerprint,
+        has_more: bool,
+    },
+    /// The next message of a conversation.
+    MessageEvent { conversation: ConversationKey, entry: Entry },
+    /// The account's read position rose.
+    ReadEvent { conversation: ConversationKey, sequence: u64 },
+    /// A message was deleted.
+    DeleteEvent { conversation: ConversationKey, sequence: u64 },
+    /// An error.
+    Failed(ErrorCode),
+    /// Nothing.
+    Unanswered,
+    /// A response of the wrong type, or with an id that the cluster did not issue.
+    Malformed,
+}
+
+impl Reply {
+    /// Returns whether the reply proves that its write changed nothing.
+    pub fn is_refusal(&self) -> bool {
+        use ErrorCode::{Internal, NotHolder, OutcomeUnknown};
+        matches!(self, Self::Failed(code) if !matches!(code, OutcomeUnknown | NotHolder | Internal))
+    }
+}
+
+/// One numbered entry of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The position in the stream, from 1.
+    pub sequence: u64,
+    /// What the entry holds.
+    pub content: Content,
+}
+
+/// What an entry holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// A message or post.
+    Text(Digest),
+    /// A change of a group's members or title.
+    GroupChange(Digest),
+    /// A tombstone.
+    Deleted,
+}
+
+/// A conversation as one member sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConversationRow {
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// The highest sequence number.
+    pub last_sequence: u64,
+    /// The member's read position.
+    pub read_sequence: u64,
+    /// The last message.
+    pub last_entry: Option<Entry>,
+}
+
+impl Operation {
+    /// Calls `visit` with every stream entry that the reply to a read or an event contains.
+    pub(crate) fn visit_entries(&self, mut visit: impl FnMut(StreamKey, Entry)) {
+        match (&self.call, &self.reply) {
+            (Call::ListMessages { conversation, .. }, Reply::Messages { entries, .. }) => {
+                for entry in entries {
+                    visit(StreamKey::Conversation(*conversation), *entry);
+                }
+            }
+            (_, Reply::Conversations { rows, .. }) => {
+                for row in rows {
+                    if let Some(entry) = row.last_entry {
+                        visit(StreamKey::Conversation(row.conversation), entry);
+                    }
+                }
+            }
+            (_, Reply::Posts { posts, .. } | Reply::Feed { posts, .. }) => {
+                for &(post, digest) in posts {
+                    let (sequence, content) = (post.sequence.into(), Content::Text(digest));
+                    visit(StreamKey::Posts(post.author), Entry { sequence, content });
+                }
+            }
+            (_, Reply::MessageEvent { conversation, entry }) => {
+                visit(StreamKey::Conversation(*conversation), *entry);
+            }
+            _ => {}
+        }
+    }
+}

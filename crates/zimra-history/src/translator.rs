@@ -1,0 +1,240 @@
+//! Reduces API requests, responses and events to the calls and replies of a history.
+
+use zimra_protocol::api::{
+    self, Conversation, ConversationRequest, EventBody, Message, MessageContent, Post, PostRequest,
+    Request, Response, SyncPosition,
+};
+use zimra_protocol::codec::{self, Encoded};
+use zimra_protocol::{AccountKey, ConversationKey, Error, IdCipher, IdempotencyKey, PostKey};
+
+use crate::{
+    Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint, Relation, Reply,
+    StreamKey,
+};
+
+/// Converts API values to history values, with the cluster's id cipher.
+#[derive(Clone)]
+pub struct Translator {
+    cipher: IdCipher,
+}
+
+impl Translator {
+    /// Creates a translator for the cluster that uses `cipher`.
+    pub fn new(cipher: IdCipher) -> Self {
+        Self { cipher }
+    }
+
+    /// Translates a request of `account`. A write must already have its idempotency key.
+    pub fn translate_request(&self, account: AccountKey, request: &Request) -> Call {
+        let key = Fingerprint::new(match &request.idempotency_key {
+            Some(IdempotencyKey::TimeOrdered(bytes)) => bytes,
+            Some(IdempotencyKey::Text(text)) => text.as_bytes(),
+            None => &[],
+        });
+        let call = match &request.operation {
+            api::Operation::Account(_) => None,
+            api::Operation::Post(request) => self.translate_post_request(account, key, request),
+            api::Operation::Conversation(request) => {
+                self.translate_conversation_request(account, key, request)
+            }
+        };
+        let is_write = request.operation.is_write();
+        call.unwrap_or(if is_write { Call::OtherWrite } else { Call::OtherRead })
+    }
+
+    /// Translates the result of `call`.
+    pub fn translate_result(&self, call: &Call, result: &Result<Response, Error>) -> Reply {
+        match result {
+            Ok(response) => self.translate_response(call, response).unwrap_or(Reply::Malformed),
+            Err(error) => Reply::Failed(error.code),
+        }
+    }
+
+    /// Translates an event to the reply of a [`Call::ReceiveEvent`].
+    pub fn translate_event(&self, event: &EventBody) -> Reply {
+        let (EventBody::Message(Message { conversation_id, .. })
+        | EventBody::Read { conversation_id, .. }
+        | EventBody::Conversation { conversation_id, .. }) = event;
+        let Some(conversation) = self.cipher.decrypt_conversation(*conversation_id) else {
+            return Reply::Malformed;
+        };
+        match *event {
+            EventBody::Message(ref message) => {
+                Reply::MessageEvent { conversation, entry: translate_message(message) }
+            }
+            EventBody::Read { sequence, .. } => Reply::ReadEvent { conversation, sequence },
+            EventBody::Conversation { deleted_sequence, .. } => deleted_sequence
+                .map_or(Reply::Done, |sequence| Reply::DeleteEvent { conversation, sequence }),
+        }
+    }
+
+    fn translate_post_request(
+        &self,
+        account: AccountKey,
+        key: Fingerprint,
+        request: &PostRequest,
+    ) -> Option<Call> {
+        let set_relation = |relation, target_id, is_set| {
+            let target = self.cipher.decrypt_account(target_id)?;
+            Some(Call::SetRelation { relation, target, is_set, key })
+        };
+        Some(match *request {
+            PostRequest::GetFeed { position, .. } => Call::GetFeed(match position {
+                SyncPosition::Newest => FeedPosition::Newest,
+                SyncPosition::Before(cursor) => FeedPosition::Before(Fingerprint::new(&cursor.0)),
+                SyncPosition::Since(cursor) => FeedPosition::Since(Fingerprint::new(&cursor.0)),
+            }),
+            PostRequest::CreatePost { ref text, reply_to } => Call::Append {
+                stream: StreamKey::Posts(account),
+                key,
+                digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),
+                is_reply: reply_to.is_some(),
+            },
+            PostRequest::GetPost { post_id } => Call::GetPost(self.cipher.decrypt_post(post_id)?),
+            PostRequest::DeletePost { post_id } => {
+                let PostKey { author, sequence } = self.cipher.decrypt_post(post_id)?;
+                Call::Delete { stream: StreamKey::Posts(author), sequence: sequence.into() }
+            }
+            PostRequest::ListPosts { account_id, page } => Call::ListPosts {
+                author: account_id.map_or(Some(account), |id| self.cipher.decrypt_account(id))?,
+                is_first_page: page.cursor.is_none(),
+            },
+            PostRequest::SetFollowing { account_id, is_following } => {
+                set_relation(Relation::Follow, account_id, is_following)?
+            }
+            PostRequest::SetBlocked { account_id, is_blocked } => {
+                set_relation(Relation::Block, account_id, is_blocked)?
+            }
+            PostRequest::ListReplies { .. }
+            | PostRequest::ListFollowing { .. }
+            | PostRequest::ListBlocks { .. } => return None,
+        })
+    }
+
+    fn translate_conversation_request(
+        &self,
+        account: AccountKey,
+        key: Fingerprint,
+        request: &ConversationRequest,
+    ) -> Option<Call> {
+        let decrypt_id = |conversation_id| self.cipher.decrypt_conversation(conversation_id);
+        Some(match *request {
+            ConversationRequest::SendMessage { conversation_id, ref text } => Call::Append {
+                stream: StreamKey::Conversation(decrypt_id(conversation_id)?),
+                key,
+                digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),
+                is_reply: false,
+            },
+            ConversationRequest::ListMessages { conversation_id, range, .. } => {
+                Call::ListMessages { conversation: decrypt_id(conversation_id)?, range }
+            }
+            ConversationRequest::ListConversations { position, .. } => {
+                Call::ListConversations { is_first_page: position == SyncPosition::Newest }
+            }
+            ConversationRequest::GetConversation { .. } => {
+                Call::ListConversations { is_first_page: false }
+            }
+            ConversationRequest::DeleteMessage { conversation_id, sequence } => {
+                let stream = StreamKey::Conversation(decrypt_id(conversation_id)?);
+                Call::Delete { stream, sequence }
+            }
+            ConversationRequest::MarkRead { conversation_id, sequence } => {
+                Call::MarkRead { conversation: decrypt_id(conversation_id)?, sequence }
+            }
+            ConversationRequest::AddMember { conversation_id, account_id, .. }
+            | ConversationRequest::RemoveMember { conversation_id, account_id } => {
+                let member = self.cipher.decrypt_account(account_id)?;
+                Call::ChangeMember { conversation: decrypt_id(conversation_id)?, member }
+            }
+            ConversationRequest::CreateConversation { .. }
+            | ConversationRequest::SetTitle { .. } => return None,
+        })
+    }
+
+    fn translate_response(&self, call: &Call, response: &Response) -> Option<Reply> {
+        Some(match (*call, response) {
+            (
+                Call::Append { stream: StreamKey::Conversation(conversation), .. },
+                Response::Message(message, receipt),
+            ) => Reply::Appended {
+                entry: self.translate_message_of(conversation, message)?,
+                receipt: receipt.clone(),
+            },
+            (Call::Append { stream, .. }, Response::Post(post, receipt)) => {
+                let (key, digest) = self
+                    .translate_post(post)
+                    .filter(|(key, _)| stream == StreamKey::Posts(key.author))?;
+                let entry = Entry { sequence: key.sequence.into(), content: Content::Text(digest) };
+                Reply::Appended { entry, receipt: receipt.clone() }
+            }
+            (Call::ListMessages { conversation, .. }, Response::Messages { items, has_more }) => {
+                let entries = map_all(items, |item| self.translate_message_of(conversation, item))?;
+                Reply::Messages { entries, has_more: *has_more }
+            }
+            (Call::ListConversations { .. }, Response::Conversations(page)) => {
+                let rows = map_all(&page.items, |item| self.translate_conversation(item))?;
+                Reply::Conversations { rows, has_more: page.has_more }
+            }
+            (Call::ListConversations { .. }, Response::Conversation(conversation)) => {
+                let rows = vec![self.translate_conversation(conversation)?];
+                Reply::Conversations { rows, has_more: false }
+            }
+            (Call::ListPosts { .. } | Call::OtherRead, Response::Posts(page)) => Reply::Posts {
+                posts: map_all(&page.items, |item| self.translate_post(item))?,
+                has_more: page.next_cursor.is_some(),
+            },
+            (Call::GetPost(requested), Response::Post(post, _)) => Reply::Posts {
+                posts: vec![self.translate_post(post).filter(|(key, _)| *key == requested)?],
+                has_more: false,
+            },
+            (Call::GetFeed(_), Response::Feed(page)) => Reply::Feed {
+                posts: map_all(&page.items, |item| self.translate_post(item))?,
+                next_cursor: page.next_cursor.map(|cursor| Fingerprint::new(&cursor.0)),
+                since_cursor: Fingerprint::new(&page.since_cursor.0),
+                has_more: page.has_more,
+            },
+            (Call::Append { .. }, _) => return None,
+            _ if call.is_write() || *call == Call::OtherRead => Reply::Done,
+            _ => return None,
+        })
+    }
+
+    fn translate_post(&self, post: &Encoded<Post>) -> Option<(PostKey, Digest)> {
+        let post = post.decode().ok()?;
+        let digest = Digest::new(post.author.account_id, post.text.as_bytes());
+        Some((self.cipher.decrypt_post(post.post_id)?, digest))
+    }
+
+    fn translate_conversation(&self, item: &Conversation) -> Option<ConversationRow> {
+        Some(ConversationRow {
+            conversation: self.cipher.decrypt_conversation(item.conversation_id)?,
+            last_sequence: item.last_sequence,
+            read_sequence: item.read_sequence,
+            last_entry: item.last_message.as_ref().map(translate_message),
+        })
+    }
+
+    /// Returns `None` unless `message` belongs to `conversation`.
+    fn translate_message_of(
+        &self,
+        conversation: ConversationKey,
+        message: &Message,
+    ) -> Option<Entry> {
+        (self.cipher.encrypt_conversation(conversation) == message.conversation_id)
+            .then(|| translate_message(message))
+    }
+}
+
+fn translate_message(message: &Message) -> Entry {
+    let sender = message.sender_id;
+    let content = match &message.content {
+        MessageContent::Text(text) => Content::Text(Digest::new(sender, text.as_bytes())),
+        MessageContent::Deleted => Content::Deleted,
+        change => Content::GroupChange(Digest::new(sender, &codec::encode(change))),
+    };
+    Entry { sequence: message.sequence, content }
+}
+
+fn map_all<T, U>(items: &[T], translate: impl Fn(&T) -> Option<U>) -> Option<Vec<U>> {
+    items.iter().map(translate).collect()
+}

@@ -1,0 +1,58 @@
+use std::time::Duration;
+
+use zimra_history::ViolationKind::*;
+use zimra_history::{Call, Record, Reply};
+
+use crate::builder::*;
+
+/// Alice sends message 1, Bob subscribes, Alice sends 2 to 4, and Bob receives `sequences`.
+fn create_history(sequences: &[u64]) -> History {
+    let mut history = History::default();
+    let (following, conversations) = (Vec::new(), vec![CONVERSATION]);
+    history.other_records.push(Record::ImportedAccount { account: BOB, following, conversations });
+    history.append_text(ALICE, MESSAGES, 1, 1);
+    history.push(BOB, Call::Subscribe, Reply::Done);
+    for sequence in 2..=4 {
+        history.append_text(ALICE, MESSAGES, sequence, sequence.into());
+    }
+    for &sequence in sequences {
+        let entry = create_entry(sequence, sequence as u32);
+        let event = Reply::MessageEvent { conversation: CONVERSATION, entry };
+        history.push(BOB, Call::ReceiveEvent, event);
+    }
+    history
+}
+
+#[test]
+fn consecutive_events_are_legal_and_measured() {
+    for sequences in [&[2, 3, 4][..], &[1, 2, 3, 4]] {
+        let history = create_history(sequences);
+        history.assert_violations(&[]);
+        assert_eq!(history.run_checker().deliveries.len(), 3);
+    }
+    let deliveries = create_history(&[2]).run_checker().deliveries;
+    assert_eq!(deliveries[0].delay, Duration::from_millis(70));
+}
+
+#[test]
+fn skipped_message_is_a_gap() {
+    create_history(&[2, 4]).assert_violations(&[DeliveryGap]);
+    create_history(&[3, 4]).assert_violations(&[DeliveryGap]);
+}
+
+#[test]
+fn repeated_message_is_a_duplicate() {
+    create_history(&[2, 3, 3, 4]).assert_violations(&[DuplicateDelivery]);
+}
+
+#[test]
+fn undelivered_message_is_a_gap_after_the_lag_limit() {
+    for sequences in [&[][..], &[2, 3]] {
+        for (wait_ms, expected) in [(9_000, &[][..]), (10_000, &[DeliveryGap])] {
+            let mut history = create_history(sequences);
+            history.advance_ms(wait_ms);
+            history.push(BOB, Call::Unsubscribe, Reply::Done);
+            history.assert_violations(expected);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Small histories in which each check fires, and similar legal ones in which none does.
+
+mod builder;
+mod conversations;
+mod delivery;
+mod feeds;
+mod leases;
+mod translation;
