@@ -34,12 +34,20 @@ pub fn measure_size<T: Serialize + ?Sized>(value: &T) -> usize {
 }
 
 /// Decodes a value that occupies all of `bytes`.
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok((_, remainder)) => Err(DecodeError(format!("{} trailing bytes", remainder.len()))),
-        Err(error) => Err(DecodeError(error.to_string())),
+pub fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T, DecodeError> {
+    let value = decode_next(&mut bytes)?;
+    match bytes.len() {
+        0 => Ok(value),
+        trailing_bytes => Err(DecodeError(format!("{trailing_bytes} trailing bytes"))),
     }
+}
+
+/// Decodes the value at the start of `bytes`, and advances `bytes` past it.
+pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let (value, remainder) =
+        postcard::take_from_bytes(bytes).map_err(|error| DecodeError(error.to_string()))?;
+    *bytes = remainder;
+    Ok(value)
 }
 
 /// A value that is encoded once and then copied into any number of messages.

@@ -111,6 +111,11 @@ impl Error {
         Self { field: Some(field.into()), ..self }
     }
 
+    /// Replaces the code and its description, and keeps the retry delay.
+    pub fn with_code(self, code: ErrorCode) -> Self {
+        Self { retry_after_ms: self.retry_after_ms, ..code.into() }
+    }
+
     /// Sets the least delay before a retry.
     pub fn with_retry_after(self, delay: Duration) -> Self {
         Self { retry_after_ms: delay.as_millis().try_into().unwrap_or(u32::MAX), ..self }

@@ -1,0 +1,161 @@
+//! The receiving side of calls between workers: execute, forward, wait for a holder, or refuse.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use zimra_protocol::codec::{self, DecodeError};
+use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, SatelliteId};
+
+use crate::admission::TaskKind;
+use crate::caller::Answer;
+use crate::replicas::Resolution;
+use crate::wire::{Caller, HolderCall, PeerMessage, Reply, Route, Target};
+use crate::worker::Worker;
+
+/// The calls whose handlers are running. A further attempt of one is dropped, so that resending
+/// does not multiply the work of a slow holder.
+pub(crate) type ExecutingCalls = FxHashSet<Caller>;
+
+impl Worker {
+    pub(crate) fn handle_peer_frame(
+        self: &Rc<Self>,
+        from: SatelliteId,
+        frame: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let now = self.get_time().monotonic;
+        self.router.borrow_mut().record_frame(now, from);
+        let mut remainder = &frame[..];
+        while !remainder.is_empty() {
+            match codec::decode_next(&mut remainder)? {
+                PeerMessage::Replication(message) => {
+                    self.engine.borrow_mut().handle_message(now, from, frame.slice_ref(message))?;
+                }
+                PeerMessage::HolderCall(caller, route, body) => {
+                    let body = frame.slice_ref(body);
+                    self.spawn_call(caller, async move |worker| {
+                        worker.route_call(caller, route, body).await
+                    });
+                }
+                PeerMessage::WorkerCall(caller, call) => {
+                    self.spawn_call(caller, async move |worker| {
+                        let result = worker.get_service().handle_worker_call(&call).await;
+                        worker.send_reply(caller, None, result.map(Reply::Worker));
+                    });
+                }
+                PeerMessage::Reply { call_id, lease_number, result } => {
+                    let answer = Answer { from, lease_number, result };
+                    self.pending_calls.borrow_mut().deliver_answer(call_id, answer);
+                }
+                PeerMessage::ExpectedPeers(satellites) => {
+                    self.router.borrow_mut().expected_peers.extend(satellites);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn_call(
+        self: &Rc<Self>,
+        caller: Caller,
+        handle_call: impl AsyncFnOnce(Rc<Self>) + 'static,
+    ) {
+        match self.admit_task(TaskKind::PeerCall) {
+            Ok(permit) => {
+                let worker = self.clone();
+                self.spawn_task(Box::pin(async move {
+                    handle_call(worker).await;
+                    drop(permit);
+                }));
+            }
+            Err(error) => self.send_reply(caller, None, Err(error)),
+        }
+    }
+
+    async fn route_call(self: Rc<Self>, caller: Caller, mut route: Route, body: Bytes) {
+        if route.creates_cell && matches!(self.resolve_target(route.target, 0), Resolution::Absent)
+        {
+            self.start_creation_attempt(route.target);
+        }
+        loop {
+            let deadline =
+                self.get_time().monotonic + Duration::from_millis(route.wait_limit_ms.into());
+            match self.wait_for_resolution(route.target, route.lease_number, deadline).await {
+                Resolution::Local(lease_number) => {
+                    let Ok(call) = codec::decode(&body) else {
+                        return self.counters.malformed_frames.increment();
+                    };
+                    if !self.executing_calls.borrow_mut().insert(caller) {
+                        return;
+                    }
+                    let result = self.execute_call(route.target, &call).await;
+                    self.executing_calls.borrow_mut().remove(&caller);
+                    if let Some(result) = result {
+                        return self.send_reply(caller, Some(lease_number), result);
+                    }
+                }
+                Resolution::Remote(holder, lease_number) if route.hop_limit > 0 => {
+                    route.hop_limit -= 1;
+                    route.lease_number = lease_number;
+                    self.counters.forwarded_calls.increment();
+                    let message = PeerMessage::HolderCall(caller, route, &body);
+                    return self.send_message(
+                        self.get_peer_address(holder),
+                        caller.priority,
+                        &message,
+                    );
+                }
+                Resolution::Remote(..) | Resolution::Absent => {
+                    return self.send_reply(caller, None, Err(ErrorCode::NotHolder.into()));
+                }
+                // The caller has started its next attempt, which a refusal would cut short.
+                Resolution::Pending => return,
+            }
+        }
+    }
+
+    /// Runs the handler of `call` on this worker, which serves `target`. Returns `None`, in a later
+    /// turn, if the lease ended first, so that the call must be routed again.
+    pub(crate) async fn execute_call(
+        &self,
+        target: Target,
+        call: &HolderCall,
+    ) -> Option<Result<Reply, Error>> {
+        let service = self.get_service();
+        let result = match (target, call) {
+            (_, HolderCall::Client { request, .. })
+                if self.is_disk_full.get() && request.operation.is_write() =>
+            {
+                Err(self.refuse_work())
+            }
+            (_, HolderCall::Client { request, terminal }) => {
+                service.handle_request(request, *terminal).await.map(Reply::Client)
+            }
+            (Target::Cell(cell), HolderCall::Cell(call)) => {
+                service.handle_cell_call(cell, call).await.map(Reply::Cell)
+            }
+            (Target::Cell(_), HolderCall::CreateCell) => Ok(Reply::CellCreated),
+            (Target::Directory(shard), HolderCall::Directory(call)) => self
+                .execute_directory_call(GroupId::Directory(shard), call)
+                .await
+                .map(Reply::Directory),
+            _ => Err(ErrorCode::Internal.into()),
+        };
+        if !result.as_ref().is_err_and(|error| error.code == ErrorCode::NotHolder) {
+            return Some(result);
+        }
+        self.timers.sleep_until(self.get_time().monotonic).await;
+        None
+    }
+
+    fn send_reply(
+        &self,
+        caller: Caller,
+        lease_number: Option<LeaseNumber>,
+        result: Result<Reply, Error>,
+    ) {
+        let message = PeerMessage::Reply { call_id: caller.call_id, lease_number, result };
+        self.send_message(caller.address, caller.priority, &message);
+    }
+}

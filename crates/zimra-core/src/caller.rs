@@ -1,0 +1,250 @@
+//! The calling side of calls between workers.
+//!
+//! A call to a holder is repeated, through handoffs and failovers, until it is answered or times
+//! out. That is safe because every handler is idempotent.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use zimra_protocol::{
+    Error, ErrorCode, LeaseNumber, MonotonicTime, Priority, SatelliteId, WorkerAddress, codec,
+};
+use zimra_service::{CallOptions, WorkerCall};
+
+use crate::replicas::Resolution;
+use crate::wire::{Caller, HolderCall, PeerMessage, Reply, Route, Target};
+use crate::worker::Worker;
+
+/// How long an attempt may take beyond its round trip and `handler_time`.
+const ATTEMPT_MARGIN: Duration = Duration::from_millis(150);
+/// The delay after a refusal grows by this with every failed attempt, up to `ATTEMPT_MARGIN`.
+const REFUSAL_BACKOFF_STEP: Duration = Duration::from_millis(10);
+const HOP_LIMIT: u8 = 3;
+
+pub(crate) struct Answer {
+    pub(crate) from: SatelliteId,
+    pub(crate) lease_number: Option<LeaseNumber>,
+    pub(crate) result: Result<Reply, Error>,
+}
+
+pub(crate) struct PendingCalls {
+    next_id: u64,
+    senders: FxHashMap<u64, oneshot::Sender<Answer>>,
+}
+
+impl PendingCalls {
+    /// Ids start at random, so that a reply to an earlier process matches no call of this one.
+    pub(crate) fn new(random: &mut impl Rng) -> Self {
+        Self { next_id: random.random_range(0..1 << 55), senders: FxHashMap::default() }
+    }
+
+    pub(crate) fn deliver_answer(&mut self, call_id: u64, answer: Answer) {
+        if let Some(sender) = self.senders.remove(&call_id) {
+            _ = sender.send(answer);
+        }
+    }
+}
+
+/// The id of one call, which accepts an answer to any of its attempts.
+struct PendingCall<'a> {
+    worker: &'a Worker,
+    caller: Caller,
+}
+
+impl<'a> PendingCall<'a> {
+    fn new(worker: &'a Worker, priority: Priority) -> Self {
+        let mut calls = worker.pending_calls.borrow_mut();
+        calls.next_id += 1;
+        Self {
+            worker,
+            caller: Caller { address: worker.address, call_id: calls.next_id, priority },
+        }
+    }
+
+    /// Waits for an answer to the attempt that was sent to `satellite` in this turn.
+    async fn receive_answer(&self, satellite: SatelliteId, timeout: Duration) -> Option<Answer> {
+        let worker = self.worker;
+        let sent_at = worker.get_time().monotonic;
+        let (sender, receiver) = oneshot::channel();
+        worker.pending_calls.borrow_mut().senders.insert(self.caller.call_id, sender);
+        let answer = worker.timers.run_until(sent_at + timeout, receiver).await;
+        if answer.is_none() {
+            worker.router.borrow_mut().record_timeout(
+                worker.get_time().monotonic,
+                satellite,
+                sent_at,
+            );
+        }
+        answer?.ok()
+    }
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        self.worker.pending_calls.borrow_mut().senders.remove(&self.caller.call_id);
+    }
+}
+
+impl Worker {
+    /// Sends `call` to the worker `to`, once.
+    pub(crate) async fn call_worker(
+        &self,
+        to: WorkerAddress,
+        call: WorkerCall,
+        options: CallOptions,
+    ) -> Result<Reply, Error> {
+        let pending = PendingCall::new(self, options.priority);
+        self.send_message(to, options.priority, &PeerMessage::WorkerCall(pending.caller, call));
+        let answer = pending.receive_answer(to.satellite, options.timeout).await;
+        answer.ok_or(ErrorCode::OutcomeUnknown)?.result
+    }
+
+    /// Executes `call` on the holder of `target`, at least once.
+    pub(crate) async fn call_holder(
+        self: &Rc<Self>,
+        target: Target,
+        call: &HolderCall,
+        options: CallOptions,
+    ) -> Result<Reply, Error> {
+        let deadline = self.get_time().monotonic + options.timeout;
+        let attempts = pin!(self.repeat_attempts(target, call, options));
+        self.timers.run_until(deadline, attempts).await.ok_or(ErrorCode::OutcomeUnknown)?
+    }
+
+    async fn repeat_attempts(
+        self: &Rc<Self>,
+        target: Target,
+        call: &HolderCall,
+        options: CallOptions,
+    ) -> Result<Reply, Error> {
+        // A call that runs locally needs neither an id nor an encoding.
+        let mut remote_call = None;
+        let mut failure_count = 0;
+        let mut guess_count = 0;
+        let mut may_have_run = false;
+        loop {
+            let known_lease_number = self.router.borrow().get_lease_number(target);
+            // The local replica may be cut off or retired, so the schedule gets every other attempt.
+            let trusts_replica = failure_count % 2 == 0;
+            let destination = match self.resolve_target(target, known_lease_number) {
+                Resolution::Local(_) => None,
+                Resolution::Remote(holder, lease_number) if trusts_replica => {
+                    Some((holder, lease_number))
+                }
+                Resolution::Pending if trusts_replica => {
+                    let deadline = self.get_time().monotonic + ATTEMPT_MARGIN;
+                    let resolution =
+                        self.wait_for_resolution(target, known_lease_number, deadline).await;
+                    failure_count += u32::from(matches!(resolution, Resolution::Pending));
+                    continue;
+                }
+                _ => {
+                    let guess =
+                        self.router.borrow_mut().guess_holder(self.get_time(), target, guess_count);
+                    guess_count += 1;
+                    Some((guess, known_lease_number))
+                }
+            };
+            let result = match destination {
+                None => self.execute_call(target, call).await,
+                Some((satellite, lease_number)) => {
+                    let remote_call = remote_call
+                        .get_or_insert_with(|| RemoteCall::new(self, target, call, options));
+                    let backoff = (REFUSAL_BACKOFF_STEP * failure_count).min(ATTEMPT_MARGIN);
+                    failure_count += 1;
+                    remote_call.send_attempt(satellite, lease_number, backoff).await
+                }
+            };
+            match result {
+                None => may_have_run = true,
+                // A refusal says that nothing was written, which an earlier attempt may have done.
+                Some(Err(error)) if may_have_run && error.code.is_retryable() => {
+                    return Err(error.with_code(ErrorCode::OutcomeUnknown));
+                }
+                Some(result) => return result,
+            }
+        }
+    }
+
+    /// Resolves `target`, and waits until `deadline` for a result other than `Pending`.
+    pub(crate) async fn wait_for_resolution(
+        &self,
+        target: Target,
+        minimum_lease_number: LeaseNumber,
+        deadline: MonotonicTime,
+    ) -> Resolution {
+        loop {
+            let resolution = self.resolve_target(target, minimum_lease_number);
+            if !matches!(resolution, Resolution::Pending) || self.get_time().monotonic >= deadline {
+                return resolution;
+            }
+            self.timers.run_until(deadline, self.replica_changed.listen()).await;
+        }
+    }
+}
+
+/// A [`HolderCall`] prepared for sending to other workers.
+struct RemoteCall<'a> {
+    pending: PendingCall<'a>,
+    target: Target,
+    body: Bytes,
+    creates_cell: bool,
+    handler_time: Duration,
+}
+
+impl<'a> RemoteCall<'a> {
+    fn new(worker: &'a Worker, target: Target, call: &HolderCall, options: CallOptions) -> Self {
+        Self {
+            pending: PendingCall::new(worker, options.priority),
+            target,
+            body: codec::encode(call),
+            creates_cell: matches!(call, HolderCall::CreateCell),
+            handler_time: options.handler_time,
+        }
+    }
+
+    /// Returns the holder's result, or `None` after a timeout, or `backoff` after a refusal.
+    async fn send_attempt(
+        &self,
+        satellite: SatelliteId,
+        lease_number: LeaseNumber,
+        backoff: Duration,
+    ) -> Option<Result<Reply, Error>> {
+        let PendingCall { worker, caller } = self.pending;
+        let round_trip = 2 * worker.schedule.estimate_delay(worker.address.satellite, satellite);
+        let timeout = round_trip + self.handler_time + ATTEMPT_MARGIN;
+        let route = Route {
+            target: self.target,
+            lease_number,
+            hop_limit: HOP_LIMIT,
+            wait_limit_ms: timeout.as_millis() as u32,
+            creates_cell: self.creates_cell,
+        };
+        let worker_index = self.target.to_group(0).select_worker(worker.cluster.worker_count);
+        let to = WorkerAddress { satellite, worker: worker_index };
+        worker.send_message(
+            to,
+            caller.priority,
+            &PeerMessage::HolderCall(caller, route, &self.body),
+        );
+        match self.pending.receive_answer(satellite, timeout).await {
+            Some(Answer { result: Err(error), .. }) if error.code == ErrorCode::NotHolder => {
+                worker.timers.sleep_until(worker.get_time().monotonic + backoff).await;
+            }
+            Some(Answer { from, lease_number, result }) => {
+                if let Some(lease_number) = lease_number {
+                    worker.router.borrow_mut().record_answer(self.target, lease_number, from);
+                }
+                return Some(result);
+            }
+            None => {}
+        }
+        worker.counters.resent_calls.increment();
+        None
+    }
+}

@@ -1,0 +1,180 @@
+//! Client connections: admits each request, routes it to its home cell and answers it in time.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
+use zimra_protocol::{Cursor, Error, ErrorCode, Token};
+use zimra_service::CallOptions;
+
+use crate::admission::TaskKind;
+use crate::io::{ConnectionId, Outputs};
+use crate::wire::{HolderCall, Reply, Target};
+use crate::worker::{TaskHandle, Worker};
+
+/// Leaves time for the ground link within the 2 s in which a write must be answered.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
+/// Password operations queue for a hashing thread, and a sign-up may create a cell.
+const PASSWORD_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The open event streams of one connection, by the id that the client chose.
+type Streams = Rc<RefCell<BTreeMap<u64, TaskHandle>>>;
+
+struct Connection {
+    terminal: u64,
+    streams: Streams,
+}
+
+pub(crate) struct Clients {
+    worker: Rc<Worker>,
+    connections: FxHashMap<ConnectionId, Connection>,
+}
+
+impl Clients {
+    pub(crate) fn new(worker: Rc<Worker>) -> Self {
+        Self { worker, connections: FxHashMap::default() }
+    }
+
+    pub(crate) fn open_connection(&mut self, connection: ConnectionId, terminal: u64) {
+        self.connections.insert(connection, Connection { terminal, streams: Streams::default() });
+    }
+
+    /// Cancels the connection's event streams. Its requests run to completion.
+    pub(crate) fn close_connection(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection);
+    }
+
+    pub(crate) fn handle_frame(
+        &self,
+        connection: ConnectionId,
+        frame: ClientFrame,
+        outputs: &mut impl Outputs,
+    ) {
+        let Some(Connection { terminal, streams }) = self.connections.get(&connection) else {
+            return;
+        };
+        let immediate_answer = match frame {
+            ClientFrame::Request { id, request } => self
+                .start_request(connection, id, request, *terminal)
+                .transpose()
+                .map(|result| ServerFrame::Response { id, result }),
+            ClientFrame::Subscribe { id, token, since } => self
+                .start_stream(connection, streams, id, token, since)
+                .err()
+                .map(|error| ServerFrame::StreamClosed { id, error }),
+            ClientFrame::Unsubscribe { id } => {
+                streams.borrow_mut().remove(&id);
+                None
+            }
+            ClientFrame::Ping => Some(ServerFrame::Pong),
+        };
+        if let Some(frame) = immediate_answer {
+            outputs.send_to_client(connection, &frame);
+        }
+    }
+
+    /// Returns the response if it needs no waiting. Otherwise starts a task that sends it.
+    fn start_request(
+        &self,
+        connection: ConnectionId,
+        id: u64,
+        request: Request,
+        terminal: u64,
+    ) -> Result<Option<Response>, Error> {
+        let worker = self.worker.clone();
+        worker.counters.client_requests.increment();
+        worker.check_backlog()?;
+        if let Some(response) = worker.get_service().try_handle_request(&request) {
+            return Ok(Some(response));
+        }
+        let permit = worker.admit_task(TaskKind::ClientRequest)?;
+        self.worker.spawn_task(Box::pin(async move {
+            let is_write = request.operation.is_write();
+            let result = worker.execute_request(request, terminal).await.map_err(|error| {
+                if error.code == ErrorCode::OutcomeUnknown {
+                    worker.counters.request_timeouts.increment();
+                }
+                convert_to_retry_signal(error, is_write)
+            });
+            worker.send_to_client(connection, ServerFrame::Response { id, result });
+            drop(permit);
+        }));
+        Ok(None)
+    }
+
+    fn start_stream(
+        &self,
+        connection: ConnectionId,
+        streams: &Streams,
+        id: u64,
+        token: Token,
+        since: Option<Cursor>,
+    ) -> Result<(), Error> {
+        let worker = self.worker.clone();
+        worker.check_backlog()?;
+        let permit = worker.admit_task(TaskKind::EventStream)?;
+        let open_streams = Rc::downgrade(streams);
+        let task = self.worker.spawn_cancellable_task(async move {
+            let send_events = |events, cursor| {
+                worker.send_to_client(connection, ServerFrame::Events { id, events, cursor });
+            };
+            let error = worker.get_service().stream_events(token, since, send_events).await;
+            let error = convert_to_retry_signal(error, false);
+            worker.send_to_client(connection, ServerFrame::StreamClosed { id, error });
+            if let Some(streams) = open_streams.upgrade() {
+                streams.borrow_mut().remove(&id);
+            }
+            drop(permit);
+        });
+        streams.borrow_mut().insert(id, task);
+        Ok(())
+    }
+}
+
+impl Worker {
+    async fn execute_request(
+        self: &Rc<Self>,
+        request: Request,
+        terminal: u64,
+    ) -> Result<Response, Error> {
+        let timeout = if request.operation.hashes_password() {
+            PASSWORD_REQUEST_TIMEOUT
+        } else {
+            REQUEST_TIMEOUT
+        };
+        let service = self.get_service();
+        let Some(cell) = service.find_home_cell(&request)? else {
+            let deadline = self.get_time().monotonic + timeout;
+            let handler = Box::pin(service.handle_request(&request, terminal));
+            return self
+                .timers
+                .run_until(deadline, handler)
+                .await
+                .ok_or(ErrorCode::OutcomeUnknown)?;
+        };
+        let call = HolderCall::Client { request, terminal };
+        let options = CallOptions { timeout, ..CallOptions::default() };
+        match self.call_holder(Target::Cell(cell), &call, options).await? {
+            Reply::Client(response) => Ok(response),
+            _ => Err(ErrorCode::Internal.into()),
+        }
+    }
+
+    fn send_to_client(&self, connection: ConnectionId, frame: ServerFrame) {
+        self.outgoing.borrow_mut().client_frames.push((connection, frame));
+    }
+}
+
+/// Makes the code of an admitted request's transient failure true of the whole request. A write may
+/// have committed in one cell before a later step was refused, and a read has no outcome.
+fn convert_to_retry_signal(error: Error, is_write: bool) -> Error {
+    use ErrorCode::{NotHolder, OutcomeUnknown, Overloaded, Unavailable};
+    match error.code {
+        Overloaded | Unavailable | NotHolder if is_write => error.with_code(OutcomeUnknown),
+        OutcomeUnknown | NotHolder if !is_write => error.with_code(Unavailable),
+        _ => error,
+    }
+}

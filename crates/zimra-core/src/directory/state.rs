@@ -1,0 +1,99 @@
+//! The replicated state of one directory shard. An entry is written once and never changes.
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use zimra_protocol::codec::{self, DecodeError};
+use zimra_protocol::{AccountKey, CellId};
+
+const CHUNK_ENTRY_COUNT: usize = 2048;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum DirectoryKey {
+    Cell(CellId),
+    Handle(Box<str>),
+}
+
+impl DirectoryKey {
+    /// Returns the key's shard. The result decides where data is stored, so it never changes.
+    pub(crate) fn select_shard(&self, shard_count: u16) -> u16 {
+        let digest = Sha256::digest(codec::encode(self));
+        let hash = u32::from_le_bytes(std::array::from_fn(|index| digest[index]));
+        (hash % u32::from(shard_count)) as u16
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DirectoryEntry {
+    /// The creation attempt that is the cell.
+    Attempt(u32),
+    /// The owner of a handle.
+    Account(AccountKey),
+}
+
+#[derive(Default)]
+pub(crate) struct DirectoryState {
+    entries: OrdMap<DirectoryKey, DirectoryEntry>,
+}
+
+impl DirectoryState {
+    pub(crate) fn get_entry(&self, key: &DirectoryKey) -> Option<DirectoryEntry> {
+        self.entries.get(key).copied()
+    }
+
+    pub(crate) fn encode_claim(key: &DirectoryKey, entry: DirectoryEntry) -> Bytes {
+        codec::encode(&(key, entry))
+    }
+
+    /// Inserts the claimed entry unless its key has one, and returns the key's entry. A malformed
+    /// command changes nothing and returns `None`.
+    pub(crate) fn apply_claim(&mut self, command: &[u8]) -> Option<DirectoryEntry> {
+        let (key, entry) = codec::decode(command).ok()?;
+        Some(*self.entries.entry(key).or_insert(entry))
+    }
+
+    pub(crate) fn take_checkpoint(&self) -> impl Iterator<Item = Bytes> + Send + use<> {
+        let mut entries = self.entries.clone().into_iter();
+        std::iter::from_fn(move || {
+            let chunk: Vec<_> = entries.by_ref().take(CHUNK_ENTRY_COUNT).collect();
+            (!chunk.is_empty()).then(|| codec::encode(&chunk))
+        })
+    }
+
+    pub(crate) fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        self.entries.extend(codec::decode::<Vec<(DirectoryKey, DirectoryEntry)>>(chunk)?);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn claim_cell(state: &mut DirectoryState, cell: u32, attempt: u32) -> Option<DirectoryEntry> {
+        let key = DirectoryKey::Cell(CellId(cell));
+        state.apply_claim(&DirectoryState::encode_claim(&key, DirectoryEntry::Attempt(attempt)))
+    }
+
+    #[test]
+    fn first_claim_wins() {
+        let mut state = DirectoryState::default();
+        assert_eq!(claim_cell(&mut state, 1, 10), Some(DirectoryEntry::Attempt(10)));
+        assert_eq!(claim_cell(&mut state, 1, 11), Some(DirectoryEntry::Attempt(10)));
+    }
+
+    #[test]
+    fn checkpoint_excludes_later_claims() {
+        let mut state = DirectoryState::default();
+        for cell in 0..5000 {
+            claim_cell(&mut state, cell, cell);
+        }
+        let expected = state.entries.clone();
+        let checkpoint = state.take_checkpoint();
+        claim_cell(&mut state, 5000, 0);
+        let mut copy = DirectoryState::default();
+        checkpoint.for_each(|chunk| copy.load_chunk(&chunk).unwrap());
+        assert_eq!(copy.entries, expected);
+    }
+}

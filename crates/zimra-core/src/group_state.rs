@@ -1,0 +1,110 @@
+//! The state machine of a replication group: a cell or a directory shard.
+
+use bytes::Bytes;
+use zimra_protocol::codec::DecodeError;
+use zimra_protocol::{GroupId, StateMachine};
+use zimra_social::{Applied, CellState};
+
+use crate::directory::{DirectoryEntry, DirectoryState};
+
+/// The command that activates a cell. No command of [`CellState`] is empty.
+pub(crate) const ACTIVATE_COMMAND: Bytes = Bytes::new();
+
+pub(crate) enum GroupState {
+    /// A creation attempt that has not won in the directory, as far as its log says. It takes no
+    /// other command than the activation, and its checkpoint has no chunks.
+    InactiveCell(GroupId),
+    Cell(Box<CellState>),
+    Directory(DirectoryState),
+}
+
+pub(crate) enum GroupOutput {
+    Activated,
+    Cell(Applied),
+    Directory(Option<DirectoryEntry>),
+}
+
+impl GroupState {
+    pub(crate) fn as_cell(&self) -> Option<&CellState> {
+        match self {
+            Self::Cell(state) => Some(state),
+            Self::InactiveCell(_) | Self::Directory(_) => None,
+        }
+    }
+
+    pub(crate) fn is_active(&self) -> bool {
+        !matches!(self, Self::InactiveCell(_))
+    }
+
+    fn activate_cell(&mut self) {
+        if let Self::InactiveCell(group) = self {
+            *self = Self::Cell(Box::new(CellState::new(*group)));
+        }
+    }
+}
+
+impl StateMachine for GroupState {
+    type Output = GroupOutput;
+
+    fn new(group: GroupId) -> Self {
+        match group {
+            GroupId::Cell { .. } => Self::InactiveCell(group),
+            GroupId::Directory(_) => Self::Directory(DirectoryState::default()),
+        }
+    }
+
+    fn apply_command(&mut self, command: &Bytes) -> GroupOutput {
+        match self {
+            Self::Directory(state) => GroupOutput::Directory(state.apply_claim(command)),
+            Self::Cell(state) if *command != ACTIVATE_COMMAND => {
+                GroupOutput::Cell(state.apply_command(command))
+            }
+            Self::Cell(_) | Self::InactiveCell(_) => {
+                self.activate_cell();
+                GroupOutput::Activated
+            }
+        }
+    }
+
+    fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
+        match self {
+            Self::InactiveCell(_) => Box::new(std::iter::empty()),
+            Self::Cell(state) => state.take_checkpoint(),
+            Self::Directory(state) => Box::new(state.take_checkpoint()),
+        }
+    }
+
+    fn load_chunk(&mut self, chunk: &Bytes) -> Result<(), DecodeError> {
+        match self {
+            Self::InactiveCell(_) => {
+                self.activate_cell();
+                self.load_chunk(chunk)
+            }
+            Self::Cell(state) => state.load_chunk(chunk),
+            Self::Directory(state) => state.load_chunk(chunk),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::CellId;
+
+    use super::*;
+
+    const GROUP: GroupId = GroupId::Cell { cell: CellId(1), attempt: 2 };
+
+    fn copy_through_checkpoint(state: &GroupState) -> GroupState {
+        let mut copy = GroupState::new(GROUP);
+        state.take_checkpoint().for_each(|chunk| copy.load_chunk(&chunk).unwrap());
+        copy
+    }
+
+    #[test]
+    fn checkpoint_of_empty_cell_preserves_activation() {
+        let mut state = GroupState::new(GROUP);
+        assert!(!copy_through_checkpoint(&state).is_active());
+        state.apply_command(&ACTIVATE_COMMAND);
+        assert!(copy_through_checkpoint(&state).is_active());
+    }
+}

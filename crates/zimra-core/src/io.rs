@@ -1,0 +1,84 @@
+//! What passes between a core and its driver.
+
+use std::any::Any;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zimra_protocol::admin::{CoreRequest, LeaseEvent};
+use zimra_protocol::api::{ClientFrame, ServerFrame};
+use zimra_protocol::{Error, GroupId, JobPool, LogOperation, Priority, SatelliteId, WorkerAddress};
+
+/// A client connection. The driver never reuses an id within one core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Something that happened outside the core.
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Input {
+    /// A frame from a worker of another satellite, or of this one.
+    PeerFrame { from: SatelliteId, frame: Bytes },
+    /// A client connected. Connections with the same `terminal` share the sign-up rate limit.
+    ClientConnected { connection: ConnectionId, terminal: u64 },
+    /// A client sent a frame.
+    ClientFrame { connection: ConnectionId, frame: ClientFrame },
+    /// A client's connection closed.
+    ClientClosed { connection: ConnectionId },
+    /// An operator's request, which [`Outputs::reply_to_admin`] answers with the same `id`.
+    Admin { id: u64, request: CoreRequest },
+    /// The log batch `batch_number` and all earlier ones are durable.
+    LogSynced { batch_number: u64 },
+    /// The group's records keep an old log segment from being deleted.
+    CheckpointRequested(GroupId),
+    /// A background job finished.
+    JobFinished(FinishedJob),
+    /// Whether the satellite is to give away its cells.
+    Draining(bool),
+    /// Whether the disk is nearly full.
+    DiskFull(bool),
+    /// How long input waits before the core receives it. The value holds until the next one.
+    Backlog(Duration),
+}
+
+/// The effects that a core asks of its driver.
+pub trait Outputs {
+    /// Sends a frame, which may be lost. `to` may be any worker, including this one.
+    fn send_to_peer(&mut self, to: WorkerAddress, priority: Priority, frame: Bytes);
+    /// Sends a frame to a client, unless its connection has closed.
+    fn send_to_client(&mut self, connection: ConnectionId, frame: &ServerFrame);
+    /// Answers an [`Input::Admin`].
+    fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>);
+    /// Writes and syncs `operations`, then reports [`Input::LogSynced`].
+    fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>);
+    /// Runs `job` on a background thread, then reports [`Input::JobFinished`]. The core bounds the
+    /// number of unfinished jobs.
+    fn run_job(&mut self, job: Job);
+    /// Hints that frames will soon be sent to `to`.
+    fn prepare_connection(&mut self, to: SatelliteId);
+    /// Records an event for operators.
+    fn record_lease_event(&mut self, event: LeaseEvent);
+}
+
+pub(crate) type JobResult = Box<dyn Any + Send>;
+pub(crate) type JobFunction = Box<dyn FnOnce() -> JobResult + Send>;
+
+/// Blocking work for a background thread.
+pub struct Job {
+    /// The threads that are to run the job.
+    pub pool: JobPool,
+    pub(crate) id: u64,
+    pub(crate) function: JobFunction,
+}
+
+impl Job {
+    /// Runs the job to completion.
+    pub fn run(self) -> FinishedJob {
+        FinishedJob { pool: self.pool, id: self.id, result: (self.function)() }
+    }
+}
+
+/// The result of a [`Job`], for the core that issued it.
+pub struct FinishedJob {
+    pub(crate) pool: JobPool,
+    pub(crate) id: u64,
+    pub(crate) result: JobResult,
+}

@@ -1,0 +1,52 @@
+//! The core's counters.
+
+use std::cell::Cell;
+
+#[derive(Default)]
+pub(crate) struct Counter(Cell<u64>);
+
+impl Counter {
+    pub(crate) fn increment(&self) {
+        self.0.update(|count| count + 1);
+    }
+}
+
+macro_rules! define_counters {
+    ($($(#[$documentation:meta])* $name:ident,)*) => {
+        #[derive(Default)]
+        pub(crate) struct Counters {
+            $($(#[$documentation])* pub(crate) $name: Counter,)*
+        }
+
+        impl Counters {
+            pub(crate) fn list_values(&self) -> Vec<(&'static str, u64)> {
+                vec![$((concat!(stringify!($name), "_total"), self.$name.0.get())),*]
+            }
+        }
+    };
+}
+
+define_counters! {
+    /// Requests received from clients.
+    client_requests,
+    /// Requests, streams and calls refused by admission control.
+    overload_refusals,
+    /// Client requests that got a retry signal because their time ran out.
+    request_timeouts,
+    /// Calls passed on to another satellite's replica.
+    forwarded_calls,
+    /// Calls sent again after a refusal or a timeout.
+    resent_calls,
+    /// Calls that reached this worker as a holder whose lease was expired or superseded.
+    stale_lease_refusals,
+    /// Commands given to the replication engine.
+    proposals,
+    /// Leases acquired by a planned transfer.
+    handoffs,
+    /// Leases acquired by an election, or by creating a cell.
+    elections,
+    /// Handoffs that had not happened one second after their scheduled time.
+    late_handoffs,
+    /// Frames from other workers that could not be decoded.
+    malformed_frames,
+}

@@ -1,0 +1,239 @@
+//! Derives from the schedule where each held group should be, and tells the replication engine.
+//!
+//! A placement is only a goal. The engine moves towards it when that is safe, so a wrong clock or a
+//! wrong suspicion causes a needless move and nothing worse.
+
+use std::time::Duration;
+
+use rand::Rng;
+use smallvec::SmallVec;
+use zimra_orbit::Schedule;
+use zimra_protocol::{CellId, GroupId, Priority, SatelliteId, Timestamp};
+use zimra_replication::Placement;
+
+use crate::wire::PeerMessage;
+use crate::worker::Worker;
+
+/// A handoff that has not happened this long after its scheduled time counts as late.
+const LATE_HANDOFF_DELAY: Duration = Duration::from_secs(1);
+/// Staging is planned to get one part in this many of the worker's staging rate.
+const STAGING_RATE_DIVISOR: u64 = 4;
+
+/// The facts about one lease that its placements depend on.
+struct Planner<'a> {
+    schedule: &'a Schedule,
+    cell: CellId,
+    holder: SatelliteId,
+    by_transfer: bool,
+    /// How long before a handoff the next voter is staged.
+    staging_lead: Duration,
+}
+
+#[derive(Debug)]
+struct Plan {
+    placement: Placement,
+    /// The next holder, once it is time to warm its caches.
+    successor: Option<SatelliteId>,
+    tenure_end: Timestamp,
+    /// When the plan next changes by the schedule alone.
+    valid_until: Timestamp,
+}
+
+impl Planner<'_> {
+    fn compute_plan(&self, time: Timestamp, is_usable: impl Fn(SatelliteId) -> bool) -> Plan {
+        let tenure_end = self.schedule.get_tenure(self.cell, time).end;
+        let staging_start = tenure_end - self.staging_lead;
+        let warming_start = tenure_end - self.schedule.get_tenure_length() / 8;
+        let voters = self.schedule.select_voters(self.cell, time, &is_usable);
+        let next_voters = self.schedule.select_voters(self.cell, tenure_end, &is_usable);
+        // The previous holder's clock may be ahead of this one. Its transfer is not undone.
+        let is_early = self.by_transfer && self.holder == next_voters[0];
+        let leader =
+            if is_early && voters.contains(&self.holder) { self.holder } else { voters[0] };
+        let learners = next_voters
+            .into_iter()
+            .filter(|satellite| time >= staging_start && !voters.contains(satellite))
+            .collect();
+        let step_times = [staging_start, warming_start].into_iter().filter(|start| *start > time);
+        Plan {
+            placement: Placement { leader, voters, learners },
+            successor: Some(next_voters[0])
+                .filter(|next| time >= warming_start && *next != self.holder),
+            tenure_end,
+            valid_until: step_times.min().unwrap_or(tenure_end),
+        }
+    }
+}
+
+impl Worker {
+    /// Keeps the placement of a held cell up to date. It runs until it is cancelled.
+    pub(crate) async fn follow_schedule(&self, group: GroupId, cell: CellId, by_transfer: bool) {
+        let holder = self.address.satellite;
+        let staging_lead = self.choose_staging_lead(group);
+        let planner = Planner { schedule: &self.schedule, cell, holder, by_transfer, staging_lead };
+        // Satellites whose clocks disagree by a whole tenure would otherwise pass the lease to and
+        // fro without serving.
+        let minimum_lease_duration =
+            (self.schedule.get_tenure_length() / 8).min(Duration::from_secs(1));
+        let earliest_transfer = self.get_time().monotonic + minimum_lease_duration;
+        let mut prepared_successor = None;
+        let mut late_at = None;
+        loop {
+            let now = self.get_time();
+            let mut plan = planner.compute_plan(now.wall, |satellite| self.is_usable(satellite));
+            let mut deadline = now.monotonic + (plan.valid_until - now.wall);
+            if plan.placement.leader == holder {
+                late_at = None;
+            } else if now.monotonic < earliest_transfer && plan.placement.voters.contains(&holder) {
+                plan.placement.leader = holder;
+                deadline = deadline.min(earliest_transfer);
+            } else {
+                let late_at = late_at.get_or_insert(now.monotonic + LATE_HANDOFF_DELAY);
+                if now.monotonic >= *late_at {
+                    self.counters.late_handoffs.increment();
+                    *late_at = now.monotonic + self.schedule.get_tenure_length();
+                }
+                deadline = deadline.min(*late_at);
+            }
+            if let Some(successor) = plan.successor.filter(|_| plan.successor != prepared_successor)
+            {
+                self.prepare_successor(cell, successor, plan.tenure_end);
+            }
+            prepared_successor = plan.successor;
+            self.engine.borrow_mut().set_placement(now.monotonic, group, plan.placement);
+            self.timers.run_until(deadline, self.placement_outdated.listen()).await;
+        }
+    }
+
+    /// Moves the lease of a held directory shard away while this satellite is not usable. It runs
+    /// until it is cancelled.
+    pub(crate) async fn place_directory_shard(&self, shard: u16) {
+        let holder = self.address.satellite;
+        let voters = self.schedule.get_directory_satellites(shard);
+        loop {
+            let leader =
+                [holder].into_iter().chain(voters).find(|satellite| self.is_usable(*satellite));
+            let placement =
+                Placement { leader: leader.unwrap_or(holder), voters, learners: SmallVec::new() };
+            let now = self.get_time().monotonic;
+            self.engine.borrow_mut().set_placement(now, GroupId::Directory(shard), placement);
+            self.placement_outdated.listen().await;
+        }
+    }
+
+    fn is_usable(&self, satellite: SatelliteId) -> bool {
+        if satellite == self.address.satellite {
+            return self.is_accepting_replicas();
+        }
+        !self.engine.borrow().is_suspected(self.get_time().monotonic, satellite)
+    }
+
+    /// Returns a lead that covers the cell's size. Its random part spreads the checkpoints of cells
+    /// that hand off together.
+    fn choose_staging_lead(&self, group: GroupId) -> Duration {
+        let tenure_length = self.schedule.get_tenure_length();
+        let checkpoint_bytes = self.get_status(group).map_or(0, |status| status.checkpoint_bytes);
+        let copy_duration_ms =
+            checkpoint_bytes * STAGING_RATE_DIVISOR * 1000 / self.staging_bytes_per_second;
+        let random_lead = tenure_length.mul_f64(self.random.borrow_mut().random_range(0.05..0.25));
+        (random_lead + Duration::from_millis(copy_duration_ms)).min(tenure_length.mul_f64(0.9))
+    }
+
+    fn prepare_successor(&self, cell: CellId, successor: SatelliteId, handoff_time: Timestamp) {
+        let now = self.get_time();
+        if self.get_served_group(cell).is_some() {
+            self.get_service().prepare_handoff(
+                cell,
+                successor,
+                now.monotonic + (handoff_time - now.wall),
+            );
+        }
+        if let Some(peers) = self.router.borrow_mut().list_peers_for(now.monotonic, successor) {
+            self.send_message(
+                self.get_peer_address(successor),
+                Priority::Bulk,
+                &PeerMessage::ExpectedPeers(peers),
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_orbit::{Location, ScheduleParameters, Tenure};
+
+    use super::*;
+
+    const STAGING_LEAD: Duration = Duration::from_secs(20);
+
+    struct Fixture {
+        schedule: Schedule,
+        tenure: Tenure,
+        owners: Vec<SatelliteId>,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let schedule = Schedule::new(ScheduleParameters::default()).unwrap();
+            let cell = Location::LAGOS.to_cell();
+            let tenure = schedule.get_tenure(cell, Timestamp(1_000_000_000));
+            let owners = schedule
+                .list_tenures(cell, tenure.start)
+                .take(4)
+                .map(|tenure| tenure.owner)
+                .collect();
+            Self { schedule, tenure, owners }
+        }
+
+        fn create_planner(&self, owner_index: usize, by_transfer: bool) -> Planner<'_> {
+            Planner {
+                schedule: &self.schedule,
+                cell: Location::LAGOS.to_cell(),
+                holder: self.owners[owner_index],
+                by_transfer,
+                staging_lead: STAGING_LEAD,
+            }
+        }
+    }
+
+    #[test]
+    fn holder_stages_then_warms_then_transfers() {
+        let fixture = Fixture::new();
+        let planner = fixture.create_planner(0, true);
+        let initial = planner.compute_plan(fixture.tenure.start, |_| true);
+        assert_eq!(initial.placement.voters, fixture.owners[..3]);
+        assert!(initial.placement.learners.is_empty());
+        assert_eq!(initial.valid_until, fixture.tenure.end - STAGING_LEAD);
+
+        let staging = planner.compute_plan(initial.valid_until, |_| true);
+        assert_eq!(staging.placement.learners[..], [fixture.owners[3]]);
+        assert_eq!(staging.successor, None);
+
+        let warming = planner.compute_plan(staging.valid_until, |_| true);
+        assert_eq!(warming.successor, Some(fixture.owners[1]));
+        assert_eq!(warming.placement.leader, fixture.owners[0]);
+
+        let transfer = planner.compute_plan(warming.valid_until, |_| true);
+        assert_eq!(transfer.placement.leader, fixture.owners[1]);
+    }
+
+    #[test]
+    fn early_transfer_is_kept_but_elected_holder_returns_lease() {
+        let fixture = Fixture::new();
+        let time = fixture.tenure.end - Duration::from_millis(100);
+        for (by_transfer, expected_index) in [(true, 1), (false, 0)] {
+            let plan = fixture.create_planner(1, by_transfer).compute_plan(time, |_| true);
+            assert_eq!(plan.placement.leader, fixture.owners[expected_index]);
+        }
+    }
+
+    #[test]
+    fn unusable_successor_is_skipped() {
+        let fixture = Fixture::new();
+        let plan = fixture
+            .create_planner(0, true)
+            .compute_plan(fixture.tenure.end, |satellite| satellite != fixture.owners[1]);
+        assert_eq!(plan.placement.leader, fixture.owners[2]);
+        assert!(!plan.placement.voters.contains(&fixture.owners[1]));
+    }
+}

@@ -1,0 +1,214 @@
+//! Guesses the holder of a group that has no local replica.
+//!
+//! The first guess is the satellite that last answered, or else the scheduled owner. A wrong guess
+//! costs time but is safe: any replica forwards a call to its holder, and only a holder executes it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use zimra_orbit::Schedule;
+use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, Timestamp};
+
+use crate::wire::Target;
+
+/// The cache is emptied at this size.
+const MAX_ENTRY_COUNT: usize = 128 * 1024;
+/// How long a satellite that did not answer is tried last, unless it sends a frame.
+const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
+/// How long before a target's handoff the connection to its next owner is opened.
+const CONNECTION_LEAD: Duration = Duration::from_secs(3);
+/// A satellite that sent a frame within this time is a recent peer.
+const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
+
+pub(crate) struct Router {
+    schedule: Arc<Schedule>,
+    entries: FxHashMap<Target, Entry>,
+    peers: FxHashMap<SatelliteId, Peer>,
+    /// The next owners of targets in use, to which connections should be opened.
+    pub(crate) expected_peers: Vec<SatelliteId>,
+}
+
+/// What is known about one target during one tenure.
+struct Entry {
+    /// The scheduled voters, owner first, then the previous owner, which may hand off late.
+    candidates: SmallVec<[SatelliteId; 4]>,
+    validity: Range<Timestamp>,
+    /// The newest lease under which a call was answered.
+    last_answer: Option<(LeaseNumber, SatelliteId)>,
+    is_successor_expected: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    last_frame_at: Option<MonotonicTime>,
+    unresponsive_until: MonotonicTime,
+    /// When this peer may next be sent the list of recent peers.
+    next_peer_list_at: MonotonicTime,
+}
+
+impl Entry {
+    fn new(schedule: &Schedule, target: Target, time: Timestamp) -> Self {
+        let (candidates, validity) = match target {
+            Target::Cell(cell) => {
+                let tenure = schedule.get_tenure(cell, time);
+                let previous = schedule.get_tenure(cell, tenure.start - Duration::from_micros(1));
+                let voters = schedule.select_voters(cell, time, |_| true);
+                (voters.into_iter().chain([previous.owner]).collect(), tenure.start..tenure.end)
+            }
+            Target::Directory(shard) => (
+                schedule.get_directory_satellites(shard).into_iter().collect(),
+                Timestamp(0)..Timestamp(u64::MAX),
+            ),
+        };
+        Self { candidates, validity, last_answer: None, is_successor_expected: false }
+    }
+}
+
+impl Router {
+    pub(crate) fn new(schedule: Arc<Schedule>) -> Self {
+        Self {
+            schedule,
+            entries: FxHashMap::default(),
+            peers: FxHashMap::default(),
+            expected_peers: Vec::new(),
+        }
+    }
+
+    /// Returns the satellite to try after `guess_count` guesses have failed.
+    pub(crate) fn guess_holder(
+        &mut self,
+        now: Now,
+        target: Target,
+        guess_count: usize,
+    ) -> SatelliteId {
+        if self.entries.len() >= MAX_ENTRY_COUNT {
+            self.entries.clear();
+        }
+        let create_entry = || Entry::new(&self.schedule, target, now.wall);
+        let entry = self.entries.entry(target).or_insert_with(create_entry);
+        if !entry.validity.contains(&now.wall) {
+            *entry = create_entry();
+        }
+        if !entry.is_successor_expected && now.wall + CONNECTION_LEAD >= entry.validity.end {
+            entry.is_successor_expected = true;
+            self.expected_peers.push(entry.candidates[1]);
+        }
+        if guess_count > 0 {
+            // A forced recovery can lower the lease number, so a failed guess also forgets it.
+            entry.last_answer = None;
+            return entry.candidates[guess_count % entry.candidates.len()];
+        }
+        let last_holder = entry.last_answer.map(|(_, holder)| holder);
+        let is_responsive = |satellite: &SatelliteId| {
+            self.peers.get(satellite).is_none_or(|peer| peer.unresponsive_until <= now.monotonic)
+        };
+        let mut guesses = last_holder.into_iter().chain(entry.candidates.iter().copied());
+        guesses.find(is_responsive).unwrap_or(entry.candidates[0])
+    }
+
+    /// Returns the highest lease number under which `target` has lately answered, or 0.
+    pub(crate) fn get_lease_number(&self, target: Target) -> LeaseNumber {
+        let last_answer = self.entries.get(&target).and_then(|entry| entry.last_answer);
+        last_answer.map_or(0, |(lease_number, _)| lease_number)
+    }
+
+    pub(crate) fn record_answer(
+        &mut self,
+        target: Target,
+        lease_number: LeaseNumber,
+        holder: SatelliteId,
+    ) {
+        if let Some(entry) = self.entries.get_mut(&target) {
+            entry.last_answer = entry.last_answer.max(Some((lease_number, holder)));
+        }
+    }
+
+    pub(crate) fn record_frame(&mut self, now: MonotonicTime, from: SatelliteId) {
+        let peer = self.peers.entry(from).or_default();
+        peer.last_frame_at = Some(now);
+        peer.unresponsive_until = MonotonicTime::default();
+    }
+
+    /// Records that a call sent to `satellite` at `sent_at` was not answered in time.
+    pub(crate) fn record_timeout(
+        &mut self,
+        now: MonotonicTime,
+        satellite: SatelliteId,
+        sent_at: MonotonicTime,
+    ) {
+        let peer = self.peers.entry(satellite).or_default();
+        if peer.last_frame_at <= Some(sent_at) {
+            peer.unresponsive_until = now + UNRESPONSIVE_DURATION;
+        }
+    }
+
+    /// Returns the recent peers, unless they were recently listed for `successor`.
+    pub(crate) fn list_peers_for(
+        &mut self,
+        now: MonotonicTime,
+        successor: SatelliteId,
+    ) -> Option<Vec<SatelliteId>> {
+        let next_peer_list_at = &mut self.peers.entry(successor).or_default().next_peer_list_at;
+        if now < *next_peer_list_at {
+            return None;
+        }
+        *next_peer_list_at = now + RECENT_PEER_DURATION;
+        let recent_peers = self.peers.iter().filter(|(satellite, peer)| {
+            **satellite != successor && peer.last_frame_at >= Some(now - RECENT_PEER_DURATION)
+        });
+        Some(recent_peers.map(|(satellite, _)| *satellite).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_orbit::{Location, ScheduleParameters, Tenure};
+
+    use super::*;
+
+    fn create_router() -> (Router, Target, Vec<Tenure>) {
+        let schedule = Schedule::new(ScheduleParameters::default()).unwrap();
+        let cell = Location::LAGOS.to_cell();
+        let tenures = schedule.list_tenures(cell, Timestamp(1_000_000_000)).take(3).collect();
+        (Router::new(schedule.into()), Target::Cell(cell), tenures)
+    }
+
+    fn create_time(wall: Timestamp) -> Now {
+        Now { monotonic: MonotonicTime(wall.0), wall }
+    }
+
+    #[test]
+    fn last_answer_overrides_schedule_until_tenure_ends() {
+        let (mut router, target, tenures) = create_router();
+        let now = create_time(tenures[0].start);
+        assert_eq!(router.guess_holder(now, target, 0), tenures[0].owner);
+        router.record_answer(target, 5, tenures[2].owner);
+        router.record_answer(target, 4, tenures[0].owner);
+        assert_eq!(router.guess_holder(now, target, 0), tenures[2].owner);
+        assert_eq!(router.guess_holder(create_time(tenures[1].start), target, 0), tenures[1].owner);
+    }
+
+    #[test]
+    fn silent_owner_is_skipped_until_it_sends_frame() {
+        let (mut router, target, tenures) = create_router();
+        let now = create_time(tenures[0].start);
+        router.record_timeout(now.monotonic, tenures[0].owner, MonotonicTime(0));
+        assert_eq!(router.guess_holder(now, target, 0), tenures[1].owner);
+        router.record_frame(now.monotonic, tenures[0].owner);
+        assert_eq!(router.guess_holder(now, target, 0), tenures[0].owner);
+    }
+
+    #[test]
+    fn successor_is_expected_once_before_handoff() {
+        let (mut router, target, tenures) = create_router();
+        router.guess_holder(create_time(tenures[0].start), target, 0);
+        assert_eq!(router.expected_peers, []);
+        for _ in 0..2 {
+            router.guess_holder(create_time(tenures[0].end - Duration::from_secs(1)), target, 0);
+        }
+        assert_eq!(router.expected_peers, [tenures[1].owner]);
+    }
+}

@@ -1,0 +1,92 @@
+//! The messages between workers. A frame is any number of them, concatenated.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::{Request, Response};
+use zimra_protocol::{CellId, Error, GroupId, LeaseNumber, Priority, SatelliteId, WorkerAddress};
+use zimra_service::{CellCall, CellReply, WorkerCall, WorkerReply};
+
+use crate::directory::{DirectoryCall, DirectoryEntry};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeerMessage<'a> {
+    /// A frame of the replication engine.
+    Replication(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// An encoded [`HolderCall`], which is forwarded without being decoded.
+    HolderCall(Caller, Route, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// A call that the receiving worker executes itself.
+    WorkerCall(Caller, WorkerCall),
+    /// The answer to a call, sent straight to the caller by the worker that executed it.
+    Reply { call_id: u64, lease_number: Option<LeaseNumber>, result: Result<Reply, Error> },
+    /// The satellites that the sender calls, which its successor will therefore call too.
+    ExpectedPeers(Vec<SatelliteId>),
+}
+
+/// Where a reply goes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Caller {
+    pub(crate) address: WorkerAddress,
+    /// The same for all attempts of a call.
+    pub(crate) call_id: u64,
+    pub(crate) priority: Priority,
+}
+
+/// A group as its callers name it, without knowing a cell's creation attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Target {
+    Cell(CellId),
+    Directory(u16),
+}
+
+impl Target {
+    pub(crate) fn to_group(self, attempt: u32) -> GroupId {
+        match self {
+            Self::Cell(cell) => GroupId::Cell { cell, attempt },
+            Self::Directory(shard) => GroupId::Directory(shard),
+        }
+    }
+}
+
+impl From<GroupId> for Target {
+    fn from(group: GroupId) -> Self {
+        match group {
+            GroupId::Cell { cell, .. } => Self::Cell(cell),
+            GroupId::Directory(shard) => Self::Directory(shard),
+        }
+    }
+}
+
+/// How a call finds its holder.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Route {
+    pub(crate) target: Target,
+    /// The highest lease number seen on the way. A holder with a lower one does not execute the call.
+    pub(crate) lease_number: LeaseNumber,
+    /// How many more times the call may be forwarded.
+    pub(crate) hop_limit: u8,
+    /// How long the call may wait for a holder, after which its caller has resent it.
+    pub(crate) wait_limit_ms: u32,
+    /// Whether a worker without a replica starts an attempt to create the cell.
+    pub(crate) creates_cell: bool,
+}
+
+/// A call that only the holder of its target executes. Each may be executed more than once.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum HolderCall {
+    Client {
+        request: Request,
+        terminal: u64,
+    },
+    Cell(CellCall),
+    Directory(DirectoryCall),
+    /// Succeeds as soon as the cell is served.
+    CreateCell,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Client(Response),
+    Cell(CellReply),
+    Directory(Option<DirectoryEntry>),
+    CellCreated,
+    Worker(WorkerReply),
+}
