@@ -18,6 +18,8 @@ pub const IDEMPOTENCY_KEY_BYTES: RangeInclusive<usize> = 1..=128;
 pub const MAX_NAME_BYTES: usize = 256;
 /// A profile's biography.
 pub const MAX_BIO_BYTES: usize = 2048;
+/// The sessions of one account. A further sign-in replaces the oldest.
+pub const MAX_SESSIONS: usize = 128;
 /// The members of a group.
 pub const MAX_GROUP_MEMBERS: usize = 1024;
 /// The accounts that one account follows, and those that it blocks.

@@ -38,7 +38,7 @@ impl Service {
     ) -> Result<Response, Error> {
         match &request.operation {
             Operation::Account(operation) => {
-                accounts::handle_request(self, request, operation, terminal).await
+                Box::pin(accounts::handle_request(self, request, operation, terminal)).await
             }
             Operation::Post(operation) => {
                 publishing::handle_request(self, request, operation).await
@@ -135,7 +135,6 @@ impl Service {
 
     /// Drops the volatile state of `cell`. A planned handoff has a `successor`.
     pub fn handle_lease_released(&self, cell: CellId, successor: Option<SatelliteId>) {
-        accounts::handle_lease_released(self, cell);
         messaging::handle_lease_released(self, cell);
         publishing::handle_lease_released(self, cell, successor);
         outbox::handle_lease_released(self, cell);

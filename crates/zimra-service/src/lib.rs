@@ -12,6 +12,7 @@
 
 mod accounts;
 mod archive;
+mod batching;
 mod calls;
 mod dispatch;
 mod host;
@@ -20,6 +21,7 @@ mod outbox;
 mod publishing;
 mod records;
 mod service;
+mod validation;
 
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput};

@@ -1,22 +1,54 @@
-//! Placeholder, to be replaced by the module's owner.
-#![allow(unused)]
+//! The handlers of account requests, and the authentication of all requests.
+
+mod authentication;
+mod passwords;
+mod profiles;
+mod rate_limiter;
+mod sessions;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::*;
-use zimra_protocol::*;
-use zimra_social::{CellState, define_requests};
+use zimra_protocol::admin::AccountSelector;
+use zimra_protocol::api::{AccountRequest, AccountSummary, Profile, Request, Response};
+use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey};
+use zimra_social::accounts::{
+    CreateAccount, Effect, OpenSession, PasswordHash, SetSuspended, WriteFingerprint,
+};
+use zimra_social::define_requests;
 
-use crate::Service;
+pub(crate) use authentication::{
+    admit_request, authenticate_request, check_session, decrypt_session, find_home_cell,
+};
+pub(crate) use rate_limiter::RateLimiter;
+
+use crate::{Service, messaging};
 
 #[derive(Default)]
-pub(crate) struct WorkerState {}
+pub(crate) struct WorkerState {
+    writes: RateLimiter<AccountKey>,
+    /// By terminal.
+    sign_ups: RateLimiter<u64>,
+}
 
+/// Asks for the password hash of the account with this index.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Example;
+pub struct GetPasswordHash(u32);
+
+/// Asks for the profile of the account with this index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetProfile(u32);
+
+/// Asks for the summaries of the accounts with these indexes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSummaries(Vec<u32>);
 
 define_requests! {
     Accounts: CellCall -> CellReply {
-        Example -> u64,
+        CreateAccount -> u32,
+        OpenSession -> u32,
+        SetSuspended -> (),
+        GetPasswordHash -> PasswordHash,
+        GetProfile -> Box<Profile>,
+        GetSummaries -> Vec<AccountSummary>,
     }
 }
 
@@ -25,7 +57,32 @@ pub(crate) async fn handle_cell_call(
     cell: CellId,
     call: &CellCall,
 ) -> Result<CellReply, Error> {
-    todo!()
+    let read_cell = || service.host.read_cell(cell);
+    Ok(match call {
+        CellCall::CreateAccount(command) => {
+            CellReply::CreateAccount(service.propose_command(cell, command.clone()).await?)
+        }
+        CellCall::OpenSession(command) => {
+            CellReply::OpenSession(service.propose_command(cell, command.clone()).await?)
+        }
+        CellCall::SetSuspended(command) => {
+            CellReply::SetSuspended(service.propose_command(cell, command.clone()).await?)
+        }
+        CellCall::GetPasswordHash(GetPasswordHash(index)) => {
+            let state = read_cell()?;
+            let account = state.accounts.require_account(*index)?;
+            CellReply::GetPasswordHash(passwords::get_password_hash(service, account)?)
+        }
+        CellCall::GetProfile(GetProfile(index)) => {
+            let profile = profiles::get_local_profile(service, &*read_cell()?, *index)?;
+            CellReply::GetProfile(Box::new(profile))
+        }
+        CellCall::GetSummaries(GetSummaries(indexes)) => {
+            let state = read_cell()?;
+            let summaries = indexes.iter().map(|&index| service.get_local_summary(&state, index));
+            CellReply::GetSummaries(summaries.collect::<Result<_, _>>()?)
+        }
+    })
 }
 
 pub(crate) async fn handle_request(
@@ -34,29 +91,70 @@ pub(crate) async fn handle_request(
     operation: &AccountRequest,
     terminal: u64,
 ) -> Result<Response, Error> {
-    todo!()
+    let admit_session = || admit_request(service, request);
+    let key = request.idempotency_key.as_ref();
+    match operation {
+        AccountRequest::SignUp { handle, password, latitude, longitude } => {
+            let cell = sessions::select_home_cell(service, *latitude, *longitude)?;
+            let credentials = sessions::sign_up(service, terminal, handle, password, cell);
+            credentials.await.map(Response::Credentials)
+        }
+        AccountRequest::SignIn { handle, password } => {
+            sessions::sign_in(service, handle, password).await.map(Response::Credentials)
+        }
+        AccountRequest::ListSessions => {
+            sessions::list_sessions(service, admit_session()?).map(Response::Sessions)
+        }
+        AccountRequest::RevokeSession { session_id } => {
+            sessions::revoke_session(service, admit_session()?.account, *session_id).await?;
+            Ok(Response::Done)
+        }
+        AccountRequest::GetProfile { account_id } => {
+            let caller = admit_session()?.account;
+            let account = account_id.map_or(Ok(caller), |id| service.decrypt_account(id))?;
+            profiles::get_profile(service, caller, account).await.map(Response::Profile)
+        }
+        AccountRequest::LookUpHandle { handle } => {
+            let caller = admit_session()?.account;
+            let account = profiles::look_up_handle(service, handle).await?;
+            profiles::get_profile(service, caller, account).await.map(Response::Profile)
+        }
+        AccountRequest::UpdateProfile { display_name, bio } => {
+            let caller = admit_session()?.account;
+            let (display_name, bio) = (display_name.as_deref(), bio.as_deref());
+            let profile = profiles::update_profile(service, caller, key, display_name, bio);
+            profile.await.map(Response::Profile)
+        }
+        AccountRequest::ChangePassword { current_password, password } => {
+            let session = admit_session()?;
+            passwords::change_password(service, session, key, current_password, password).await?;
+            Ok(Response::Done)
+        }
+    }
 }
 
-pub(crate) fn handle_effect(
-    service: &Service,
-    cell: CellId,
-    effect: zimra_social::accounts::Effect,
-) {
-}
-
-pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {}
-
-pub(crate) fn find_home_cell(
-    service: &Service,
-    request: &Request,
-) -> Result<Option<CellId>, Error> {
-    todo!()
+/// Wakes the account's event streams, which authenticate again.
+pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
+    let Effect::AccessChanged(index) = effect;
+    messaging::wake_streams(service, AccountKey { cell, index });
 }
 
 pub(crate) async fn suspend_account(
     service: &Service,
-    account: admin::AccountSelector,
+    account: AccountSelector,
     is_suspended: bool,
 ) -> Result<(), Error> {
-    todo!()
+    let AccountKey { cell, index } = match account {
+        AccountSelector::Id(account_id) => service.decrypt_account(account_id)?,
+        AccountSelector::Handle(handle) => profiles::look_up_handle(service, &handle).await?,
+    };
+    let key = IdempotencyKey::TimeOrdered(generate_random_bytes(service));
+    let write = WriteFingerprint::new(&key, &"suspension", &is_suspended);
+    service.call_cell(cell, SetSuspended { index, is_suspended, write }).await
+}
+
+fn generate_random_bytes<const N: usize>(service: &Service) -> [u8; N] {
+    let mut bytes = [0; N];
+    service.host.fill_random(&mut bytes);
+    bytes
 }

@@ -71,3 +71,5 @@ pub(crate) async fn stream_events(
 ) -> Error {
     todo!()
 }
+
+pub(crate) fn wake_streams(service: &Service, account: AccountKey) {}

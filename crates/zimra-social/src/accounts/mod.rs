@@ -1,47 +1,227 @@
-//! Placeholder, to be replaced by the module's owner.
-#![allow(unused, missing_docs)]
+//! Accounts, passwords and sessions.
+//!
+//! A password is verified outside the state machine, but the verdict reaches the user only through
+//! a committed [`PasswordCheck`]. So parallel guesses cannot outrun the limit on failed logins, and
+//! a verification that a password change has overtaken opens no session.
 
-use serde::{Deserialize, Serialize};
-use zimra_protocol::Error;
+mod account;
+mod commands;
+mod recent_writes;
+mod token_bucket;
+
 use zimra_protocol::import::ImportBatch;
+use zimra_protocol::{Error, ErrorCode};
+
+pub use account::{Account, PasswordHash, Session, TokenHash};
+pub use commands::{
+    ChangePassword, Command, CreateAccount, OpenSession, Outcome, PasswordCheck, RevokeSession,
+    SetSuspended, UpdateProfile,
+};
+pub(crate) use recent_writes::RecentWrites;
+pub use recent_writes::WriteFingerprint;
+pub use token_bucket::{BucketRate, TokenBucket};
 
 use crate::checkpoint::checkpoint_fields;
-use crate::outbox::DeliveryClass;
-use crate::{CellState, DenseTable, Effects, define_requests};
+use crate::{CellState, DenseTable, Effects, Shared};
 
-#[derive(Default)]
-pub struct Accounts {
-    rows: DenseTable<u32>,
+/// The newest accounts among which a repeated [`CreateAccount`] is recognized. A later repeat only
+/// adds an unreachable account.
+const CREATION_WINDOW: usize = 256;
+
+/// A change to an account on which the holder acts.
+#[derive(Debug)]
+pub enum Effect {
+    /// Sessions of the account with this index may have lost their access.
+    AccessChanged(u32),
 }
 
-checkpoint_fields!(Accounts { rows });
+/// The accounts of one cell, by index.
+#[derive(Default)]
+pub struct Accounts {
+    accounts: DenseTable<Shared<Account>>,
+}
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Example;
+checkpoint_fields!(Accounts { accounts });
 
-define_requests! {
-    Accounts: Command -> Outcome {
-        Example -> u64,
+impl Accounts {
+    /// Returns the number of accounts, which is also the next index.
+    pub fn get_account_count(&self) -> u32 {
+        self.accounts.len()
+    }
+
+    /// Returns the account with `index`.
+    pub fn get(&self, index: u32) -> Option<&Account> {
+        self.accounts.get(index).map(|account| &**account)
+    }
+
+    /// Returns the account with `index`, or `NotFound`.
+    pub fn require_account(&self, index: u32) -> Result<&Account, Error> {
+        self.get(index).ok_or_else(create_not_found_error)
+    }
+
+    /// Returns whether the account recently made `write`, or `IdempotencyConflict` if it used the
+    /// key with other content. A write without a key is never a repeat.
+    pub fn is_repeated_write(
+        &self,
+        index: u32,
+        write: Option<WriteFingerprint>,
+    ) -> Result<bool, Error> {
+        self.require_account(index)?.recent_writes.is_repeat(write)
+    }
+
+    /// Remembers a successful write that was not a repeat.
+    pub(crate) fn record_write(&mut self, index: u32, write: Option<WriteFingerprint>) {
+        if let Some(account) = self.accounts.get_mut(index) {
+            account.recent_writes.record_write(write);
+        }
+    }
+
+    fn require_account_mut(&mut self, index: u32) -> Result<&mut Account, Error> {
+        Ok(self.accounts.get_mut(index).ok_or_else(create_not_found_error)?)
+    }
+
+    fn create_account(&mut self, command: CreateAccount) -> u32 {
+        let password = Some(Box::new(command.password));
+        let mut newest_indexes = (0..self.accounts.len()).rev().take(CREATION_WINDOW);
+        let original = newest_indexes
+            .find(|&index| self.get(index).is_some_and(|account| account.password == password));
+        original.unwrap_or_else(|| {
+            self.accounts.push(Shared::new(Account {
+                handle: command.handle.into(),
+                created_at: command.now,
+                password,
+                ..Account::default()
+            }))
+        })
+    }
+
+    fn open_session(&mut self, command: &OpenSession) -> Result<u32, Error> {
+        let account = self.require_account_mut(command.index)?;
+        apply_password_check(account, command.check)?;
+        account.check_not_suspended()?;
+        Ok(account.open_session(command.token_hash, command.check.now))
+    }
+
+    fn revoke_session(&mut self, command: &RevokeSession) -> Result<(), Error> {
+        let account = self.require_account_mut(command.index)?;
+        account.sessions.retain(|session| session.number != command.session_number);
+        Ok(())
+    }
+
+    fn change_password(&mut self, command: &ChangePassword) -> Result<(), Error> {
+        let account = self.require_account_mut(command.index)?;
+        if account.recent_writes.is_repeat(command.write)? {
+            return Ok(());
+        }
+        account.get_session(command.session_number).ok_or(ErrorCode::Unauthenticated)?;
+        apply_password_check(account, command.check)
+            .map_err(|error| error.with_field("current_password"))?;
+        account.password = Some(Box::new(command.password));
+        account.sessions.retain(|session| session.number == command.session_number);
+        account.recent_writes.record_write(command.write);
+        Ok(())
+    }
+
+    fn set_suspended(&mut self, command: &SetSuspended) -> Result<(), Error> {
+        let account = self.require_account_mut(command.index)?;
+        if !account.recent_writes.is_repeat(Some(command.write))? {
+            account.is_suspended = command.is_suspended;
+            account.recent_writes.record_write(Some(command.write));
+        }
+        Ok(())
     }
 }
 
-#[derive(Debug)]
-pub enum Effect {}
+/// Returns the error for an account that does not exist.
+pub fn create_not_found_error() -> Error {
+    Error::new(ErrorCode::NotFound, "the account does not exist")
+}
+
+/// Refuses any verdict while the bucket is empty, because the refusal must not reveal it.
+fn apply_password_check(account: &mut Account, check: PasswordCheck) -> Result<(), Error> {
+    let is_correct =
+        account.password.as_ref().is_some_and(|hash| check.matched_salt == Some(hash.salt));
+    // The losers of a race for a handle fail to sign in, which must not lock out the winner.
+    if is_correct && account.next_session_number == 0 {
+        return Ok(());
+    }
+    account.failed_logins.check_token(check.rate, check.now.0)?;
+    if is_correct {
+        return Ok(());
+    }
+    if std::mem::replace(&mut account.last_failed_attempt, check.attempt) != check.attempt {
+        account.failed_logins.take_token(check.rate, check.now.0)?;
+    }
+    Err(ErrorCode::InvalidCredentials.into())
+}
+
+fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), Error> {
+    let account = state.accounts.require_account_mut(command.index)?;
+    if account.recent_writes.is_repeat(command.write)? {
+        return Ok(());
+    }
+    account.recent_writes.record_write(command.write);
+    if let Some(bio) = command.bio {
+        account.bio = bio.into();
+    }
+    if let Some(display_name) = command.display_name.filter(|name| **name != *account.display_name)
+    {
+        account.display_name = display_name.into();
+        // publishing::handle_display_name_changed(state, command.index);
+    }
+    Ok(())
+}
 
 pub(crate) fn apply_command(
     state: &mut CellState,
     command: Command,
     effects: &mut Effects,
 ) -> Result<Outcome, Error> {
-    todo!()
+    if let Command::OpenSession(OpenSession { index, .. })
+    | Command::RevokeSession(RevokeSession { index, .. })
+    | Command::ChangePassword(ChangePassword { index, .. })
+    | Command::SetSuspended(SetSuspended { index, .. }) = command
+    {
+        effects.push(crate::Effect::Accounts(Effect::AccessChanged(index)));
+    }
+    let accounts = &mut state.accounts;
+    Ok(match command {
+        Command::CreateAccount(command) => Outcome::CreateAccount(accounts.create_account(command)),
+        Command::OpenSession(command) => Outcome::OpenSession(accounts.open_session(&command)?),
+        Command::RevokeSession(command) => {
+            Outcome::RevokeSession(accounts.revoke_session(&command)?)
+        }
+        Command::ChangePassword(command) => {
+            Outcome::ChangePassword(accounts.change_password(&command)?)
+        }
+        Command::SetSuspended(command) => Outcome::SetSuspended(accounts.set_suspended(&command)?),
+        Command::UpdateProfile(command) => Outcome::UpdateProfile(update_profile(state, command)?),
+    })
 }
 
 pub(crate) fn import_batch(state: &mut CellState, batch: &ImportBatch) -> Result<(), Error> {
-    Ok(())
-}
-
-impl Accounts {
-    pub fn get_account_count(&self) -> u32 {
-        self.rows.len()
+    for imported in &batch.accounts {
+        let (index, next_index) = (imported.index, state.accounts.get_account_count());
+        if index > next_index {
+            let detail = format!("index must be at most {next_index}, but is {index}");
+            return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("index"));
+        }
+        if let Some(existing) = state.accounts.get(index) {
+            if *existing.handle == imported.handle && existing.password.is_none() {
+                continue;
+            }
+            let detail = format!("index {index} already belongs to another account");
+            return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("index"));
+        }
+        let mut account = Account {
+            handle: imported.handle.as_str().into(),
+            created_at: batch.created_at,
+            ..Account::default()
+        };
+        for &token_hash in &imported.token_hashes {
+            account.open_session(token_hash, batch.created_at);
+        }
+        state.accounts.accounts.push(Shared::new(account));
     }
+    Ok(())
 }

@@ -1,0 +1,69 @@
+//! Decides who makes a request, and whether they may make it now.
+
+use std::cell::Ref;
+
+use zimra_protocol::api::{AccountRequest, Operation, Request};
+use zimra_protocol::{CellId, Error, ErrorCode, SessionKey, Token};
+use zimra_social::CellState;
+use zimra_social::accounts::TokenHash;
+
+use crate::Service;
+
+pub(crate) fn find_home_cell(
+    service: &Service,
+    request: &Request,
+) -> Result<Option<CellId>, Error> {
+    match request.operation {
+        Operation::Account(AccountRequest::SignUp { .. } | AccountRequest::SignIn { .. }) => {
+            Ok(None)
+        }
+        _ => Ok(Some(decrypt_session(service, require_token(request)?)?.account.cell)),
+    }
+}
+
+fn require_token(request: &Request) -> Result<&Token, Error> {
+    request.token.as_ref().ok_or_else(|| ErrorCode::Unauthenticated.into())
+}
+
+/// Returns the session that `token` claims to belong to. It does not check the secret.
+pub(crate) fn decrypt_session(service: &Service, token: &Token) -> Result<SessionKey, Error> {
+    Ok(service.shared.cipher.decrypt_session(token.session_id).ok_or(ErrorCode::Unauthenticated)?)
+}
+
+/// Checks a session against the `state` of its home cell.
+pub(crate) fn check_session(
+    state: &CellState,
+    session: SessionKey,
+    token_hash: &TokenHash,
+) -> Result<(), Error> {
+    let account = state.accounts.get(session.account.index).ok_or(ErrorCode::Unauthenticated)?;
+    account.check_session(session.number, token_hash)
+}
+
+/// Returns the session of `request`, and the state of its home cell, which this worker must hold.
+pub(crate) fn authenticate_request<'a>(
+    service: &'a Service,
+    request: &Request,
+) -> Result<(SessionKey, Ref<'a, CellState>), Error> {
+    let token = require_token(request)?;
+    let session = decrypt_session(service, token)?;
+    let state = service.host.read_cell(session.account.cell)?;
+    check_session(&state, session, &token.hash_secret())?;
+    Ok((session, state))
+}
+
+/// Authenticates `request`, and counts a write against its account's rate limit.
+pub(crate) fn admit_request(service: &Service, request: &Request) -> Result<SessionKey, Error> {
+    let (session, _) = authenticate_request(service, request)?;
+    if let Some(key) = &request.idempotency_key {
+        key.validate()?;
+    }
+    // A stolen token must not be able to prevent its own revocation by exhausting the limit.
+    let is_revocation =
+        matches!(request.operation, Operation::Account(AccountRequest::RevokeSession { .. }));
+    if request.operation.is_write() && !is_revocation {
+        let (limit, now) = (service.cluster.limits.account_writes, service.host.get_time());
+        service.accounts.writes.take_token(session.account, limit, now.monotonic)?;
+    }
+    Ok(session)
+}

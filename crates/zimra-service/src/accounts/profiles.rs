@@ -1,0 +1,100 @@
+//! Profiles, and the account summaries that appear beside posts and conversations.
+
+use zimra_protocol::api::{AccountSummary, Profile};
+use zimra_protocol::limits::{MAX_BIO_BYTES, MAX_NAME_BYTES};
+use zimra_protocol::{AccountId, AccountKey, Error, IdempotencyKey};
+use zimra_social::CellState;
+use zimra_social::accounts::{UpdateProfile, WriteFingerprint, create_not_found_error};
+
+use super::{GetProfile, GetSummaries};
+use crate::Service;
+use crate::validation::{check_size, normalize_handle};
+
+impl Service {
+    /// Returns the key of an account id, or `NotFound` if this cluster did not issue the id.
+    pub(crate) fn decrypt_account(&self, account_id: AccountId) -> Result<AccountKey, Error> {
+        self.shared.cipher.decrypt_account(account_id).ok_or_else(create_not_found_error)
+    }
+
+    /// Returns the summary of the account with `index` in the cell of `state`.
+    pub(crate) fn get_local_summary(
+        &self,
+        state: &CellState,
+        index: u32,
+    ) -> Result<AccountSummary, Error> {
+        let account = state.accounts.require_account(index)?;
+        Ok(AccountSummary {
+            account_id: self.shared.cipher.encrypt_account(AccountKey { cell: state.cell, index }),
+            handle: account.handle.to_string(),
+            display_name: account.get_display_name().to_owned(),
+        })
+    }
+
+    /// Returns the summaries of `accounts` in the same order, with one call to each home cell.
+    pub(crate) async fn get_summaries(
+        &self,
+        accounts: &[AccountKey],
+    ) -> Result<Vec<AccountSummary>, Error> {
+        let indexes = accounts.iter().map(|account| (account.cell, account.index));
+        self.call_cells(indexes, GetSummaries).await
+    }
+}
+
+pub(super) async fn look_up_handle(service: &Service, handle: &str) -> Result<AccountKey, Error> {
+    let owner = service.host.look_up_handle(&normalize_handle(handle)?).await?;
+    owner.ok_or_else(|| create_not_found_error().with_field("handle"))
+}
+
+/// Returns the part of a profile that is the same for every reader.
+pub(super) fn get_local_profile(
+    service: &Service,
+    state: &CellState,
+    index: u32,
+) -> Result<Profile, Error> {
+    let account = state.accounts.require_account(index)?;
+
+    Ok(Profile {
+        account: service.get_local_summary(state, index)?,
+        bio: account.bio.to_string(),
+        created_at: account.created_at,
+        follower_count: 0,
+        following_count: 0,
+        post_count: 0,
+        following: false,
+        blocked: false,
+    })
+}
+
+pub(super) async fn get_profile(
+    service: &Service,
+    caller: AccountKey,
+    account: AccountKey,
+) -> Result<Profile, Error> {
+    let profile = service.call_cell(account.cell, GetProfile(account.index)).await?;
+    let state = service.host.read_cell(caller.cell)?;
+    Ok(Profile {
+        following: false,
+        blocked: false,
+        ..*profile
+    })
+}
+
+pub(super) async fn update_profile(
+    service: &Service,
+    caller: AccountKey,
+    key: Option<&IdempotencyKey>,
+    display_name: Option<&str>,
+    bio: Option<&str>,
+) -> Result<Profile, Error> {
+    let display_name = display_name.map(str::trim);
+    check_size("display_name", display_name.unwrap_or_default(), MAX_NAME_BYTES)?;
+    check_size("bio", bio.unwrap_or_default(), MAX_BIO_BYTES)?;
+    let command = UpdateProfile {
+        index: caller.index,
+        display_name: display_name.map(str::to_owned),
+        bio: bio.map(str::to_owned),
+        write: key.map(|key| WriteFingerprint::new(key, &"profile", &(display_name, bio))),
+    };
+    service.propose_command(caller.cell, command).await?;
+    get_profile(service, caller, caller).await
+}

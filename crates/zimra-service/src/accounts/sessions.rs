@@ -1,0 +1,140 @@
+//! Sign-up, sign-in, and the listing and revocation of sessions.
+//!
+//! A sign-up commits the account before it claims the handle, so a handle never names a missing
+//! account. One that is interrupted in between, or loses the handle, leaves an unreachable account.
+
+use zimra_orbit::{Location, LocationError};
+use zimra_protocol::api::{Credentials, Password, SessionInfo};
+use zimra_protocol::limits::PASSWORD_BYTES;
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SessionId, SessionKey, Token};
+use zimra_social::accounts::{CreateAccount, OpenSession, PasswordCheck, RevokeSession};
+
+use super::passwords::{create_check, hash_password, verify_password};
+use super::{GetPasswordHash, generate_random_bytes};
+use crate::Service;
+use crate::validation::{create_field_error, normalize_handle};
+
+/// Creates an account. If the handle's owner has the same password, signs in to that account.
+pub(super) async fn sign_up(
+    service: &Service,
+    terminal: u64,
+    handle: &str,
+    password: &Password,
+    cell: CellId,
+) -> Result<Credentials, Error> {
+    let handle = normalize_handle(handle)?;
+    Error::check_length("password", &password.0, PASSWORD_BYTES)?;
+    let (limit, now) = (service.cluster.limits.terminal_sign_ups, service.host.get_time());
+    service.accounts.sign_ups.take_token(terminal, limit, now.monotonic)?;
+    if let Some(owner) = service.host.look_up_handle(&handle).await? {
+        return repeat_sign_up(service, owner, password).await;
+    }
+    let hash = hash_password(service, password, generate_random_bytes(service));
+    let (hash, ()) = futures::try_join!(hash, service.host.create_cell(cell))?;
+    let command = CreateAccount { handle: handle.clone(), password: hash, now: now.wall };
+    let account = AccountKey { cell, index: service.call_cell(cell, command).await? };
+    let owner = service.host.claim_handle(&handle, account).await?;
+    if owner != account {
+        return repeat_sign_up(service, owner, password).await;
+    }
+    open_session(service, account, create_check(service, Some(hash.salt))).await
+}
+
+/// Returns the home cell of an account that signs up at the coordinates.
+pub(super) fn select_home_cell(
+    service: &Service,
+    latitude: f64,
+    longitude: f64,
+) -> Result<CellId, Error> {
+    let location = Location::new(latitude, longitude).map_err(|error| match error {
+        LocationError::Longitude(_) => create_field_error("longitude", error.to_string()),
+        _ => create_field_error("latitude", error.to_string()),
+    })?;
+    let cell = location.to_cell();
+    if !service.schedule.is_covered(cell) {
+        let detail = format!("the constellation does not cover latitude {latitude}");
+        return Err(Error::new(ErrorCode::OutsideCoverage, detail).with_field("latitude"));
+    }
+    Ok(cell)
+}
+
+/// This tests a password like a sign-in, so it counts towards the same limit.
+async fn repeat_sign_up(
+    service: &Service,
+    owner: AccountKey,
+    password: &Password,
+) -> Result<Credentials, Error> {
+    sign_in_to_account(service, owner, password).await.map_err(|error| match error.code {
+        ErrorCode::InvalidCredentials | ErrorCode::RateLimited => {
+            Error::from(ErrorCode::HandleTaken).with_field("handle")
+        }
+        _ => error,
+    })
+}
+
+/// An unknown handle is refused without hashing: any user can look handles up anyway.
+pub(super) async fn sign_in(
+    service: &Service,
+    handle: &str,
+    password: &Password,
+) -> Result<Credentials, Error> {
+    let owner = service.host.look_up_handle(&normalize_handle(handle)?).await?;
+    sign_in_to_account(service, owner.ok_or(ErrorCode::InvalidCredentials)?, password).await
+}
+
+async fn sign_in_to_account(
+    service: &Service,
+    account: AccountKey,
+    password: &Password,
+) -> Result<Credentials, Error> {
+    let hash = service.call_cell(account.cell, GetPasswordHash(account.index)).await?;
+    open_session(service, account, verify_password(service, password, hash).await?).await
+}
+
+async fn open_session(
+    service: &Service,
+    account: AccountKey,
+    check: PasswordCheck,
+) -> Result<Credentials, Error> {
+    let cipher = &service.shared.cipher;
+    let mut token =
+        Token { session_id: SessionId([0; 16]), secret: generate_random_bytes(service) };
+    let command = OpenSession { index: account.index, check, token_hash: token.hash_secret() };
+    let number = service.call_cell(account.cell, command).await?;
+    token.session_id = cipher.encrypt_session(SessionKey { account, number });
+    Ok(Credentials { account_id: cipher.encrypt_account(account), token })
+}
+
+pub(super) fn list_sessions(
+    service: &Service,
+    caller: SessionKey,
+) -> Result<Vec<SessionInfo>, Error> {
+    let state = service.host.read_cell(caller.account.cell)?;
+    let sessions = &state.accounts.require_account(caller.account.index)?.sessions;
+    let cipher = &service.shared.cipher;
+    let descriptions = sessions.iter().map(|session| SessionInfo {
+        session_id: cipher.encrypt_session(SessionKey { number: session.number, ..caller }),
+        created_at: session.created_at,
+        is_current: session.number == caller.number,
+    });
+    Ok(descriptions.collect())
+}
+
+/// Session numbers are never reused, so a repeat at any age changes nothing.
+pub(super) async fn revoke_session(
+    service: &Service,
+    caller: AccountKey,
+    session_id: SessionId,
+) -> Result<(), Error> {
+    let session = service.shared.cipher.decrypt_session(session_id);
+    let Some(SessionKey { number, .. }) = session.filter(|session| session.account == caller)
+    else {
+        return Err(Error::new(ErrorCode::NotFound, "the session does not exist"));
+    };
+    let AccountKey { cell, index } = caller;
+    if service.host.read_cell(cell)?.accounts.require_account(index)?.get_session(number).is_none()
+    {
+        return Ok(());
+    }
+    service.propose_command(cell, RevokeSession { index, session_number: number }).await
+}

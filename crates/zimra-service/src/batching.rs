@@ -1,0 +1,35 @@
+//! Reads of many items that are spread over cells.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use zimra_protocol::{CellId, Error};
+use zimra_social::TypedRequest;
+
+use crate::{CellCall, CellReply, Service};
+
+impl Service {
+    /// Makes one call to each cell among `items`, in parallel. Each reply has one result for each
+    /// item of its call. Returns the results in the order of `items`.
+    pub(crate) async fn call_cells<Item, Call, Output>(
+        &self,
+        items: impl IntoIterator<Item = (CellId, Item)>,
+        build_call: impl Fn(Vec<Item>) -> Call,
+    ) -> Result<Vec<Output>, Error>
+    where
+        Call: TypedRequest<CellCall, CellReply, Output = Vec<Output>>,
+    {
+        let mut batches: BTreeMap<CellId, (Vec<usize>, Vec<Item>)> = BTreeMap::new();
+        for (index, (cell, item)) in items.into_iter().enumerate() {
+            batches.entry(cell).or_default().extend([(index, item)]);
+        }
+        let (indexes, calls): (Vec<_>, Vec<_>) = batches
+            .into_iter()
+            .map(|(cell, (indexes, items))| (indexes, self.call_cell(cell, build_call(items))))
+            .unzip();
+        let outputs = try_join_all(calls).await?.into_iter().flatten();
+        let mut results: Vec<_> = indexes.into_iter().flatten().zip(outputs).collect();
+        results.sort_unstable_by_key(|(index, _)| *index);
+        Ok(results.into_iter().map(|(_, output)| output).collect())
+    }
+}

@@ -1,0 +1,50 @@
+//! Checks of request fields. Each error names its field.
+
+use zimra_protocol::api::Request;
+use zimra_protocol::limits::{HANDLE_BYTES, MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
+use zimra_protocol::{Error, ErrorCode, IdempotencyKey};
+
+pub(crate) fn create_field_error(field: &'static str, detail: impl Into<String>) -> Error {
+    Error::new(ErrorCode::InvalidRequest, detail.into()).with_field(field)
+}
+
+/// Checks the text of a post or message.
+pub(crate) fn check_text(text: &str) -> Result<(), Error> {
+    check_size("text", text, MAX_TEXT_BYTES)?;
+    Error::check_length("text", text, 1..=MAX_TEXT_BYTES)
+}
+
+/// Returns `TooLarge` if `text` is longer than `max_bytes`.
+pub(crate) fn check_size(field: &'static str, text: &str, max_bytes: usize) -> Result<(), Error> {
+    if text.len() <= max_bytes {
+        return Ok(());
+    }
+    let detail = format!("{field} must be at most {max_bytes} bytes long, but is {}", text.len());
+    Err(Error::new(ErrorCode::TooLarge, detail).with_field(field))
+}
+
+/// Returns the number of items of a page.
+pub(crate) fn check_limit(limit: u32) -> Result<usize, Error> {
+    if (1..=MAX_PAGE_ITEMS).contains(&limit) {
+        return Ok(limit as usize);
+    }
+    Err(create_field_error("limit", format!("limit must be 1 to {MAX_PAGE_ITEMS}, but is {limit}")))
+}
+
+/// Returns the key of a write that a retry would otherwise duplicate.
+pub(crate) fn require_key(request: &Request) -> Result<&IdempotencyKey, Error> {
+    request.idempotency_key.as_ref().ok_or_else(|| {
+        let detail = "this write requires an Idempotency-Key, preferably a UUIDv7";
+        create_field_error("Idempotency-Key", detail)
+    })
+}
+
+/// Returns `handle` in lowercase and without surrounding whitespace.
+pub(crate) fn normalize_handle(handle: &str) -> Result<String, Error> {
+    let handle = handle.trim();
+    if !handle.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') {
+        return Err(create_field_error("handle", "handle may contain only a-z, 0-9 and _"));
+    }
+    Error::check_length("handle", handle, HANDLE_BYTES)?;
+    Ok(handle.to_ascii_lowercase())
+}

@@ -1,0 +1,108 @@
+//! [`Account`]: one user's profile, password hash and sessions.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zimra_protocol::limits::MAX_SESSIONS;
+use zimra_protocol::{Error, ErrorCode, Timestamp};
+
+use super::{RecentWrites, TokenBucket};
+
+/// The truncated SHA-256 hash of a token's secret.
+pub type TokenHash = [u8; 16];
+
+/// An Argon2id hash with its parameters, so that a change of configuration invalidates no password.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PasswordHash {
+    /// The memory that the hash fills.
+    pub memory_kib: u32,
+    /// The number of passes over that memory.
+    pub iteration_count: u32,
+    /// The salt.
+    pub salt: [u8; 16],
+    /// The output of Argon2id.
+    pub output: [u8; 32],
+}
+
+impl fmt::Debug for PasswordHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("PasswordHash(redacted)")
+    }
+}
+
+/// One signed-in device.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Session {
+    /// The session's number within its account.
+    pub number: u32,
+    /// The time of sign-in.
+    pub created_at: Timestamp,
+    token_hash: TokenHash,
+}
+
+/// An account in its home cell.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Account {
+    /// The handle, in lowercase.
+    pub handle: Box<str>,
+    /// Empty until it is set.
+    pub(super) display_name: Box<str>,
+    /// The biography.
+    pub bio: Box<str>,
+    /// The time of sign-up.
+    pub created_at: Timestamp,
+    /// An imported account has no password.
+    pub password: Option<Box<PasswordHash>>,
+    /// The open sessions, oldest first.
+    pub sessions: SmallVec<[Session; 1]>,
+    /// The number of sessions ever opened.
+    pub next_session_number: u32,
+    /// Uses the wall clock. It is replicated, so a handoff grants no further guesses.
+    pub failed_logins: TokenBucket,
+    /// Identifies the last failed login, so that a repeated command takes no second token.
+    pub(super) last_failed_attempt: u32,
+    pub(super) is_suspended: bool,
+    pub(super) recent_writes: RecentWrites<64>,
+}
+
+impl Account {
+    /// Returns the display name, which is the handle until it is set.
+    pub fn get_display_name(&self) -> &str {
+        if self.display_name.is_empty() { &self.handle } else { &self.display_name }
+    }
+
+    /// Returns an error unless the session is open with `token_hash` and the account may act.
+    pub fn check_session(&self, number: u32, token_hash: &TokenHash) -> Result<(), Error> {
+        // The timing of this comparison can reveal only a prefix of a hash, not of the secret.
+        if self.get_session(number).is_none_or(|session| session.token_hash != *token_hash) {
+            return Err(ErrorCode::Unauthenticated.into());
+        }
+        self.check_not_suspended()
+    }
+
+    /// Returns an open session.
+    pub fn get_session(&self, number: u32) -> Option<&Session> {
+        self.sessions.iter().find(|session| session.number == number)
+    }
+
+    pub(super) fn check_not_suspended(&self) -> Result<(), Error> {
+        if self.is_suspended { Err(ErrorCode::Suspended.into()) } else { Ok(()) }
+    }
+
+    /// Returns the number of the session with `token_hash`, after opening it if necessary. At the
+    /// limit, a new session replaces the oldest.
+    pub(super) fn open_session(&mut self, token_hash: TokenHash, created_at: Timestamp) -> u32 {
+        if let Some(session) = self.sessions.iter().find(|session| session.token_hash == token_hash)
+        {
+            return session.number;
+        }
+        if self.sessions.len() >= MAX_SESSIONS {
+            self.sessions.remove(0);
+        }
+        let number = self.next_session_number;
+        self.next_session_number = number.saturating_add(1);
+        self.sessions.push(Session { number, created_at, token_hash });
+        number
+    }
+}

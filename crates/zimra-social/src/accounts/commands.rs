@@ -1,0 +1,101 @@
+//! The commands that change accounts. Each may be applied twice, or late.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::Timestamp;
+
+use super::{BucketRate, PasswordHash, TokenHash, WriteFingerprint};
+use crate::define_requests;
+
+/// Adds an account and returns its index. Nobody can reach it until its handle is claimed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateAccount {
+    /// The normalized handle.
+    pub handle: String,
+    /// Its random salt also identifies a repeat of this command.
+    pub password: PasswordHash,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
+/// The result of verifying a password, which takes effect only when it is committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PasswordCheck {
+    /// The salt of the hash that the password matched, or `None` for a wrong password.
+    pub matched_salt: Option<[u8; 16]>,
+    /// A random number that identifies the attempt.
+    pub attempt: u32,
+    /// The limit on failed logins.
+    pub rate: BucketRate,
+    /// The time of the attempt.
+    pub now: Timestamp,
+}
+
+/// Opens a session and returns its number.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSession {
+    /// The account.
+    pub index: u32,
+    /// The verification of the account's password.
+    pub check: PasswordCheck,
+    /// The hash of the new token.
+    pub token_hash: TokenHash,
+}
+
+/// Closes a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeSession {
+    /// The account.
+    pub index: u32,
+    /// The session.
+    pub session_number: u32,
+}
+
+/// Replaces the password, and closes all sessions but the caller's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangePassword {
+    /// The account.
+    pub index: u32,
+    /// The caller's session.
+    pub session_number: u32,
+    /// The verification of the current password.
+    pub check: PasswordCheck,
+    /// The hash of the new password.
+    pub password: PasswordHash,
+    /// Identifies a repeat.
+    pub write: Option<WriteFingerprint>,
+}
+
+/// Changes the given fields of a profile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpdateProfile {
+    /// The account.
+    pub index: u32,
+    /// The new display name. An empty one restores the handle.
+    pub display_name: Option<String>,
+    /// The new biography.
+    pub bio: Option<String>,
+    /// Identifies a repeat.
+    pub write: Option<WriteFingerprint>,
+}
+
+/// Suspends or reinstates an account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetSuspended {
+    /// The account.
+    pub index: u32,
+    /// Whether the account's requests are refused.
+    pub is_suspended: bool,
+    /// Identifies a repeat.
+    pub write: WriteFingerprint,
+}
+
+define_requests! {
+    Accounts: Command -> Outcome {
+        CreateAccount -> u32,
+        OpenSession -> u32,
+        RevokeSession -> (),
+        ChangePassword -> (),
+        UpdateProfile -> (),
+        SetSuspended -> (),
+    }
+}
