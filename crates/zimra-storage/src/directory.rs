@@ -1,0 +1,101 @@
+//! [`SatelliteDirectory`]: exclusive use of a directory that belongs to this satellite.
+//!
+//! The `identity` file names the format, satellite and cluster. It has a checksum, so that a
+//! flipped bit is repaired instead of being mistaken for another owner.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use zimra_protocol::SatelliteId;
+
+use crate::error::IoContext;
+use crate::{FORMAT_VERSION, StorageError};
+
+/// A satellite's directory, locked until the value is dropped or the process ends.
+#[derive(Debug)]
+pub struct SatelliteDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl SatelliteDirectory {
+    /// Opens or creates the directory at `path`. It refuses one that is in use, or that has
+    /// another cluster, satellite or format.
+    pub fn open(
+        path: &Path,
+        cluster_id: &str,
+        satellite: SatelliteId,
+    ) -> Result<Self, StorageError> {
+        let path = std::path::absolute(path).describe_error("resolve", path)?;
+        create_directory(&path)?;
+        let lock = File::open(&path).describe_error("open", &path)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path }),
+            result => result.describe_error("lock", &path)?,
+        }
+        let directory = Self { path, _lock: lock };
+        directory.claim_ownership(format!("satellite {satellite} of cluster {cluster_id:?}"))?;
+        Ok(directory)
+    }
+
+    /// Returns the absolute path.
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    fn claim_ownership(&self, owner: String) -> Result<(), StorageError> {
+        let identity_path = self.path.join("identity");
+        let content = match fs::read(&identity_path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return write_identity(&identity_path, &owner);
+            }
+            result => result.describe_error("read", &identity_path)?,
+        };
+        let path = self.path.clone();
+        match parse_identity(&content) {
+            Some((FORMAT_VERSION, found)) if found == owner => Ok(()),
+            Some((FORMAT_VERSION, found)) => {
+                Err(StorageError::OtherOwner { path, found: found.to_owned(), expected: owner })
+            }
+            Some((version, _)) => Err(StorageError::OtherFormat { path, version }),
+            None => {
+                tracing::warn!(path = %identity_path.display(), "rewriting a damaged identity file");
+                write_identity(&identity_path, &owner)
+            }
+        }
+    }
+}
+
+fn write_identity(path: &Path, owner: &str) -> Result<(), StorageError> {
+    let body = format!("format {FORMAT_VERSION}\n{owner}\n");
+    let content = format!("{body}crc32 {:08x}\n", crc32fast::hash(body.as_bytes()));
+    let mut file = File::create(path).describe_error("create", path)?;
+    file.write_all(content.as_bytes()).describe_error("write", path)?;
+    file.sync_all().describe_error("sync", path)?;
+    sync_parent(path)
+}
+
+/// Returns the format version and the owner, or `None` if the content is damaged.
+fn parse_identity(content: &[u8]) -> Option<(u32, &str)> {
+    let (body, checksum) = str::from_utf8(content).ok()?.rsplit_once("crc32 ")?;
+    if u32::from_str_radix(checksum.trim(), 16) != Ok(crc32fast::hash(body.as_bytes())) {
+        return None;
+    }
+    let (version, owner) = body.strip_prefix("format ")?.split_once('\n')?;
+    Some((version.parse().ok()?, owner.trim_end()))
+}
+
+/// Durably creates the private directory at the absolute `path`, and its missing ancestors.
+pub(crate) fn create_directory(path: &Path) -> Result<(), StorageError> {
+    let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    DirBuilder::new().recursive(true).mode(0o700).create(path).describe_error("create", path)?;
+    missing.into_iter().try_for_each(sync_parent)
+}
+
+/// Makes the creation or removal of `path` durable.
+pub(crate) fn sync_parent(path: &Path) -> Result<(), StorageError> {
+    let parent = path.parent().unwrap_or(path);
+    File::open(parent).and_then(|directory| directory.sync_all()).describe_error("sync", parent)
+}

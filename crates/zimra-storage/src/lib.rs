@@ -1,0 +1,15 @@
+//! A satellite's disk.
+//!
+//! [`SatelliteDirectory`] locks a directory and checks that it belongs to this satellite. [`Wal`]
+//! is the write-ahead log that all of the satellite's replication groups share.
+
+mod directory;
+mod error;
+mod wal;
+
+pub use directory::SatelliteDirectory;
+pub use error::StorageError;
+pub use wal::{DiskFault, Replay, Wal, WalEvent};
+
+/// The version of every file in a satellite's directory.
+pub const FORMAT_VERSION: u32 = 1;

@@ -1,0 +1,102 @@
+//! The write-ahead log that all workers of a satellite share.
+//!
+//! One thread writes everything that the workers have submitted as one checksummed batch, syncs
+//! it, and only then reports it. After a failed sync the state of the file is unknown, so the
+//! thread stops and reports nothing further as synced.
+
+mod appender;
+mod format;
+mod queue;
+mod replay;
+mod retention;
+mod segments;
+mod writer;
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+pub use replay::Replay;
+use zimra_protocol::{GroupId, LogOperation};
+
+use self::queue::{Queue, Submission};
+use self::writer::{Metrics, Writer};
+use crate::directory::create_directory;
+use crate::error::IoContext;
+use crate::{SatelliteDirectory, StorageError};
+
+/// What the log's thread reports.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum WalEvent {
+    /// The submissions of `worker` up to `batch_number` are durable.
+    Synced { worker: u8, batch_number: u64 },
+    /// The group's oldest records prevent the deletion of segments that are mostly garbage.
+    CheckpointRequested(GroupId),
+    /// The disk became nearly full, or stopped being so.
+    DiskFull(bool),
+    /// The log has stopped, and the process must exit.
+    Failed(StorageError),
+}
+
+/// An emulated fault of the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Delays every sync by this much.
+    Slow(Duration),
+    /// Reports the disk as nearly full.
+    Full,
+    /// Writes a random prefix of the operations that are not synced, and fails the log.
+    PowerLoss,
+}
+
+/// The handle of a running log. Dropping it waits until everything submitted is written.
+pub struct Wal {
+    queue: Arc<Queue>,
+    metrics: Arc<Metrics>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Wal {
+    /// Replays the log in `directory` and starts its thread, which calls `on_event`.
+    pub fn open(
+        directory: &SatelliteDirectory,
+        on_event: impl Fn(WalEvent) + Send + 'static,
+    ) -> Result<(Self, Replay), StorageError> {
+        let path = directory.get_path().join("wal");
+        create_directory(&path)?;
+        let (segments, retention, replay) = replay::replay_log(&path)?;
+        let (queue, metrics) = (Arc::<Queue>::default(), Arc::<Metrics>::default());
+        let writer =
+            Writer::new(segments, retention, queue.clone(), metrics.clone(), Box::new(on_event));
+        let thread = thread::Builder::new().name("wal".into()).spawn(|| writer.run());
+        let thread = thread.describe_error("start the thread that writes", &path)?;
+        Ok((Self { queue, metrics, thread: Some(thread) }, replay))
+    }
+
+    /// Queues `operations`, which become durable together and after all earlier submissions. It
+    /// blocks only while the queue is full.
+    pub fn submit_batch(&self, worker: u8, batch_number: u64, operations: Vec<LogOperation>) {
+        self.queue.push_submission(Submission { worker, batch_number, operations });
+    }
+
+    /// Emulates `fault` for `duration`, in place of an earlier fault of the same kind.
+    pub fn inject_fault(&self, fault: DiskFault, duration: Duration) {
+        self.queue.set_fault(fault, Instant::now() + duration);
+    }
+
+    /// Returns the log's metrics by name.
+    pub fn list_metrics(&self) -> Vec<(&'static str, u64)> {
+        self.metrics.list_values()
+    }
+}
+
+impl Drop for Wal {
+    fn drop(&mut self) {
+        self.queue.close();
+        if let Some(thread) = self.thread.take() {
+            // The panic hook has already reported a panic of the thread.
+            let _ = thread.join();
+        }
+    }
+}

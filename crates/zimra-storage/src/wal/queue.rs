@@ -1,0 +1,127 @@
+//! [`Queue`]: passes submissions and injected faults to the log's thread.
+
+use std::mem;
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use zimra_protocol::LogOperation;
+
+use super::DiskFault;
+
+/// Replication refuses writes long before this, so only a disk that hangs blocks a worker.
+const MAX_QUEUED_BYTES: usize = 512 * 1024 * 1024;
+const NOT_POISONED: &str = "no thread panics while it holds the lock";
+
+pub(super) struct Submission {
+    pub(super) worker: u8,
+    pub(super) batch_number: u64,
+    pub(super) operations: Vec<LogOperation>,
+}
+
+/// The emulated faults, each with the time at which it ends.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Faults {
+    sync_delay: Option<(Duration, Instant)>,
+    pub(super) full_until: Option<Instant>,
+    pub(super) has_lost_power: bool,
+}
+
+#[derive(Default)]
+struct State {
+    submissions: Vec<Submission>,
+    queued_bytes: usize,
+    faults: Faults,
+    has_new_fault: bool,
+    is_closed: bool,
+    /// Lets a submission skip the system call that wakes the writer.
+    is_writer_waiting: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    state: Mutex<State>,
+    has_work: Condvar,
+    has_space: Condvar,
+}
+
+impl Queue {
+    pub(super) fn push_submission(&self, submission: Submission) {
+        let measure_size = |operation: &LogOperation| match operation {
+            LogOperation::Append(record) => size_of::<LogOperation>() + record.payload.len(),
+            LogOperation::Mark(_) | LogOperation::TruncateToMark(_) => size_of::<LogOperation>(),
+        };
+        let operation_bytes: usize = submission.operations.iter().map(measure_size).sum();
+        let is_full = |state: &mut State| state.queued_bytes >= MAX_QUEUED_BYTES;
+        let mut state = self.has_space.wait_while(self.lock_state(), is_full).expect(NOT_POISONED);
+        state.queued_bytes += size_of::<Submission>() + operation_bytes;
+        state.submissions.push(submission);
+        let is_writer_waiting = mem::take(&mut state.is_writer_waiting);
+        drop(state);
+        if is_writer_waiting {
+            self.has_work.notify_one();
+        }
+    }
+
+    pub(super) fn set_fault(&self, fault: DiskFault, end: Instant) {
+        let mut state = self.lock_state();
+        match fault {
+            DiskFault::Slow(delay) => state.faults.sync_delay = Some((delay, end)),
+            DiskFault::Full => state.faults.full_until = Some(end),
+            DiskFault::PowerLoss => state.faults.has_lost_power = true,
+        }
+        state.has_new_fault = true;
+        self.has_work.notify_one();
+    }
+
+    pub(super) fn close(&self) {
+        self.lock_state().is_closed = true;
+        self.has_work.notify_one();
+    }
+
+    /// Waits for a submission or fault, for at most `timeout`, then moves all submissions into the
+    /// empty `submissions`. Returns `None` once the queue is closed and empty.
+    pub(super) fn take_submissions(
+        &self,
+        submissions: &mut Vec<Submission>,
+        timeout: Option<Duration>,
+    ) -> Option<Faults> {
+        let mut state = self.emulate_slow_disk(self.wait_for_work(timeout));
+        mem::swap(&mut state.submissions, submissions);
+        if mem::take(&mut state.queued_bytes) >= MAX_QUEUED_BYTES {
+            self.has_space.notify_all();
+        }
+        state.has_new_fault = false;
+        (!state.is_closed || !submissions.is_empty()).then_some(state.faults)
+    }
+
+    fn wait_for_work(&self, timeout: Option<Duration>) -> MutexGuard<'_, State> {
+        let is_idle = |state: &mut State| {
+            state.is_writer_waiting =
+                state.submissions.is_empty() && !state.has_new_fault && !state.is_closed;
+            state.is_writer_waiting
+        };
+        let state = self.lock_state();
+        match timeout {
+            Some(timeout) => {
+                self.has_work.wait_timeout_while(state, timeout, is_idle).expect(NOT_POISONED).0
+            }
+            None => self.has_work.wait_while(state, is_idle).expect(NOT_POISONED),
+        }
+    }
+
+    /// Waits before the write, not after it, so that a kill during the delay loses the batch.
+    fn emulate_slow_disk<'a>(&self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
+        let start = Instant::now();
+        while let Some((delay, end)) = state.faults.sync_delay
+            && !(state.submissions.is_empty() || state.faults.has_lost_power)
+            && let Some(timeout) = end.min(start + delay).checked_duration_since(Instant::now())
+        {
+            state = self.has_work.wait_timeout(state, timeout).expect(NOT_POISONED).0;
+        }
+        state
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(NOT_POISONED)
+    }
+}

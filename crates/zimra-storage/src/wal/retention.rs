@@ -1,0 +1,94 @@
+//! [`Retention`]: which part of the log each group still needs.
+
+use rustc_hash::FxHashMap;
+use zimra_protocol::{GroupId, LogOperation, LogRecord};
+
+use super::format::Entry;
+
+/// An upper bound on what a record takes beside its payload, even alone in a batch.
+const RECORD_OVERHEAD_BYTES: u64 = 40;
+
+/// A position in one group's sequence of records.
+#[derive(Clone, Copy, Debug)]
+struct Position {
+    /// The number of earlier records.
+    index: u64,
+    /// The size of the earlier records.
+    offset_bytes: u64,
+    /// No record from this position on is in an earlier segment.
+    segment: u64,
+}
+
+/// The records that a group retains.
+#[derive(Debug)]
+struct Extent {
+    start: Position,
+    end: Position,
+    /// Not stored, because a checkpoint in progress does not survive a restart either.
+    mark: Option<Position>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Retention {
+    extents: FxHashMap<GroupId, Extent>,
+    live_bytes: u64,
+}
+
+impl Retention {
+    /// Returns the size of all retained records.
+    pub(super) fn get_live_bytes(&self) -> u64 {
+        self.live_bytes
+    }
+
+    /// Returns each group with the number of the oldest segment that it needs.
+    pub(super) fn list_oldest_segments(&self) -> impl Iterator<Item = (u64, GroupId)> {
+        self.extents.iter().map(|(group, extent)| (extent.start.segment, *group))
+    }
+
+    /// Applies an operation that is about to be written to `segment`, and returns its stored form.
+    pub(super) fn apply_operation(
+        &mut self,
+        operation: LogOperation,
+        segment: u64,
+    ) -> Option<Entry> {
+        match operation {
+            LogOperation::Append(LogRecord { group, payload }) => {
+                let index = self.add_record(group, 0, payload.len(), segment);
+                Some(Entry::Append { group, index, payload })
+            }
+            LogOperation::Mark(group) => {
+                let extent = self.extents.get_mut(&group)?;
+                extent.mark = Some(Position { segment, ..extent.end });
+                None
+            }
+            LogOperation::TruncateToMark(group) => {
+                let extent = self.extents.get_mut(&group)?;
+                let mark = extent.mark.take()?;
+                self.live_bytes -= mark.offset_bytes - extent.start.offset_bytes;
+                extent.start = mark;
+                if mark.index == extent.end.index {
+                    self.extents.remove(&group);
+                }
+                Some(Entry::Truncate { group, index: mark.index })
+            }
+        }
+    }
+
+    /// Retains one more record, and returns its index: `first_index` if the group had no record.
+    pub(super) fn add_record(
+        &mut self,
+        group: GroupId,
+        first_index: u64,
+        payload_bytes: usize,
+        segment: u64,
+    ) -> u64 {
+        let start = Position { index: first_index, offset_bytes: 0, segment };
+        let extent = self.extents.entry(group).or_insert(Extent { start, end: start, mark: None });
+        let Position { index, offset_bytes, .. } = extent.end;
+        let record_bytes = payload_bytes as u64 + RECORD_OVERHEAD_BYTES;
+        extent.end =
+            Position { index: index + 1, offset_bytes: offset_bytes + record_bytes, segment };
+        self.live_bytes += record_bytes;
+        index
+    }
+}

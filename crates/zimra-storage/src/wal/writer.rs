@@ -1,0 +1,230 @@
+//! [`Writer`]: the log's thread. It commits batches and, between them, reclaims space.
+//!
+//! A segment is deleted only after the truncations that freed it are synced.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use zimra_protocol::GroupId;
+
+use super::WalEvent;
+use super::format::Entry;
+use super::queue::{Faults, Queue, Submission};
+use super::retention::Retention;
+use super::segments::Segments;
+use crate::StorageError;
+
+const MIB: u64 = 1024 * 1024;
+/// A segment is sealed at a quarter of the live bytes, within these bounds.
+const MIN_SEGMENT_BYTES: u64 = MIB;
+const MAX_SEGMENT_BYTES: u64 = 64 * MIB;
+/// Checkpoints are requested while the log is longer than this many times its live bytes, plus
+/// `MIN_SEGMENT_BYTES`. Each checkpointed byte then frees at least two bytes of garbage on average.
+const MAX_SPACE_AMPLIFICATION: u64 = 3;
+const MAX_CHECKPOINT_REQUEST_COUNT: usize = 4;
+const CHECKPOINT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The disk counts as full below this much free space, which is left for handing cells off, and
+/// until twice as much is free again.
+const RESERVED_BYTES: u64 = 128 * MIB;
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Metrics {
+    sync_count: AtomicU64,
+    sync_time_us: AtomicU64,
+    written_bytes: AtomicU64,
+    checkpoint_request_count: AtomicU64,
+    total_bytes: AtomicU64,
+    live_bytes: AtomicU64,
+}
+
+impl Metrics {
+    pub(super) fn list_values(&self) -> Vec<(&'static str, u64)> {
+        vec![
+            ("wal_syncs_total", self.sync_count.load(Relaxed)),
+            ("wal_sync_time_us_total", self.sync_time_us.load(Relaxed)),
+            ("wal_written_bytes_total", self.written_bytes.load(Relaxed)),
+            ("wal_checkpoint_requests_total", self.checkpoint_request_count.load(Relaxed)),
+            ("wal_bytes", self.total_bytes.load(Relaxed)),
+            ("wal_live_bytes", self.live_bytes.load(Relaxed)),
+        ]
+    }
+}
+
+/// A request that is outstanding while the group's oldest segment is unchanged.
+struct CheckpointRequest {
+    oldest_segment: u64,
+    group: GroupId,
+    deadline: Instant,
+}
+
+pub(super) struct Writer {
+    segments: Segments,
+    retention: Retention,
+    queue: Arc<Queue>,
+    metrics: Arc<Metrics>,
+    on_event: Box<dyn Fn(WalEvent) + Send>,
+    /// Whether a truncation or a sealed segment may have made a segment deletable.
+    may_have_garbage: bool,
+    checkpoint_requests: Vec<CheckpointRequest>,
+    next_space_check: Instant,
+    is_space_low: bool,
+    is_reported_full: bool,
+}
+
+impl Writer {
+    pub(super) fn new(
+        segments: Segments,
+        retention: Retention,
+        queue: Arc<Queue>,
+        metrics: Arc<Metrics>,
+        on_event: Box<dyn Fn(WalEvent) + Send>,
+    ) -> Self {
+        Self {
+            segments,
+            retention,
+            queue,
+            metrics,
+            on_event,
+            may_have_garbage: true,
+            checkpoint_requests: Vec::new(),
+            next_space_check: Instant::now(),
+            is_space_low: false,
+            is_reported_full: false,
+        }
+    }
+
+    pub(super) fn run(mut self) {
+        if let Err(error) = self.serve_queue() {
+            (self.on_event)(WalEvent::Failed(error));
+        }
+    }
+
+    fn serve_queue(&mut self) -> Result<(), StorageError> {
+        let mut submissions = Vec::new();
+        while let Some(faults) = self.queue.take_submissions(&mut submissions, self.get_timeout()) {
+            self.commit_submissions(&mut submissions, faults)?;
+            submissions.clear();
+            self.reclaim_space()?;
+            self.check_free_space(faults)?;
+            self.metrics.total_bytes.store(self.segments.get_total_bytes(), Relaxed);
+            self.metrics.live_bytes.store(self.retention.get_live_bytes(), Relaxed);
+        }
+        Ok(())
+    }
+
+    fn get_timeout(&self) -> Option<Duration> {
+        if self.may_have_garbage {
+            return Some(Duration::ZERO);
+        }
+        self.is_reported_full.then_some(SPACE_CHECK_INTERVAL)
+    }
+
+    fn commit_submissions(
+        &mut self,
+        submissions: &mut [Submission],
+        faults: Faults,
+    ) -> Result<(), StorageError> {
+        if submissions.is_empty() && !faults.has_lost_power {
+            return Ok(());
+        }
+        let segment = self.segments.get_current().number;
+        let operations = submissions.iter_mut().flat_map(|each| each.operations.drain(..));
+        let entries: Vec<_> = operations
+            .filter_map(|operation| self.retention.apply_operation(operation, segment))
+            .collect();
+        self.may_have_garbage |=
+            entries.iter().any(|entry| matches!(entry, Entry::Truncate { .. }));
+
+        // A batch without entries is written too, so that a worker can probe the disk with one.
+        let batch_bytes = self.segments.encode_batch(&entries);
+        if faults.has_lost_power {
+            self.segments.tear_batch();
+            self.write_batch()?;
+            return Err(StorageError::PowerLoss);
+        }
+        let start = Instant::now();
+        self.write_batch()?;
+        self.metrics.sync_count.fetch_add(1, Relaxed);
+        self.metrics.sync_time_us.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
+        self.metrics.written_bytes.fetch_add(batch_bytes as u64, Relaxed);
+        for &Submission { worker, batch_number, .. } in &*submissions {
+            (self.on_event)(WalEvent::Synced { worker, batch_number });
+        }
+        Ok(())
+    }
+
+    fn write_batch(&mut self) -> Result<(), StorageError> {
+        self.segments.write_batch(|| {
+            if !std::mem::replace(&mut self.is_reported_full, true) {
+                (self.on_event)(WalEvent::DiskFull(true));
+            }
+        })
+    }
+
+    /// Deletes at most one segment, so that commits continue while many are deleted.
+    fn reclaim_space(&mut self) -> Result<(), StorageError> {
+        let live_bytes = self.retention.get_live_bytes();
+        let limit_bytes = match live_bytes {
+            0 => 0,
+            _ => (live_bytes / 4).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+        };
+        if self.segments.get_current().length_bytes > limit_bytes {
+            self.segments.seal_current();
+            self.may_have_garbage = true;
+        }
+        if !std::mem::take(&mut self.may_have_garbage) {
+            return Ok(());
+        }
+        let Some(oldest) = self.segments.get_oldest_sealed() else { return Ok(()) };
+        if self.retention.list_oldest_segments().all(|(needed, _)| needed > oldest.number) {
+            self.may_have_garbage = true;
+            return self.segments.delete_oldest_sealed();
+        }
+        if self.segments.get_total_bytes()
+            > MAX_SPACE_AMPLIFICATION * live_bytes + MIN_SEGMENT_BYTES
+        {
+            self.request_checkpoints();
+        }
+        Ok(())
+    }
+
+    /// Asks the groups that need the oldest segments, a few at a time.
+    fn request_checkpoints(&mut self) {
+        let (now, current) = (Instant::now(), self.segments.get_current().number);
+        let groups = self.retention.list_oldest_segments();
+        let mut groups: Vec<_> = groups.filter(|(segment, _)| *segment < current).collect();
+        groups.sort_unstable();
+        groups.truncate(MAX_CHECKPOINT_REQUEST_COUNT);
+        self.checkpoint_requests.retain(|request| {
+            request.deadline > now && groups.contains(&(request.oldest_segment, request.group))
+        });
+        for (oldest_segment, group) in groups {
+            if self.checkpoint_requests.iter().all(|request| request.group != group) {
+                let deadline = now + CHECKPOINT_REQUEST_TIMEOUT;
+                self.checkpoint_requests.push(CheckpointRequest {
+                    oldest_segment,
+                    group,
+                    deadline,
+                });
+                self.metrics.checkpoint_request_count.fetch_add(1, Relaxed);
+                (self.on_event)(WalEvent::CheckpointRequested(group));
+            }
+        }
+    }
+
+    fn check_free_space(&mut self, faults: Faults) -> Result<(), StorageError> {
+        let now = Instant::now();
+        if now >= self.next_space_check {
+            self.next_space_check = now + SPACE_CHECK_INTERVAL;
+            let required_bytes = RESERVED_BYTES * if self.is_space_low { 2 } else { 1 };
+            self.is_space_low = self.segments.measure_available_bytes()? < required_bytes;
+        }
+        let is_full = self.is_space_low || faults.full_until.is_some_and(|end| now < end);
+        if std::mem::replace(&mut self.is_reported_full, is_full) != is_full {
+            (self.on_event)(WalEvent::DiskFull(is_full));
+        }
+        Ok(())
+    }
+}
