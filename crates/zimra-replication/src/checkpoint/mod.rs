@@ -1,0 +1,13 @@
+//! Paced production of checkpoints, for other satellites and for the local disk.
+
+mod pacer;
+mod sender;
+mod writer;
+
+use bytes::Bytes;
+
+pub(crate) use sender::CheckpointSender;
+pub(crate) use writer::CheckpointWriter;
+
+/// The lazily encoded chunks of one checkpoint.
+pub(crate) type Chunks = Box<dyn Iterator<Item = Bytes> + Send>;

@@ -1,0 +1,48 @@
+//! Limits checkpoint encoding to a rate, and to a short time per turn of the event loop.
+
+use std::time::Duration;
+
+use zimra_protocol::MonotonicTime;
+
+const MAX_TURN_BYTES: u64 = 192 << 10;
+
+/// How much unused time may accumulate. It absorbs timers that fire late.
+const MAX_BURST: Duration = Duration::from_millis(4);
+
+/// The least cost of a part, which bounds the number of tiny checkpoints per turn.
+const MIN_COST_BYTES: u64 = 512;
+
+pub(super) struct Pacer {
+    bytes_per_second: u64,
+    ready_at: MonotonicTime,
+    turn_bytes: u64,
+}
+
+impl Pacer {
+    pub(super) fn new(bytes_per_second: u64) -> Self {
+        Self {
+            bytes_per_second: bytes_per_second.max(1),
+            ready_at: MonotonicTime(0),
+            turn_bytes: 0,
+        }
+    }
+
+    pub(super) fn begin_turn(&mut self) {
+        self.turn_bytes = 0;
+    }
+
+    pub(super) fn get_ready_time(&self) -> MonotonicTime {
+        self.ready_at
+    }
+
+    pub(super) fn is_ready(&self, now: MonotonicTime) -> bool {
+        self.ready_at <= now && self.turn_bytes < MAX_TURN_BYTES
+    }
+
+    pub(super) fn consume(&mut self, now: MonotonicTime, size_bytes: u64) {
+        let cost_bytes = size_bytes.max(MIN_COST_BYTES);
+        self.turn_bytes += cost_bytes;
+        self.ready_at = self.ready_at.max(now - MAX_BURST)
+            + Duration::from_micros(cost_bytes * 1_000_000 / self.bytes_per_second);
+    }
+}

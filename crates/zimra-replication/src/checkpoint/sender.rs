@@ -1,0 +1,215 @@
+//! Streams checkpoints to other satellites.
+//!
+//! A checkpoint is committed state, valid in any term, so a stream continues after its sender has
+//! transferred the lease. The receiver acknowledges parts once they are synced, so the window also
+//! bounds its disk queue. After silence the sender asks what is missing instead of resending, so a
+//! slow link never carries a chunk twice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
+
+use super::Chunks;
+use super::pacer::Pacer;
+use crate::Config;
+use crate::membership::Member;
+use crate::message::{CheckpointHeader, GroupMessage, StreamMessage, StreamOutcome, StreamPart};
+use crate::outbox::Outbox;
+
+const WINDOW_BYTES: u64 = 1 << 20;
+const MAX_STREAM_COUNT: usize = 32;
+const MAX_STREAMS_PER_DESTINATION: usize = 8;
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
+
+fn measure_part(part: &StreamPart) -> u64 {
+    match part {
+        StreamPart::Chunk(chunk) => chunk.len() as u64,
+        StreamPart::Begin(_) | StreamPart::End => 0,
+    }
+}
+
+struct Stream {
+    id: u64,
+    group: GroupId,
+    receiver: Member,
+    /// `None` once `StreamPart::End` is in the window.
+    chunks: Option<Chunks>,
+    /// The encoded parts from sequence number `synced_count` on.
+    window: VecDeque<StreamPart>,
+    window_bytes: u64,
+    synced_count: u64,
+    next_sequence: u64,
+    round: u32,
+    responded_at: MonotonicTime,
+    query_at: MonotonicTime,
+}
+
+impl Stream {
+    fn get_encoded_count(&self) -> u64 {
+        self.synced_count + self.window.len() as u64
+    }
+
+    fn can_send(&self) -> bool {
+        self.next_sequence < self.get_encoded_count()
+            || (self.chunks.is_some() && self.window_bytes < WINDOW_BYTES)
+    }
+
+    fn send(&mut self, now: MonotonicTime, outbox: &mut Outbox, part: Option<StreamPart>) {
+        let message = StreamMessage {
+            stream_id: self.id,
+            receiver: self.receiver.replica,
+            round: self.round,
+            sequence: self.next_sequence,
+            part,
+        };
+        outbox.send_to_group(self.receiver.satellite, self.group, GroupMessage::Stream(message));
+        self.query_at = now + QUERY_INTERVAL;
+    }
+
+    /// Sends the next part, which `can_send` must allow, and returns its size.
+    fn send_next_part(&mut self, now: MonotonicTime, outbox: &mut Outbox) -> u64 {
+        if self.next_sequence == self.get_encoded_count() {
+            let chunk = self.chunks.as_mut().and_then(Iterator::next);
+            if chunk.is_none() {
+                self.chunks = None;
+            }
+            let part = chunk.map_or(StreamPart::End, StreamPart::Chunk);
+            self.window_bytes += measure_part(&part);
+            self.window.push_back(part);
+        }
+        let part = self.window[(self.next_sequence - self.synced_count) as usize].clone();
+        let size_bytes = measure_part(&part);
+        self.send(now, outbox, Some(part));
+        self.next_sequence += 1;
+        size_bytes
+    }
+
+    /// Returns whether the stream continues.
+    fn handle_outcome(&mut self, now: MonotonicTime, outcome: StreamOutcome) -> bool {
+        self.responded_at = now;
+        match outcome {
+            StreamOutcome::Synced { part_count } => {
+                while self.synced_count < part_count
+                    && let Some(part) = self.window.pop_front()
+                {
+                    self.window_bytes -= measure_part(&part);
+                    self.synced_count += 1;
+                }
+                self.next_sequence = self.next_sequence.max(self.synced_count);
+                self.chunks.is_some() || !self.window.is_empty()
+            }
+            StreamOutcome::Missing { round, .. } if round != self.round => true,
+            StreamOutcome::Missing { sequence, .. } => {
+                self.round = self.round.wrapping_add(1);
+                self.next_sequence = self.next_sequence.min(sequence);
+                // A receiver that lacks acknowledged parts has finished or discarded the stream.
+                sequence >= self.synced_count
+            }
+            StreamOutcome::Refused => false,
+        }
+    }
+}
+
+pub(crate) struct CheckpointSender {
+    queues: BTreeMap<SatelliteId, VecDeque<GroupId>>,
+    /// In round-robin order.
+    streams: Vec<Stream>,
+    pacer: Pacer,
+    timeout: Duration,
+}
+
+impl CheckpointSender {
+    pub(crate) fn new(config: &Config) -> Self {
+        Self {
+            queues: BTreeMap::new(),
+            streams: Vec::new(),
+            pacer: Pacer::new(config.staging_bytes_per_second),
+            timeout: config.orphan_timeout,
+        }
+    }
+
+    pub(crate) fn enqueue(&mut self, group: GroupId, to: SatelliteId) {
+        let queue = self.queues.entry(to).or_default();
+        if !queue.contains(&group) {
+            queue.push_back(group);
+        }
+    }
+
+    /// Returns a queued request that the concurrency limits allow to start.
+    pub(crate) fn pop_request(&mut self) -> Option<(GroupId, SatelliteId)> {
+        if self.streams.len() >= MAX_STREAM_COUNT {
+            return None;
+        }
+        let (&to, queue) = self.queues.iter_mut().find(|&(&to, _)| {
+            let streams = self.streams.iter().filter(|stream| stream.receiver.satellite == to);
+            streams.count() < MAX_STREAMS_PER_DESTINATION
+        })?;
+        let group = queue.pop_front()?;
+        if queue.is_empty() {
+            self.queues.remove(&to);
+        }
+        Some((group, to))
+    }
+
+    pub(crate) fn start_stream(
+        &mut self,
+        now: MonotonicTime,
+        id: u64,
+        group: GroupId,
+        receiver: Member,
+        (header, chunks): (Box<CheckpointHeader>, Chunks),
+    ) {
+        self.streams.push(Stream {
+            id,
+            group,
+            receiver,
+            chunks: Some(chunks),
+            window: VecDeque::from([StreamPart::Begin(header)]),
+            window_bytes: 0,
+            synced_count: 0,
+            next_sequence: 0,
+            round: 0,
+            responded_at: now,
+            query_at: now + QUERY_INTERVAL,
+        });
+    }
+
+    pub(crate) fn has_stream(&self, group: GroupId, to: SatelliteId) -> bool {
+        self.streams.iter().any(|stream| stream.group == group && stream.receiver.satellite == to)
+    }
+
+    pub(crate) fn cancel_stream(&mut self, group: GroupId, to: SatelliteId) {
+        self.streams.retain(|stream| stream.group != group || stream.receiver.satellite != to);
+    }
+
+    pub(crate) fn handle_response(&mut self, now: MonotonicTime, id: u64, outcome: StreamOutcome) {
+        self.streams.retain_mut(|stream| stream.id != id || stream.handle_outcome(now, outcome));
+    }
+
+    pub(crate) fn remove_timed_out(&mut self, now: MonotonicTime) {
+        self.streams.retain(|stream| now - stream.responded_at < self.timeout);
+    }
+
+    /// Sends one turn's share of parts, and the queries that are due.
+    pub(crate) fn send_parts(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+        self.pacer.begin_turn();
+        while self.pacer.is_ready(now)
+            && let Some(index) = self.streams.iter().position(Stream::can_send)
+        {
+            let size_bytes = self.streams[index].send_next_part(now, outbox);
+            self.pacer.consume(now, size_bytes);
+            self.streams[index..].rotate_left(1);
+        }
+        for stream in self.streams.iter_mut().filter(|stream| stream.query_at <= now) {
+            stream.send(now, outbox, None);
+        }
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<MonotonicTime> {
+        let get_stream_deadline = |stream: &Stream| {
+            if stream.can_send() { self.pacer.get_ready_time() } else { stream.query_at }
+        };
+        self.streams.iter().map(get_stream_deadline).min()
+    }
+}

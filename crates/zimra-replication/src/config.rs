@@ -1,0 +1,61 @@
+//! The engine's timeouts and bounds.
+
+use std::time::Duration;
+
+/// Timeouts and bounds. `election_timeout` must be equal on all satellites.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// The interval between heartbeats from a holder's engine to each of its peers.
+    pub heartbeat_interval: Duration,
+    /// How long after a heartbeat its receiver refuses to elect another holder.
+    pub election_timeout: Duration,
+    /// How much earlier than `election_timeout` a read lease ends, to allow for clock rate error.
+    pub lease_margin: Duration,
+    /// How long a proposal may remain uncommitted before it is reported as abandoned.
+    pub proposal_timeout: Duration,
+    /// How long a log batch may remain unsynced before the disk counts as stalled. An idle disk is
+    /// probed at the same interval.
+    pub disk_stall_timeout: Duration,
+    /// How long a learner without a holder, or a checkpoint stream without traffic, is kept.
+    pub orphan_timeout: Duration,
+    /// How much longer than a round trip a replica may take to acknowledge and count as caught up.
+    pub max_replication_lag: Duration,
+    /// The size of a group's uncommitted entries above which proposals are refused.
+    pub max_uncommitted_bytes: u64,
+    /// The size of the entries that a group keeps in memory for lagging replicas. A group whose
+    /// checkpoint is larger keeps up to the size of its checkpoint.
+    pub max_log_bytes: u64,
+    /// The size of a group's records on disk at which a new checkpoint replaces them. A group
+    /// whose checkpoint is larger waits for the size of its checkpoint.
+    pub checkpoint_interval_bytes: u64,
+    /// The rate at which an engine sends checkpoints, and the rate at which it writes its own.
+    pub staging_bytes_per_second: u64,
+    /// The number of tombstones above which the oldest is discarded.
+    pub max_tombstone_count: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(100),
+            election_timeout: Duration::from_millis(700),
+            lease_margin: Duration::from_millis(200),
+            proposal_timeout: Duration::from_millis(1500),
+            disk_stall_timeout: Duration::from_secs(1),
+            orphan_timeout: Duration::from_secs(10),
+            max_replication_lag: Duration::from_millis(50),
+            max_uncommitted_bytes: 4 << 20,
+            max_log_bytes: 16 << 20,
+            checkpoint_interval_bytes: 8 << 20,
+            staging_bytes_per_second: 64 << 20,
+            max_tombstone_count: 32_768,
+        }
+    }
+}
+
+impl Config {
+    /// Returns how long after sending a heartbeat a holder may rely on the promise that answers it.
+    pub(crate) fn get_lease_duration(&self) -> Duration {
+        self.election_timeout.saturating_sub(self.lease_margin)
+    }
+}

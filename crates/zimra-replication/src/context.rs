@@ -1,0 +1,90 @@
+//! The parts of an engine that all its replicas share.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
+
+use crate::checkpoint::{CheckpointSender, CheckpointWriter};
+use crate::disk::Disk;
+use crate::message::{Epoch, Incarnation};
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::promises::Promises;
+use crate::tombstones::{Tombstone, Tombstones};
+use crate::{Config, Event};
+
+pub(crate) struct Context<M: StateMachine> {
+    pub(crate) config: Config,
+    pub(crate) satellite: SatelliteId,
+    /// The latest time passed to the engine.
+    pub(crate) now: MonotonicTime,
+    /// Leaders schedule their periodic work for this time too, so that it costs no extra wake-up.
+    pub(crate) next_heartbeat_at: MonotonicTime,
+    pub(crate) is_accepting_replicas: bool,
+    pub(crate) outbox: Outbox,
+    pub(crate) disk: Disk,
+    pub(crate) peers: Peers,
+    pub(crate) promises: Promises,
+    pub(crate) tombstones: Tombstones,
+    pub(crate) checkpoint_sender: CheckpointSender,
+    pub(crate) checkpoint_writer: CheckpointWriter,
+    pub(crate) events: VecDeque<Event<M>>,
+    random: ChaCha8Rng,
+    last_id: u64,
+}
+
+impl<M: StateMachine> Context<M> {
+    pub(crate) fn new(
+        config: Config,
+        satellite: SatelliteId,
+        seed: u64,
+        now: MonotonicTime,
+    ) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        // All ids count up from the incarnation. Below 2^56 they encode in eight bytes.
+        let incarnation = random.random_range(1..1 << 55);
+        Self {
+            satellite,
+            now,
+            next_heartbeat_at: now,
+            is_accepting_replicas: true,
+            outbox: Outbox::new(Incarnation(incarnation)),
+            disk: Disk::default(),
+            peers: Peers::default(),
+            promises: Promises::new(Epoch(incarnation)),
+            tombstones: Tombstones::new(config.max_tombstone_count),
+            checkpoint_sender: CheckpointSender::new(&config),
+            checkpoint_writer: CheckpointWriter::new(&config),
+            events: VecDeque::new(),
+            config,
+            random,
+            last_id: incarnation,
+        }
+    }
+
+    /// Returns an id that no other call, in this or another incarnation, returns.
+    pub(crate) fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// Returns a time between `delay` and twice `delay` from now.
+    pub(crate) fn draw_deadline(&mut self, delay: Duration) -> MonotonicTime {
+        self.now + self.random.random_range(delay..=2 * delay)
+    }
+
+    pub(crate) fn is_disk_stalled(&self) -> bool {
+        self.disk.is_stalled(self.now, self.config.disk_stall_timeout)
+    }
+
+    pub(crate) fn emit(&mut self, event: Event<M>) {
+        self.events.push_back(event);
+    }
+
+    pub(crate) fn write_tombstone(&mut self, group: GroupId, tombstone: Tombstone) {
+        self.tombstones.write(&mut self.disk, self.now, group, tombstone);
+    }
+}

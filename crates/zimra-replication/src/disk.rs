@@ -1,0 +1,105 @@
+//! Batches the log operations of all groups, and holds back whatever must wait for their sync.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zimra_protocol::{GroupId, LogOperation, LogRecord, MonotonicTime, SatelliteId};
+
+use crate::log::Position;
+use crate::message::GroupMessage;
+use crate::record::Record;
+
+/// The number of deferred completions at which the engine stops accepting requests.
+const MAX_COMPLETION_COUNT: usize = 1 << 18;
+
+/// What to do when a batch is synced.
+pub(crate) enum Completion {
+    Send {
+        to: SatelliteId,
+        group: GroupId,
+        message: GroupMessage,
+    },
+    /// Counts the leader's own copy of the entries up to `last`.
+    AcknowledgeLocally {
+        group: GroupId,
+        last: Position,
+    },
+}
+
+struct UnsyncedBatch {
+    opened_at: MonotonicTime,
+    completions: Vec<Completion>,
+}
+
+/// Batches are numbered from 1.
+#[derive(Default)]
+pub(crate) struct Disk {
+    /// The operations of the newest batch, until it is polled.
+    operations: Vec<LogOperation>,
+    unsynced: VecDeque<UnsyncedBatch>,
+    synced_number: u64,
+    completion_count: usize,
+    last_opened_at: MonotonicTime,
+}
+
+impl Disk {
+    pub(crate) fn push(&mut self, now: MonotonicTime, operation: LogOperation) {
+        if self.operations.is_empty() {
+            self.unsynced.push_back(UnsyncedBatch { opened_at: now, completions: Vec::new() });
+            self.last_opened_at = now;
+        }
+        self.operations.push(operation);
+    }
+
+    /// Appends `record` and returns its encoded size.
+    pub(crate) fn append(&mut self, now: MonotonicTime, group: GroupId, record: &Record) -> u64 {
+        let payload = record.encode();
+        let size_bytes = payload.len() as u64;
+        self.push(now, LogOperation::Append(LogRecord { group, payload }));
+        size_bytes
+    }
+
+    /// Returns the number of the batch that contains the latest operation.
+    pub(crate) fn get_newest_number(&self) -> u64 {
+        self.synced_number + self.unsynced.len() as u64
+    }
+
+    pub(crate) fn is_synced(&self, batch_number: u64) -> bool {
+        batch_number <= self.synced_number
+    }
+
+    /// Attaches `completion` to a batch that is not synced yet.
+    pub(crate) fn defer(&mut self, batch_number: u64, completion: Completion) {
+        let offset = (batch_number - self.synced_number - 1) as usize;
+        self.unsynced[offset].completions.push(completion);
+        self.completion_count += 1;
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.completion_count >= MAX_COMPLETION_COUNT
+    }
+
+    pub(crate) fn pop_batch(&mut self) -> Option<(u64, Vec<LogOperation>)> {
+        let operations = std::mem::take(&mut self.operations);
+        (!operations.is_empty()).then(|| (self.get_newest_number(), operations))
+    }
+
+    /// Marks the oldest unsynced batch as synced, unless it is newer than `batch_number`.
+    pub(crate) fn pop_synced(&mut self, batch_number: u64) -> Option<Vec<Completion>> {
+        if self.is_synced(batch_number) {
+            return None;
+        }
+        let batch = self.unsynced.pop_front()?;
+        self.synced_number += 1;
+        self.completion_count -= batch.completions.len();
+        Some(batch.completions)
+    }
+
+    pub(crate) fn is_stalled(&self, now: MonotonicTime, timeout: Duration) -> bool {
+        self.unsynced.front().is_some_and(|batch| now - batch.opened_at >= timeout)
+    }
+
+    pub(crate) fn is_idle(&self, now: MonotonicTime, duration: Duration) -> bool {
+        self.unsynced.is_empty() && now - self.last_opened_at >= duration
+    }
+}

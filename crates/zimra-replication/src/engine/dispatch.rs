@@ -1,0 +1,210 @@
+//! Routes received messages and disk completions to replicas, and answers for groups without one.
+
+use bytes::Bytes;
+use zimra_protocol::codec::DecodeError;
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
+
+use super::Engine;
+use crate::Event;
+use crate::disk::Completion;
+use crate::log::Position;
+use crate::message::{
+    self, Append, GroupMessage, HeartbeatResponse, Message, Notice, Sender, StreamOutcome,
+    VoteKind, VoteRequest, VoteResponse,
+};
+use crate::replica::Replica;
+use crate::tombstones::Tombstone;
+
+impl<M: StateMachine> Engine<M> {
+    /// Processes a frame from the engine on `from`. Frames may be lost, duplicated, delayed or
+    /// reordered. An invalid frame has no effect.
+    pub fn handle_message(
+        &mut self,
+        now: MonotonicTime,
+        from: SatelliteId,
+        frame: Bytes,
+    ) -> Result<(), DecodeError> {
+        self.set_time(now);
+        let (incarnation, messages) = message::decode_frame(&frame)?;
+        let sender = Sender { satellite: from, incarnation };
+        for message in messages {
+            match message {
+                Message::Heartbeat { sent_at, notices } => {
+                    self.handle_heartbeat(sender, sent_at, notices);
+                }
+                Message::HeartbeatResponse(response) => {
+                    self.handle_heartbeat_response(from, response);
+                }
+                Message::Group(group, message) => self.handle_group_message(sender, group, message),
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports that the batch with `batch_number`, and all earlier ones, are durable.
+    pub fn handle_synced(&mut self, now: MonotonicTime, batch_number: u64) {
+        self.set_time(now);
+        while let Some(completions) = self.context.disk.pop_synced(batch_number) {
+            for completion in completions {
+                match completion {
+                    Completion::Send { to, group, message } => {
+                        self.context.outbox.send_to_group(to, group, message);
+                    }
+                    Completion::AcknowledgeLocally { group, last } => {
+                        self.update_replica(group, |replica, context| {
+                            replica.handle_local_sync(context, last);
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_heartbeat(
+        &mut self,
+        sender: Sender,
+        sent_at: MonotonicTime,
+        notices: Vec<(GroupId, Notice)>,
+    ) {
+        let context = &mut self.context;
+        let response = HeartbeatResponse {
+            incarnation: sender.incarnation,
+            sent_at,
+            answered_at: context.now,
+            epoch: context.promises.renew(&context.config, context.now, sender),
+            is_disk_stalled: context.is_disk_stalled(),
+            is_accepting_replicas: context.is_accepting_replicas,
+        };
+        context.outbox.send(sender.satellite, &Message::HeartbeatResponse(response));
+        for (group, notice) in notices {
+            self.update_replica(group, |replica, context| {
+                replica.handle_notice(context, sender, notice);
+            });
+        }
+        self.probe_idle_disk();
+    }
+
+    fn handle_heartbeat_response(&mut self, from: SatelliteId, response: HeartbeatResponse) {
+        let context = &mut self.context;
+        let Some(peer) = context.peers.get_mut(from) else { return };
+        if response.incarnation != context.outbox.get_incarnation() {
+            return;
+        }
+        let was_suspected = peer.is_suspected();
+        let has_recovered = peer.handle_response(&context.config, context.now, response);
+        let has_suspicion_changed = peer.is_suspected() != was_suspected;
+        if has_suspicion_changed {
+            context.emit(Event::SuspicionChanged { satellite: from });
+        }
+        if has_recovered || has_suspicion_changed {
+            self.wake_leaders_of(from);
+        }
+    }
+
+    fn handle_group_message(&mut self, sender: Sender, group: GroupId, message: GroupMessage) {
+        let from = sender.satellite;
+        let needs_disk = matches!(
+            message,
+            GroupMessage::Append(_) | GroupMessage::VoteRequest(_) | GroupMessage::Stream(_)
+        );
+        // Senders retransmit. Dropping their requests bounds what queues up behind a stalled disk.
+        if needs_disk && self.context.disk.is_full() {
+            return;
+        }
+        if let GroupMessage::StreamResponse { stream_id, outcome } = message {
+            let now = self.context.now;
+            return self.context.checkpoint_sender.handle_response(now, stream_id, outcome);
+        }
+        if !self.replicas.contains_key(&group) {
+            return self.handle_without_replica(sender, group, message);
+        }
+        self.update_replica(group, |replica, context| match message {
+            GroupMessage::Append(append) => replica.handle_append(context, sender, append),
+            GroupMessage::AppendResponse(response) => {
+                replica.handle_append_response(context, from, response);
+            }
+            GroupMessage::NoReplica { term } => replica.handle_no_replica(context, from, term),
+            GroupMessage::StaleTerm { term } => replica.handle_stale_term(context, term),
+            GroupMessage::VoteRequest(request) => {
+                replica.handle_vote_request(context, from, request);
+            }
+            GroupMessage::VoteResponse(response) => {
+                replica.handle_vote_response(context, from, response);
+            }
+            GroupMessage::Transfer(transfer) => replica.handle_transfer(context, from, transfer),
+            GroupMessage::Stream(message) => replica.handle_stream_message(context, from, message),
+            GroupMessage::StreamResponse { .. } => {}
+        });
+    }
+
+    fn handle_without_replica(&mut self, sender: Sender, group: GroupId, message: GroupMessage) {
+        let tombstone = self.context.tombstones.get(group).cloned().unwrap_or_default();
+        let response = match message {
+            GroupMessage::Append(append) if append.term < tombstone.term => {
+                GroupMessage::StaleTerm { term: tombstone.term }
+            }
+            GroupMessage::Append(append) if append.may_create => {
+                return self.create_learner(sender, group, tombstone, append);
+            }
+            GroupMessage::Append(append) => GroupMessage::NoReplica { term: append.term },
+            GroupMessage::VoteRequest(request) => {
+                return self.vote_as_tombstone(sender.satellite, group, tombstone, request);
+            }
+            GroupMessage::Stream(message) => GroupMessage::StreamResponse {
+                stream_id: message.stream_id,
+                outcome: StreamOutcome::Refused,
+            },
+            _ => return,
+        };
+        self.context.outbox.send_to_group(sender.satellite, group, response);
+    }
+
+    /// Creates a replica, unless `append` was sent before the previous one retired.
+    fn create_learner(
+        &mut self,
+        sender: Sender,
+        group: GroupId,
+        tombstone: Tombstone,
+        append: Append,
+    ) {
+        let leader_position = Position { term: append.term, index: append.commit.position.index };
+        if tombstone.history.is_covered_by(leader_position) {
+            let mut replica = Replica::from_tombstone(&mut self.context, group, tombstone);
+            replica.handle_append(&mut self.context, sender, append);
+            self.insert_replica(group, replica);
+        }
+    }
+
+    /// Answers a vote request without a replica. The vote counts only toward a recovery.
+    fn vote_as_tombstone(
+        &mut self,
+        to: SatelliteId,
+        group: GroupId,
+        tombstone: Tombstone,
+        request: VoteRequest,
+    ) {
+        let is_covered = tombstone.history.is_covered_by(request.last);
+        let is_granted = match request.kind {
+            VoteKind::PreVote => is_covered,
+            VoteKind::Forced => true,
+            VoteKind::Vote(term) => is_covered && term > tombstone.term,
+        };
+        let message = GroupMessage::VoteResponse(VoteResponse {
+            kind: request.kind,
+            is_granted,
+            replica: None,
+            min_term: tombstone.term + 1,
+            history: tombstone.history.clone(),
+        });
+        let context = &mut self.context;
+        if let (VoteKind::Vote(term), true) = (request.kind, is_granted) {
+            let created_at = context.now;
+            context
+                .write_tombstone(group, Tombstone { term, holder: None, created_at, ..tombstone });
+            let batch_number = context.disk.get_newest_number();
+            context.disk.defer(batch_number, Completion::Send { to, group, message });
+        } else {
+            context.outbox.send_to_group(to, group, message);
+        }
+    }
+}

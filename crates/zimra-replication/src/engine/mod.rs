@@ -1,0 +1,261 @@
+//! The engine's public interface, and the bookkeeping of which replicas need attention.
+
+mod dispatch;
+mod turn;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use zimra_protocol::{GroupId, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine};
+
+use crate::context::Context;
+use crate::record::{self, Stored};
+use crate::replica::Replica;
+use crate::tombstones::Tombstone;
+use crate::{Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError};
+
+/// The replicas of one worker thread, each with its own state machine `M`.
+///
+/// Methods that name a group without a local replica do nothing, unless they say otherwise.
+pub struct Engine<M: StateMachine> {
+    context: Context<M>,
+    replicas: FxHashMap<GroupId, Box<Replica<M>>>,
+    dirty_groups: Vec<GroupId>,
+    timers: BTreeSet<(MonotonicTime, GroupId)>,
+    next_peer_sweep_at: MonotonicTime,
+}
+
+impl<M: StateMachine> Engine<M> {
+    /// Starts an engine from the `records` that survive in the write-ahead log, in their order.
+    /// They may be old, truncated or empty.
+    ///
+    /// `seed` must differ at every start: the ids that distinguish this run's replicas from earlier
+    /// ones derive from it.
+    pub fn new(
+        config: Config,
+        satellite: SatelliteId,
+        seed: u64,
+        records: Vec<LogRecord>,
+        now: MonotonicTime,
+    ) -> Self {
+        let mut engine = Self {
+            context: Context::new(config, satellite, seed, now),
+            replicas: FxHashMap::default(),
+            dirty_groups: Vec::new(),
+            timers: BTreeSet::new(),
+            next_peer_sweep_at: now,
+        };
+        let mut payloads_by_group: BTreeMap<GroupId, Vec<Bytes>> = BTreeMap::new();
+        for LogRecord { group, payload } in records {
+            payloads_by_group.entry(group).or_default().push(payload);
+        }
+        for (group, payloads) in payloads_by_group {
+            match record::replay(group, payloads) {
+                (term, Stored::Replica(stored)) => {
+                    let replica = Replica::from_disk(&mut engine.context, group, term, *stored);
+                    engine.insert_replica(group, replica);
+                }
+                (term, Stored::Tombstone(history)) => {
+                    let tombstone = Tombstone { term, history, holder: None, created_at: now };
+                    engine.context.tombstones.restore(group, tombstone);
+                }
+            }
+        }
+        // Replayed entries are not changes.
+        engine.context.events.clear();
+        engine
+    }
+
+    /// Creates an empty group whose holder and only voter is this satellite. `group` must never
+    /// have existed anywhere. Nothing commits until [`Self::set_placement`] has made it grow.
+    pub fn create_group(&mut self, now: MonotonicTime, group: GroupId) {
+        self.set_time(now);
+        if !self.replicas.contains_key(&group) {
+            let replica = Replica::create_group(&mut self.context, group);
+            self.insert_replica(group, replica);
+        }
+    }
+
+    /// Declares a group that stays on `satellites`. Each of them calls this at every start, before
+    /// it handles a message. The group's first election needs all three.
+    pub fn ensure_fixed_group(
+        &mut self,
+        now: MonotonicTime,
+        group: GroupId,
+        satellites: [SatelliteId; 3],
+    ) {
+        self.set_time(now);
+        if !self.replicas.contains_key(&group) {
+            let term = self.context.tombstones.get(group).map_or(0, |tombstone| tombstone.term);
+            let replica = Replica::create_fixed(&mut self.context, group, satellites, term);
+            self.insert_replica(group, replica);
+        }
+        self.update_replica(group, |replica, _| replica.set_fixed_satellites(satellites));
+    }
+
+    /// Removes the local replica of a creation attempt that lost. The group's other replicas follow.
+    pub fn remove_replica(&mut self, group: GroupId) {
+        self.update_replica(group, Replica::dissolve);
+    }
+
+    /// Sets where the group should be. Only the holder acts on it, and only during its current lease.
+    pub fn set_placement(&mut self, now: MonotonicTime, group: GroupId, placement: Placement) {
+        self.set_time(now);
+        self.update_replica(group, |replica, context| replica.set_placement(context, placement));
+    }
+
+    /// Appends `command` to the group's log. Exactly one [`Event::Applied`] or
+    /// [`Event::ProposalAbandoned`] follows, within [`Config::proposal_timeout`].
+    pub fn propose(
+        &mut self,
+        now: MonotonicTime,
+        group: GroupId,
+        command: Bytes,
+    ) -> Result<ProposalId, ProposeError> {
+        self.set_time(now);
+        self.update_replica(group, |replica, context| replica.propose(context, command))
+            .unwrap_or(Err(ProposeError::NotHolder))
+    }
+
+    /// Returns the group's state if this satellite holds its read lease. The state then includes
+    /// every write acknowledged before `now`, which must be read after the request arrived.
+    ///
+    /// If the holder gets `None`, [`Event::Readable`] or [`Event::LeaseReleased`] follows.
+    pub fn read_state(&self, now: MonotonicTime, group: GroupId) -> Option<&M> {
+        self.replicas.get(&group)?.read_state(&self.context.peers, now)
+    }
+
+    /// Returns the committed state of the local replica, which may be out of date.
+    pub fn get_state(&self, group: GroupId) -> Option<&M> {
+        self.replicas.get(&group)?.get_state()
+    }
+
+    /// Returns what the local replica, or a recently retired one, knows about the lease.
+    pub fn get_lease(&self, group: GroupId) -> Option<LeaseHint> {
+        match self.replicas.get(&group) {
+            Some(replica) => Some(replica.get_lease()),
+            None => self.context.tombstones.get_hint(self.context.now, group),
+        }
+    }
+
+    /// Returns up to three satellites that have synced every command applied here.
+    pub fn get_stored_on(&self, group: GroupId) -> SmallVec<[SatelliteId; 3]> {
+        self.replicas.get(&group).map(|replica| replica.get_stored_on()).unwrap_or_default()
+    }
+
+    /// Returns whether `satellite` fails to answer heartbeats, has a stalled disk or declines
+    /// replicas. It is false for satellites that this engine has no reason to contact. The result
+    /// changes only together with an [`Event::SuspicionChanged`].
+    pub fn is_suspected(&self, _now: MonotonicTime, satellite: SatelliteId) -> bool {
+        self.context.peers.is_suspected(satellite)
+    }
+
+    /// Sets whether peers should name this satellite in placements. It replicates and votes in
+    /// either case. While false, it transfers the leases of its fixed groups.
+    pub fn set_accepting_replicas(&mut self, is_accepting: bool) {
+        if self.context.is_accepting_replicas != is_accepting {
+            self.context.is_accepting_replicas = is_accepting;
+            self.wake_replicas(Replica::is_leader);
+        }
+    }
+
+    /// Rewrites the group's replica or tombstone, so that its older records can be discarded.
+    pub fn request_checkpoint(&mut self, group: GroupId) {
+        match self.context.tombstones.get(group).cloned() {
+            Some(tombstone) => self.context.write_tombstone(group, tombstone),
+            None => _ = self.update_replica(group, |replica, _| replica.request_checkpoint()),
+        }
+    }
+
+    /// Restarts a group that cannot elect a holder from the newest log that is reachable, which may
+    /// lack acknowledged writes. The unreachable satellites must not be running the group.
+    pub fn force_recovery(&mut self, now: MonotonicTime, group: GroupId) {
+        self.set_time(now);
+        self.update_replica(group, |replica, context| replica.force_recovery(context));
+    }
+
+    /// Returns the groups with a local replica, in ascending order.
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        let mut groups = self.find_groups(|_| true);
+        groups.sort_unstable();
+        groups
+    }
+
+    /// Returns the local replica's view of the group.
+    pub fn get_status(&self, _now: MonotonicTime, group: GroupId) -> Option<GroupStatus> {
+        self.replicas.get(&group).map(|replica| replica.get_status())
+    }
+
+    /// Returns the next frame to send.
+    pub fn poll_message(&mut self) -> Option<Outgoing> {
+        self.context.outbox.pop_frame()
+    }
+
+    /// Returns the next operations for the write-ahead log, with their batch number for
+    /// [`Self::handle_synced`].
+    pub fn poll_log_batch(&mut self) -> Option<(u64, Vec<LogOperation>)> {
+        self.context.disk.pop_batch()
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<Event<M>> {
+        self.context.events.pop_front()
+    }
+
+    fn set_time(&mut self, now: MonotonicTime) {
+        self.context.now = self.context.now.max(now);
+    }
+
+    fn insert_replica(&mut self, group: GroupId, replica: Replica<M>) {
+        self.context.tombstones.remove(group);
+        self.replicas.insert(group, Box::new(replica));
+        self.mark_dirty(group);
+    }
+
+    /// Runs `update` on the group's replica, and has the next `advance` process that replica.
+    fn update_replica<T>(
+        &mut self,
+        group: GroupId,
+        update: impl FnOnce(&mut Replica<M>, &mut Context<M>) -> T,
+    ) -> Option<T> {
+        let replica = self.replicas.get_mut(&group)?;
+        let result = update(replica, &mut self.context);
+        if replica.is_removed() {
+            self.destroy_replica(group);
+        } else if !replica.is_dirty {
+            replica.is_dirty = true;
+            self.dirty_groups.push(group);
+        }
+        Some(result)
+    }
+
+    fn mark_dirty(&mut self, group: GroupId) {
+        self.update_replica(group, |_, _| ());
+    }
+
+    fn destroy_replica(&mut self, group: GroupId) {
+        let Some(replica) = self.replicas.remove(&group) else { return };
+        if let Some(deadline) = replica.deadline {
+            self.timers.remove(&(deadline, group));
+        }
+        replica.destroy(&mut self.context);
+    }
+
+    /// Scans all replicas, so it is reserved for rare events such as the failure of a peer.
+    fn find_groups(&self, predicate: impl Fn(&Replica<M>) -> bool) -> Vec<GroupId> {
+        let matches = self.replicas.iter().filter(|(_, replica)| predicate(replica));
+        matches.map(|(&group, _)| group).collect()
+    }
+
+    fn wake_replicas(&mut self, predicate: impl Fn(&Replica<M>) -> bool) {
+        for group in self.find_groups(predicate) {
+            self.mark_dirty(group);
+        }
+    }
+
+    fn wake_leaders_of(&mut self, satellite: SatelliteId) {
+        self.wake_replicas(|replica| replica.list_followers().any(|other| other == satellite));
+    }
+}

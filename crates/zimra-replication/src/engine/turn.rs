@@ -1,0 +1,154 @@
+//! One turn of the engine: timers, dirty replicas, heartbeats and a share of checkpoint work.
+
+use std::time::Duration;
+
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
+
+use super::Engine;
+use crate::Event;
+use crate::record::Record;
+use crate::replica::Replica;
+
+/// The interval between scans for peers that no group uses any more.
+const PEER_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+impl<M: StateMachine> Engine<M> {
+    /// Fires the timers that are due, and turns the work since the last call into frames and a log
+    /// batch. Call it once per turn of the event loop, after the inputs and before polling.
+    pub fn advance(&mut self, now: MonotonicTime) {
+        self.set_time(now);
+        let now = self.context.now;
+        self.expire_promises();
+        let is_heartbeat_due = self.context.next_heartbeat_at <= now;
+        if is_heartbeat_due {
+            self.context.next_heartbeat_at = now + self.context.config.heartbeat_interval;
+            self.check_health();
+        }
+        while let Some(&(deadline, group)) = self.timers.first()
+            && deadline <= now
+        {
+            self.timers.pop_first();
+            self.update_replica(group, |replica, _| replica.deadline = None);
+        }
+        while let Some(group) = self.dirty_groups.pop() {
+            self.advance_replica(group, is_heartbeat_due);
+        }
+        let context = &mut self.context;
+        if is_heartbeat_due {
+            context.peers.send_all_heartbeats(now, &mut context.outbox);
+        } else {
+            context.peers.send_first_heartbeats(now, &mut context.outbox);
+        }
+        self.send_checkpoints();
+        self.write_checkpoints();
+    }
+
+    /// Returns when [`Self::advance`] is next needed, which may be in the past.
+    pub fn poll_timeout(&self) -> Option<MonotonicTime> {
+        let context = &self.context;
+        let deadlines = [
+            (!self.dirty_groups.is_empty()).then_some(context.now),
+            (!context.peers.is_empty()).then_some(context.next_heartbeat_at),
+            self.timers.first().map(|&(deadline, _)| deadline),
+            context.promises.get_next_expiry(),
+            context.checkpoint_sender.get_deadline(),
+            context.checkpoint_writer.get_deadline(&context.disk),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn advance_replica(&mut self, group: GroupId, is_heartbeat_due: bool) {
+        let Some(replica) = self.replicas.get_mut(&group) else { return };
+        replica.is_dirty = false;
+        let deadline = replica.advance(&mut self.context, is_heartbeat_due);
+        if replica.is_removed() {
+            return self.destroy_replica(group);
+        }
+        if deadline != replica.deadline {
+            if let Some(previous) = std::mem::replace(&mut replica.deadline, deadline) {
+                self.timers.remove(&(previous, group));
+            }
+            self.timers.extend(deadline.map(|deadline| (deadline, group)));
+        }
+    }
+
+    fn expire_promises(&mut self) {
+        let context = &mut self.context;
+        for leader in context.promises.remove_expired(&context.config, context.now) {
+            let groups = self.find_groups(|replica| replica.is_following(leader));
+            if !groups.is_empty() {
+                self.mark_unreachable(leader.satellite);
+            }
+            for group in groups {
+                self.update_replica(group, Replica::become_leaderless);
+            }
+        }
+    }
+
+    fn mark_unreachable(&mut self, satellite: SatelliteId) {
+        if self.context.peers.mark_unreachable(satellite) {
+            self.context.emit(Event::SuspicionChanged { satellite });
+        }
+        self.wake_leaders_of(satellite);
+    }
+
+    /// Checks the peers and the local disk, once per heartbeat interval.
+    fn check_health(&mut self) {
+        if self.context.peers.is_empty() {
+            return;
+        }
+        for satellite in self.context.peers.list_timed_out(&self.context.config) {
+            self.mark_unreachable(satellite);
+        }
+        if self.context.is_disk_stalled() {
+            self.wake_replicas(Replica::is_leader);
+        }
+        self.probe_idle_disk();
+
+        let now = self.context.now;
+        if self.next_peer_sweep_at <= now {
+            self.next_peer_sweep_at = now + PEER_SWEEP_INTERVAL;
+            let used =
+                self.replicas.values().flat_map(|replica| replica.list_followers()).collect();
+            for satellite in self.context.peers.remove_unused(now, &used, !self.replicas.is_empty())
+            {
+                self.context.emit(Event::SuspicionChanged { satellite });
+            }
+        }
+    }
+
+    /// Writes a record if nothing else has, so that a stalled disk is noticed without traffic.
+    pub(super) fn probe_idle_disk(&mut self) {
+        let context = &self.context;
+        if context.disk.is_idle(context.now, context.config.disk_stall_timeout)
+            && let Some(&group) = self.replicas.keys().next()
+        {
+            self.update_replica(group, |replica, context| {
+                replica.write_record(context, &Record::Probe);
+            });
+        }
+    }
+
+    fn send_checkpoints(&mut self) {
+        let context = &mut self.context;
+        context.checkpoint_sender.remove_timed_out(context.now);
+        while let Some((group, to)) = context.checkpoint_sender.pop_request() {
+            if let Some(replica) = self.replicas.get_mut(&group) {
+                replica.start_stream(context, to);
+            }
+        }
+        context.checkpoint_sender.send_parts(context.now, &mut context.outbox);
+    }
+
+    fn write_checkpoints(&mut self) {
+        let context = &mut self.context;
+        if !context.checkpoint_writer.begin_turn(&context.disk) {
+            return;
+        }
+        while let Some(group) = context.checkpoint_writer.get_next_group(context.now) {
+            let replica = self.replicas.get_mut(&group);
+            let chunk = replica.and_then(|replica| replica.write_next_chunk(context));
+            context.checkpoint_writer.record_step(context.now, &context.disk, chunk);
+        }
+    }
+}

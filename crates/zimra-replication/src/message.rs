@@ -1,0 +1,273 @@
+//! The messages between engines, and the frames that carry them.
+//!
+//! A frame is a version, the sender's incarnation, and any number of messages.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zimra_protocol::codec::{self, DecodeError};
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
+
+use crate::log::{Entry, Position, Term};
+use crate::membership::{Membership, ReplicaId, Satellites};
+use crate::tombstones::History;
+
+const WIRE_VERSION: u8 = 1;
+
+/// The highest term or index that a replica adopts from a message, so that no sum overflows.
+const MAX_COUNTER: u64 = 1 << 62;
+
+/// The random id of one run of an engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Incarnation(pub(crate) u64);
+
+/// Identifies one uninterrupted promise of one engine to another. Never reused, even after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Epoch(pub(crate) u64);
+
+/// The engine that sent a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Sender {
+    pub(crate) satellite: SatelliteId,
+    pub(crate) incarnation: Incarnation,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Heartbeat { sent_at: MonotonicTime, notices: Vec<(GroupId, Notice)> },
+    HeartbeatResponse(HeartbeatResponse),
+    Group(GroupId, GroupMessage),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct HeartbeatResponse {
+    /// The engine that sent the heartbeat, whose clock `sent_at` is from.
+    pub(crate) incarnation: Incarnation,
+    pub(crate) sent_at: MonotonicTime,
+    /// The responder's clock.
+    pub(crate) answered_at: MonotonicTime,
+    pub(crate) epoch: Epoch,
+    pub(crate) is_disk_stalled: bool,
+    pub(crate) is_accepting_replicas: bool,
+}
+
+/// A leader's announcement that is not urgent. Heartbeats repeat it until one is answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    Commit(Commit),
+    /// The lease of `term` has ended, which releases the promises made for it.
+    Resign {
+        term: Term,
+    },
+    /// The replica with the id `replica`, or any if `None`, is no longer needed.
+    Retire {
+        term: Term,
+        replica: Option<ReplicaId>,
+        history: History,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum GroupMessage {
+    Append(Append),
+    AppendResponse(AppendResponse),
+    /// Answers an `Append` of `term` for a group that has no replica here.
+    NoReplica {
+        term: Term,
+    },
+    /// Answers an `Append` from before `term`.
+    StaleTerm {
+        term: Term,
+    },
+    VoteRequest(VoteRequest),
+    VoteResponse(VoteResponse),
+    Transfer(Transfer),
+    Stream(StreamMessage),
+    StreamResponse {
+        stream_id: u64,
+        outcome: StreamOutcome,
+    },
+}
+
+/// The leader's commit state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub(crate) position: Position,
+    /// The satellites known to have synced `position`.
+    pub(crate) stored_on: SmallVec<[SatelliteId; 3]>,
+    /// Followers keep the entries after this index, so that a successor can serve every replica
+    /// that the leader can.
+    pub(crate) compacted_index: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub(crate) term: Term,
+    /// Counts retransmissions, so that the leader reacts to one rejection per lost message.
+    pub(crate) round: u32,
+    /// Whether a satellite without a replica should create one.
+    pub(crate) may_create: bool,
+    pub(crate) previous: Position,
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) commit: Commit,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AppendResponse {
+    pub(crate) term: Term,
+    pub(crate) replica: ReplicaId,
+    /// The replica elects no other leader while its engine's promise of this epoch lasts.
+    pub(crate) epoch: Epoch,
+    /// The position up to which the log is synced, or why it does not match.
+    pub(crate) outcome: Result<Position, Rejection>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Rejection {
+    pub(crate) round: u32,
+    pub(crate) previous_index: u64,
+    /// The last and the committed position, unless the replica has no state yet.
+    pub(crate) positions: Option<[Position; 2]>,
+    /// The position of the checkpoint that the replica is receiving.
+    pub(crate) installing: Option<Position>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum VoteKind {
+    PreVote,
+    /// A pre-vote that searches for the newest reachable log on behalf of an operator.
+    Forced,
+    Vote(Term),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct VoteRequest {
+    pub(crate) kind: VoteKind,
+    pub(crate) last: Position,
+    /// Whether the candidate is a voter, and so can win without unanimity.
+    pub(crate) is_voter: bool,
+    /// The highest term whose leader the candidate knows to have resigned.
+    pub(crate) resigned_term: Term,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct VoteResponse {
+    pub(crate) kind: VoteKind,
+    pub(crate) is_granted: bool,
+    /// `None` from a satellite without a replica.
+    pub(crate) replica: Option<ReplicaId>,
+    /// The lowest term in which the responder can vote.
+    pub(crate) min_term: Term,
+    pub(crate) history: History,
+}
+
+/// The vote of the leader of `term` for `successor` in the next term, with a promise.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Transfer {
+    pub(crate) term: Term,
+    pub(crate) successor: ReplicaId,
+    pub(crate) last: Position,
+    pub(crate) commit: Commit,
+    /// The index up to which the sender's log is synced.
+    pub(crate) synced_index: u64,
+    /// A past reading of the successor's clock, from which it may measure the promise.
+    pub(crate) promised_at: MonotonicTime,
+    /// The satellites to which the sender was replicating, learners included.
+    pub(crate) followers: Satellites,
+}
+
+/// The log position that a checkpoint represents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CheckpointHeader {
+    pub(crate) position: Position,
+    pub(crate) membership: Membership,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum StreamPart {
+    Begin(Box<CheckpointHeader>),
+    Chunk(Bytes),
+    End,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StreamMessage {
+    pub(crate) stream_id: u64,
+    pub(crate) receiver: ReplicaId,
+    /// Counts retransmissions, like `Append::round`.
+    pub(crate) round: u32,
+    pub(crate) sequence: u64,
+    /// `None` asks whether all parts before `sequence` have arrived.
+    pub(crate) part: Option<StreamPart>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum StreamOutcome {
+    Synced { part_count: u64 },
+    Missing { round: u32, sequence: u64 },
+    Refused,
+}
+
+impl Message {
+    /// Returns the highest term or index that the receiver might adopt without finding it in its log.
+    fn get_highest_counter(&self) -> u64 {
+        let get_notice_term = |(_, notice): &(GroupId, Notice)| match notice {
+            Notice::Commit(_) => 0,
+            Notice::Resign { term } => *term,
+            Notice::Retire { term, history, .. } => history.get_position().term.max(*term),
+        };
+        match self {
+            Self::Heartbeat { notices, .. } => {
+                notices.iter().map(get_notice_term).max().unwrap_or(0)
+            }
+            Self::HeartbeatResponse(_) => 0,
+            Self::Group(_, message) => message.get_highest_counter(),
+        }
+    }
+}
+
+impl GroupMessage {
+    fn get_highest_counter(&self) -> u64 {
+        match self {
+            Self::Append(Append { term, .. })
+            | Self::StaleTerm { term }
+            | Self::Transfer(Transfer { term, .. }) => *term,
+            Self::VoteRequest(request) => match request.kind {
+                VoteKind::Vote(term) => term.max(request.resigned_term),
+                VoteKind::PreVote | VoteKind::Forced => request.resigned_term,
+            },
+            Self::VoteResponse(response) => {
+                response.min_term.max(response.history.get_position().term)
+            }
+            Self::Stream(StreamMessage { part: Some(StreamPart::Begin(header)), .. }) => {
+                header.position.index.max(header.position.term)
+            }
+            _ => 0,
+        }
+    }
+}
+
+/// Appends a frame's header to `buffer`. Encoded messages follow it.
+pub(crate) fn begin_frame(incarnation: Incarnation, buffer: &mut Vec<u8>) {
+    codec::encode_into(&(WIRE_VERSION, incarnation), buffer);
+}
+
+pub(crate) fn decode_frame(frame: &[u8]) -> Result<(Incarnation, Vec<Message>), DecodeError> {
+    let convert_error = |error: postcard::Error| DecodeError(error.to_string());
+    let ((version, incarnation), mut remainder): ((u8, Incarnation), _) =
+        postcard::take_from_bytes(frame).map_err(convert_error)?;
+    if version != WIRE_VERSION {
+        return Err(DecodeError(format!("frame has version {version}, expected {WIRE_VERSION}")));
+    }
+    let mut messages = Vec::new();
+    while !remainder.is_empty() {
+        let message: Message;
+        (message, remainder) = postcard::take_from_bytes(remainder).map_err(convert_error)?;
+        let counter = message.get_highest_counter();
+        if counter > MAX_COUNTER {
+            return Err(DecodeError(format!("term or index {counter} exceeds {MAX_COUNTER}")));
+        }
+        messages.push(message);
+    }
+    Ok((incarnation, messages))
+}

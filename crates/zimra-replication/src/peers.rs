@@ -1,0 +1,229 @@
+//! The leader's side of heartbeats: one exchange per peer, whatever the number of shared groups.
+//!
+//! A response renews the read leases of all those groups (see `promises.rs`), reports the peer's
+//! health, and acknowledges the notices that its heartbeat carried.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
+
+use crate::Config;
+use crate::message::{Epoch, HeartbeatResponse, Message, Notice};
+use crate::outbox::Outbox;
+
+/// How long a suspected peer is still probed after the last group stopped using it. It exceeds the
+/// time for which the schedule names a satellite, so that suspicion does not flap.
+const SUSPICION_RETENTION: Duration = Duration::from_secs(600);
+
+/// The number of consecutive unanswered heartbeats up to which a peer counts as responsive.
+const MAX_RESPONSIVE_UNANSWERED_COUNT: u32 = 2;
+
+const MAX_NOTICES_PER_HEARTBEAT: usize = 4096;
+
+/// How much each response may raise the estimate of the shortest round trip, as routes change.
+const ROUND_TRIP_DRIFT: Duration = Duration::from_millis(1);
+
+struct PendingNotice {
+    notice: Notice,
+    /// Every heartbeat since this time has carried the notice.
+    sent_since: Option<MonotonicTime>,
+}
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    /// The response to the newest heartbeat that was answered.
+    response: Option<HeartbeatResponse>,
+    promise_expires_at: MonotonicTime,
+    /// The round trip without queueing.
+    min_round_trip: Option<Duration>,
+    /// Counting heartbeats, rather than time, keeps a pause of this process from causing suspicion.
+    unanswered_count: u32,
+    is_unreachable: bool,
+    unused_since: Option<MonotonicTime>,
+    notices: BTreeMap<GroupId, PendingNotice>,
+}
+
+impl Peer {
+    pub(crate) fn is_reachable(&self) -> bool {
+        !self.is_unreachable
+    }
+
+    pub(crate) fn is_suspected(&self) -> bool {
+        self.is_unreachable
+            || self.response.is_some_and(|last| last.is_disk_stalled || !last.is_accepting_replicas)
+    }
+
+    /// Returns whether the peer has answered very recently, and with a working disk.
+    pub(crate) fn is_responsive(&self) -> bool {
+        !self.is_unreachable
+            && self.unanswered_count <= MAX_RESPONSIVE_UNANSWERED_COUNT
+            && self.response.is_some_and(|last| !last.is_disk_stalled)
+    }
+
+    pub(crate) fn has_epoch(&self, epoch: Option<Epoch>) -> bool {
+        self.response.is_some_and(|last| Some(last.epoch) == epoch)
+    }
+
+    pub(crate) fn has_promise(&self, now: MonotonicTime, epoch: Option<Epoch>) -> bool {
+        now < self.promise_expires_at && self.has_epoch(epoch)
+    }
+
+    pub(crate) fn get_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default()
+    }
+
+    /// Returns the latest known reading of the peer's own clock.
+    pub(crate) fn get_clock_reading(&self) -> Option<MonotonicTime> {
+        self.response.map(|last| last.answered_at)
+    }
+
+    /// Records `response`, and returns whether groups that were waiting for this peer may proceed.
+    pub(crate) fn handle_response(
+        &mut self,
+        config: &Config,
+        now: MonotonicTime,
+        response: HeartbeatResponse,
+    ) -> bool {
+        let round_trip = now - response.sent_at;
+        if round_trip >= config.election_timeout
+            || self.response.is_some_and(|last| response.sent_at < last.sent_at)
+        {
+            return false;
+        }
+        let was_steady = self.is_responsive() && self.has_promise(now, Some(response.epoch));
+        self.response = Some(response);
+        self.promise_expires_at = response.sent_at + config.get_lease_duration();
+        self.min_round_trip = Some(
+            self.min_round_trip.map_or(round_trip, |old| round_trip.min(old + ROUND_TRIP_DRIFT)),
+        );
+        self.unanswered_count = 0;
+        self.is_unreachable = false;
+        self.notices
+            .retain(|_, pending| pending.sent_since.is_none_or(|since| since > response.sent_at));
+        !was_steady
+    }
+
+    fn build_heartbeat(&mut self, now: MonotonicTime) -> Message {
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
+        let mut notices = Vec::new();
+        for (&group, pending) in &mut self.notices {
+            if notices.len() < MAX_NOTICES_PER_HEARTBEAT {
+                pending.sent_since.get_or_insert(now);
+                notices.push((group, pending.notice.clone()));
+            } else {
+                pending.sent_since = None;
+            }
+        }
+        Message::Heartbeat { sent_at: now, notices }
+    }
+}
+
+/// The satellites to which this engine sends heartbeats.
+#[derive(Default)]
+pub(crate) struct Peers {
+    by_satellite: FxHashMap<SatelliteId, Peer>,
+    /// Peers whose first heartbeat does not wait for the next interval.
+    added: Vec<SatelliteId>,
+}
+
+impl Peers {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.by_satellite.is_empty()
+    }
+
+    pub(crate) fn get(&self, satellite: SatelliteId) -> Option<&Peer> {
+        self.by_satellite.get(&satellite)
+    }
+
+    pub(crate) fn get_mut(&mut self, satellite: SatelliteId) -> Option<&mut Peer> {
+        self.by_satellite.get_mut(&satellite)
+    }
+
+    pub(crate) fn is_suspected(&self, satellite: SatelliteId) -> bool {
+        self.get(satellite).is_some_and(Peer::is_suspected)
+    }
+
+    pub(crate) fn is_reachable(&self, satellite: SatelliteId) -> bool {
+        self.get(satellite).is_none_or(Peer::is_reachable)
+    }
+
+    /// Returns the peer, and starts heartbeats to it if it is new.
+    pub(crate) fn get_or_add(&mut self, satellite: SatelliteId) -> &mut Peer {
+        self.by_satellite.entry(satellite).or_insert_with(|| {
+            self.added.push(satellite);
+            Peer::default()
+        })
+    }
+
+    /// Marks a peer as unreachable until it answers, and returns whether it became suspected.
+    pub(crate) fn mark_unreachable(&mut self, satellite: SatelliteId) -> bool {
+        let peer = self.get_or_add(satellite);
+        let was_suspected = peer.is_suspected();
+        peer.is_unreachable = true;
+        !was_suspected
+    }
+
+    /// Queues `notice` in place of any earlier notice about `group`.
+    pub(crate) fn post_notice(&mut self, to: SatelliteId, group: GroupId, notice: Notice) {
+        self.get_or_add(to).notices.insert(group, PendingNotice { notice, sent_since: None });
+    }
+
+    pub(crate) fn cancel_notice(&mut self, to: SatelliteId, group: GroupId) {
+        self.get_or_add(to).notices.remove(&group);
+    }
+
+    /// Returns the reachable peers that have left `election_timeout` of heartbeats unanswered.
+    pub(crate) fn list_timed_out(&self, config: &Config) -> Vec<SatelliteId> {
+        let has_timed_out = |peer: &Peer| {
+            peer.is_reachable()
+                && peer.unanswered_count * config.heartbeat_interval >= config.election_timeout
+        };
+        let timed_out = self.by_satellite.iter().filter(|(_, peer)| has_timed_out(peer));
+        timed_out.map(|(&satellite, _)| satellite).collect()
+    }
+
+    pub(crate) fn send_all_heartbeats(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+        self.added.clear();
+        for (&satellite, peer) in &mut self.by_satellite {
+            outbox.send(satellite, &peer.build_heartbeat(now));
+        }
+    }
+
+    pub(crate) fn send_first_heartbeats(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+        for satellite in self.added.drain(..) {
+            if let Some(peer) = self.by_satellite.get_mut(&satellite) {
+                outbox.send(satellite, &peer.build_heartbeat(now));
+            }
+        }
+    }
+
+    /// Removes the peers that were not in `used` at this call and the last, unless they have
+    /// notices to receive or are suspected. Returns the removed peers that were suspected.
+    pub(crate) fn remove_unused(
+        &mut self,
+        now: MonotonicTime,
+        used: &FxHashSet<SatelliteId>,
+        keeps_suspected: bool,
+    ) -> Vec<SatelliteId> {
+        let mut cleared = Vec::new();
+        self.by_satellite.retain(|&satellite, peer| {
+            if used.contains(&satellite) {
+                peer.unused_since = None;
+                return true;
+            }
+            let unused_duration = now - *peer.unused_since.get_or_insert(now);
+            let is_kept = unused_duration.is_zero()
+                || (peer.is_reachable() && !peer.notices.is_empty())
+                || (peer.is_suspected()
+                    && keeps_suspected
+                    && unused_duration < SUSPICION_RETENTION);
+            if !is_kept && peer.is_suspected() {
+                cleared.push(satellite);
+            }
+            is_kept
+        });
+        cleared
+    }
+}

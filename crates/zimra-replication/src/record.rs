@@ -1,0 +1,150 @@
+//! A group's records in the write-ahead log, and their replay.
+//!
+//! A replica on disk is its last complete checkpoint plus the entries written since that checkpoint
+//! began. Older records are discarded only after `CheckpointEnd`, and a crash keeps a prefix of the
+//! operations, so a crash at any point leaves either the old or the new checkpoint in force.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zimra_protocol::codec::{self, DecodeError};
+use zimra_protocol::{GroupId, StateMachine};
+
+use crate::log::{Entry, Log, Position, Term};
+use crate::message::CheckpointHeader;
+use crate::tombstones::History;
+
+const RECORD_VERSION: u8 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// The replica may have voted in this term. The candidate is not recorded, because a restarted
+    /// replica votes only in later terms.
+    Term(Term),
+    Entries {
+        previous: Position,
+        entries: Vec<Entry>,
+        commit_index: u64,
+    },
+    CheckpointBegin {
+        term: Term,
+        header: Box<CheckpointHeader>,
+    },
+    CheckpointChunk(Bytes),
+    CheckpointEnd {
+        size_bytes: u64,
+    },
+    Tombstone {
+        term: Term,
+        history: History,
+    },
+    /// Written only to test that the disk works.
+    Probe,
+}
+
+impl Record {
+    pub(crate) fn encode(&self) -> Bytes {
+        codec::encode(&(RECORD_VERSION, self))
+    }
+
+    fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
+        match payload {
+            [RECORD_VERSION, body @ ..] => codec::decode(body),
+            _ => Err(DecodeError(format!("record does not have version {RECORD_VERSION}"))),
+        }
+    }
+}
+
+/// A replica as found on disk.
+pub(crate) struct StoredReplica<M> {
+    /// The state at the start of `log`.
+    pub(crate) state: M,
+    pub(crate) log: Log,
+    pub(crate) commit_index: u64,
+    pub(crate) checkpoint_bytes: u64,
+}
+
+pub(crate) enum Stored<M> {
+    Replica(Box<StoredReplica<M>>),
+    Tombstone(History),
+}
+
+/// Returns the highest term in a group's `payloads`, and what they store. Damage has the effect of
+/// an old or empty disk, which the protocol tolerates.
+pub(crate) fn replay<M: StateMachine>(group: GroupId, payloads: Vec<Bytes>) -> (Term, Stored<M>) {
+    let report_damage = |error: &DecodeError| tracing::warn!(?group, %error, "damaged replica");
+    let mut records: Vec<Record> = payloads
+        .into_iter()
+        .map_while(|payload| Record::decode(&payload).inspect_err(report_damage).ok())
+        .collect();
+
+    let mut highest_term = 0;
+    let mut begin_index = None;
+    let mut base_index = None;
+    for (index, record) in records.iter().enumerate() {
+        match record {
+            Record::Term(term) => highest_term = highest_term.max(*term),
+            Record::CheckpointBegin { term, .. } => {
+                highest_term = highest_term.max(*term);
+                begin_index = Some(index);
+            }
+            Record::CheckpointEnd { .. } => base_index = begin_index.take().or(base_index),
+            Record::Tombstone { term, .. } => {
+                highest_term = highest_term.max(*term);
+                base_index = Some(index);
+            }
+            Record::Entries { .. } | Record::CheckpointChunk(_) | Record::Probe => {}
+        }
+    }
+
+    let mut records = records.drain(base_index.unwrap_or(records.len())..);
+    let stored = match records.next() {
+        Some(Record::CheckpointBegin { header, .. }) => load_replica(group, *header, records)
+            .inspect_err(report_damage)
+            .map_or(Stored::Tombstone(History::Unknown), Stored::Replica),
+        Some(Record::Tombstone { history, .. }) => Stored::Tombstone(history),
+        _ => Stored::Tombstone(History::Unknown),
+    };
+    (highest_term, stored)
+}
+
+/// Loads the `records` that follow the beginning of a complete checkpoint.
+fn load_replica<M: StateMachine>(
+    group: GroupId,
+    header: CheckpointHeader,
+    records: impl Iterator<Item = Record>,
+) -> Result<Box<StoredReplica<M>>, DecodeError> {
+    let mut replica = Box::new(StoredReplica {
+        state: M::new(group),
+        log: Log::new(header.position, header.membership),
+        commit_index: header.position.index,
+        checkpoint_bytes: 0,
+    });
+    // Chunks after the end belong to a later checkpoint, which is incomplete.
+    let mut has_ended = false;
+    for record in records {
+        match record {
+            Record::CheckpointChunk(chunk) if !has_ended => {
+                replica.state.load_chunk(&chunk)?;
+                replica.checkpoint_bytes += chunk.len() as u64;
+            }
+            Record::CheckpointEnd { size_bytes } if !has_ended => {
+                let loaded_bytes = replica.checkpoint_bytes;
+                if loaded_bytes != size_bytes {
+                    return Err(DecodeError(format!(
+                        "checkpoint has {loaded_bytes} bytes, expected {size_bytes}"
+                    )));
+                }
+                has_ended = true;
+            }
+            Record::Entries { previous, entries, commit_index }
+                if replica.log.contains(previous) =>
+            {
+                let last_index = previous.index + entries.len() as u64;
+                replica.log.merge(previous.index, entries);
+                replica.commit_index = replica.commit_index.max(commit_index.min(last_index));
+            }
+            _ => {}
+        }
+    }
+    Ok(replica)
+}

@@ -1,0 +1,81 @@
+//! Counts the responses of one round of an election.
+
+use zimra_protocol::SatelliteId;
+
+use crate::log::Term;
+use crate::membership::{Member, Membership};
+use crate::message::VoteResponse;
+use crate::tombstones::History;
+
+pub(super) enum Victory {
+    /// A quorum of voters granted.
+    Quorum,
+    /// Every voter's satellite granted. The membership names the replicas that did.
+    Recovery(Box<Membership>),
+}
+
+/// The latest response of each satellite, the candidate's own included.
+#[derive(Default)]
+pub(super) struct Ballot {
+    responses: Vec<(SatelliteId, VoteResponse)>,
+}
+
+impl Ballot {
+    pub(super) fn record(&mut self, from: SatelliteId, response: VoteResponse) {
+        self.responses.retain(|(satellite, _)| *satellite != from);
+        self.responses.push((from, response));
+    }
+
+    fn find_response(&self, from: SatelliteId) -> Option<&VoteResponse> {
+        self.responses
+            .iter()
+            .find(|(satellite, _)| *satellite == from)
+            .map(|(_, response)| response)
+    }
+
+    fn find_grant(&self, from: SatelliteId) -> Option<&VoteResponse> {
+        self.find_response(from).filter(|response| response.is_granted)
+    }
+
+    /// Returns the lowest term in which every responder can vote.
+    pub(super) fn get_min_term(&self) -> Term {
+        self.responses.iter().map(|(_, response)| response.min_term).max().unwrap_or(0)
+    }
+
+    pub(super) fn count(&self, membership: &Membership, candidate: Member) -> Option<Victory> {
+        // A single voter cannot tell whether its disk was rolled back to before the group grew.
+        if membership.has_single_voter() || !membership.contains_satellite(candidate.satellite) {
+            return None;
+        }
+        let has_granted = |voter: Member| {
+            self.find_grant(voter.satellite).is_some_and(|it| it.replica == Some(voter.replica))
+        };
+        if membership.contains(candidate) && membership.has_quorum(has_granted) {
+            return Some(Victory::Quorum);
+        }
+
+        let mut recovered = membership.clone();
+        for voter in recovered.voters.iter_mut().chain(&mut recovered.outgoing) {
+            voter.replica = self.find_grant(voter.satellite)?.replica.unwrap_or(voter.replica);
+        }
+        // Two satellites without a history may have held the only copies of an entry.
+        (self.list_unsupportive(membership).len() <= 1)
+            .then(|| Victory::Recovery(Box::new(recovered)))
+    }
+
+    /// Returns the satellites that have not granted, or know nothing of the group.
+    fn list_unsupportive(&self, membership: &Membership) -> Vec<SatelliteId> {
+        let mut satellites = membership.list_satellites().to_vec();
+        satellites.retain(|&satellite| {
+            self.find_grant(satellite).is_none_or(|grant| grant.history == History::Unknown)
+        });
+        satellites
+    }
+
+    /// Returns the satellites that have not responded or, if all have, those that prevent recovery.
+    pub(super) fn list_awaited(&self, membership: &Membership) -> Vec<SatelliteId> {
+        let mut silent = membership.list_satellites().to_vec();
+        silent.retain(|&satellite| self.find_response(satellite).is_none());
+        if silent.is_empty() { self.list_unsupportive(membership) } else { silent }
+    }
+}

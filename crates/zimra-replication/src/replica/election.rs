@@ -1,0 +1,313 @@
+//! Elections: ordinary, recovery and forced.
+//!
+//! A candidate asks the satellites of its newest membership, first for a pre-vote and then for a
+//! vote. Each response names the replica that gave it. The candidate wins in one of two ways:
+//!
+//! - **Quorum.** A majority of the voters themselves grant, as in Raft. Restarted replicas are not
+//!   voters, so no disk is trusted.
+//! - **Recovery.** Every satellite grants, through whichever replica or tombstone it has now. The
+//!   first committed entry that the candidate lacks would be on two of these satellites, and with
+//!   at most one bad disk one of them would refuse. A surviving leader or bound follower refuses
+//!   too, so no lease survives. The winner's first entry makes the responding replicas the voters.
+//!   Every surviving old voter is among them, so old and new quorums intersect.
+//!
+//! A forced recovery finds the newest reachable log and makes its replica the only voter.
+
+use std::time::Duration;
+
+use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
+
+use super::ballot::{Ballot, Victory};
+use super::{Replica, RoleState};
+use crate::context::Context;
+use crate::log::{Payload, Position, Term};
+use crate::membership::Membership;
+use crate::message::{GroupMessage, VoteKind, VoteRequest, VoteResponse};
+use crate::tombstones::History;
+
+/// The least delay before the second attempt. It doubles up to `MAX_RETRY_DOUBLING_COUNT` times.
+const RETRY_DELAY: Duration = Duration::from_millis(75);
+const MAX_RETRY_DOUBLING_COUNT: u32 = 3;
+
+/// How far a forced recovery raises the term, to pass any that unreachable replicas have used.
+const FORCED_TERM_INCREMENT: Term = 1000;
+
+pub(super) struct Election {
+    next_attempt_at: MonotonicTime,
+    attempt_count: u32,
+    /// Whether enough pre-votes start a vote. It is false while another candidate has priority.
+    is_campaigning: bool,
+    pre_votes: Ballot,
+    /// The votes for this replica in the current term, if it is a candidate in that term.
+    votes: Option<Ballot>,
+    /// The newest history in any response. Its satellites are asked too, so that a replica that
+    /// missed its retirement follows the group until it finds proof of it.
+    newest_history: History,
+    /// When a forced recovery takes effect, unless a replica objects first.
+    force_at: Option<MonotonicTime>,
+}
+
+impl Election {
+    pub(super) fn new(first_attempt_at: MonotonicTime) -> Box<Self> {
+        Box::new(Self {
+            next_attempt_at: first_attempt_at,
+            attempt_count: 0,
+            is_campaigning: false,
+            pre_votes: Ballot::default(),
+            votes: None,
+            newest_history: History::Unknown,
+            force_at: None,
+        })
+    }
+}
+
+impl<M: StateMachine> Replica<M> {
+    /// Returns the lowest term in which this replica may vote. Before a restart, its satellite may
+    /// have taken part in a transfer to the term after the one on its disk.
+    fn get_min_vote_term(&self) -> Term {
+        let boot_term = self.boot_term.filter(|_| !self.is_voter());
+        boot_term.map_or(0, |term| term + 2).max(self.term + 1)
+    }
+
+    /// Returns the position that a candidate's log must reach.
+    ///
+    /// A replica outside its own membership never campaigns, so it would block recovery for ever if
+    /// it insisted on its uncommitted entries. It need not: its commit position includes the joint
+    /// entry that removed it, and any later entry was committed by a majority of the other voters.
+    fn get_vote_threshold(&self) -> Position {
+        if self.is_on_voter_satellite() {
+            self.log.get_last()
+        } else {
+            self.get_history().get_position()
+        }
+    }
+
+    fn build_vote_response(&self, kind: VoteKind, is_granted: bool) -> VoteResponse {
+        VoteResponse {
+            kind,
+            is_granted,
+            replica: Some(self.member.replica),
+            min_term: self.get_min_vote_term(),
+            history: self.get_history(),
+        }
+    }
+
+    pub(super) fn list_awaited_satellites(&self) -> Vec<SatelliteId> {
+        match &self.role {
+            RoleState::Leaderless(election) if election.attempt_count > 0 => {
+                election.pre_votes.list_awaited(self.log.get_membership())
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn advance_election(&mut self, context: &mut Context<M>) -> Option<MonotonicTime> {
+        let may_campaign = self.is_on_voter_satellite();
+        let RoleState::Leaderless(election) = &mut self.role else { return None };
+        if election.force_at.is_some_and(|force_at| force_at <= context.now) {
+            let min_term = election.pre_votes.get_min_term();
+            self.become_single_voter(context, min_term);
+            return Some(context.now);
+        }
+        if !may_campaign && election.force_at.is_none() {
+            return None;
+        }
+        let is_due = election.next_attempt_at <= context.now;
+        if is_due {
+            let factor = 1 << election.attempt_count.min(MAX_RETRY_DOUBLING_COUNT);
+            election.next_attempt_at = context.draw_deadline(factor * RETRY_DELAY);
+            election.attempt_count = election.attempt_count.saturating_add(1);
+        }
+        let deadline = election.force_at.into_iter().chain([election.next_attempt_at]).min();
+        if is_due && !context.is_disk_stalled() {
+            self.request_pre_votes(context);
+        }
+        deadline
+    }
+
+    fn request_pre_votes(&mut self, context: &mut Context<M>) {
+        let own_response = self.build_vote_response(VoteKind::PreVote, true);
+        let RoleState::Leaderless(election) = &mut self.role else { return };
+        election.is_campaigning = true;
+        election.pre_votes.record(self.member.satellite, own_response);
+        let kind = if election.force_at.is_some() { VoteKind::Forced } else { VoteKind::PreVote };
+        let mut recipients = self.log.get_membership().list_satellites();
+        if let History::Committed { position, satellites } = &election.newest_history
+            && *position > self.commit
+        {
+            recipients.extend_from_slice(satellites);
+            recipients.sort_unstable();
+            recipients.dedup();
+        }
+        self.send_vote_requests(context, kind, &recipients);
+    }
+
+    /// Pre-votes wait for the disk too, so that they cannot overtake the votes of an earlier round.
+    fn send_vote_requests(&self, context: &mut Context<M>, kind: VoteKind, to: &[SatelliteId]) {
+        let request = VoteRequest {
+            kind,
+            last: self.log.get_last(),
+            is_voter: self.is_voter(),
+            resigned_term: self.resigned_term,
+        };
+        for &satellite in to.iter().filter(|&&satellite| satellite != self.member.satellite) {
+            self.send_after_sync(context, satellite, GroupMessage::VoteRequest(request));
+        }
+    }
+
+    pub(crate) fn handle_vote_request(
+        &mut self,
+        context: &mut Context<M>,
+        from: SatelliteId,
+        request: VoteRequest,
+    ) {
+        self.handle_resignation(context, request.resigned_term);
+        let is_granted = matches!(self.role, RoleState::Leaderless(_))
+            && match request.kind {
+                VoteKind::PreVote => self.decide_pre_vote(context, from, &request),
+                VoteKind::Forced => self.decide_forced_vote(context, from, &request),
+                VoteKind::Vote(term) => self.decide_vote(context, term, &request),
+            };
+        let response = self.build_vote_response(request.kind, is_granted);
+        self.send_after_sync(context, from, GroupMessage::VoteResponse(response));
+    }
+
+    fn decide_pre_vote(
+        &mut self,
+        context: &mut Context<M>,
+        from: SatelliteId,
+        request: &VoteRequest,
+    ) -> bool {
+        let is_granted = request.last >= self.get_vote_threshold();
+        let own_priority = (self.is_voter(), self.log.get_last(), self.member.satellite);
+        let RoleState::Leaderless(election) = &mut self.role else { return false };
+        if !is_granted && election.is_campaigning {
+            // The requester is free to vote now, even if it was not when this replica asked.
+            self.send_vote_requests(context, VoteKind::PreVote, &[from]);
+        } else if election.attempt_count <= 1
+            && (request.is_voter, request.last, from) > own_priority
+        {
+            // Followers lose their leader at the same moment. One of them yields, but only in the
+            // first attempt, in case the other cannot win.
+            election.is_campaigning = false;
+            election.next_attempt_at = context.draw_deadline(2 * RETRY_DELAY);
+            election.attempt_count = 2;
+        }
+        is_granted
+    }
+
+    fn decide_vote(&mut self, context: &mut Context<M>, term: Term, request: &VoteRequest) -> bool {
+        if term < self.get_min_vote_term() || request.last < self.get_vote_threshold() {
+            return false;
+        }
+        self.raise_term(context, term);
+        if let RoleState::Leaderless(election) = &mut self.role {
+            election.is_campaigning = false;
+            election.votes = None;
+            election.next_attempt_at = context.draw_deadline(context.config.election_timeout / 2);
+        }
+        true
+    }
+
+    pub(crate) fn handle_vote_response(
+        &mut self,
+        context: &mut Context<M>,
+        from: SatelliteId,
+        response: VoteResponse,
+    ) {
+        if !matches!(self.role, RoleState::Leaderless(_)) {
+            return;
+        }
+        if self.is_on_voter_satellite() {
+            self.remove_if_superseded(&response.history);
+        }
+        let (RoleState::Leaderless(election), None) = (&mut self.role, &self.removal) else {
+            return;
+        };
+        if response.history.get_position() > election.newest_history.get_position() {
+            election.newest_history = response.history.clone();
+        }
+        if response.kind == VoteKind::Forced && !response.is_granted {
+            election.force_at = None;
+        }
+
+        let membership = self.log.get_membership();
+        if !matches!(response.kind, VoteKind::Vote(_)) {
+            let may_proceed = election.is_campaigning && response.is_granted;
+            election.pre_votes.record(from, response);
+            if may_proceed && election.pre_votes.count(membership, self.member).is_some() {
+                let min_term = election.pre_votes.get_min_term();
+                self.request_votes(context, min_term);
+            }
+        } else if response.kind == VoteKind::Vote(self.term)
+            && response.is_granted
+            && let Some(votes) = &mut election.votes
+        {
+            votes.record(from, response);
+            let payload = match votes.count(membership, self.member) {
+                None => return,
+                Some(Victory::Quorum) => Payload::Empty,
+                Some(Victory::Recovery(membership)) => Payload::Membership(membership),
+            };
+            self.become_leader(context, Some(payload));
+        }
+    }
+
+    fn request_votes(&mut self, context: &mut Context<M>, min_term: Term) {
+        // A resigned leader may have named a successor for the next term in its lease hints.
+        let term = min_term.max(self.get_min_vote_term()).max(self.resigned_term + 2);
+        self.raise_term(context, term);
+        let kind = VoteKind::Vote(term);
+        let [pre_votes, votes] = [VoteKind::PreVote, kind].map(|kind| {
+            let mut ballot = Ballot::default();
+            ballot.record(self.member.satellite, self.build_vote_response(kind, true));
+            ballot
+        });
+        if let RoleState::Leaderless(election) = &mut self.role {
+            election.is_campaigning = false;
+            election.pre_votes = pre_votes;
+            election.votes = Some(votes);
+        }
+        self.send_vote_requests(context, kind, &self.log.get_membership().list_satellites());
+    }
+
+    /// Starts a forced recovery. It has no effect on a replica that has a leader or no state.
+    pub(crate) fn force_recovery(&mut self, context: &Context<M>) {
+        if let RoleState::Leaderless(election) = &mut self.role
+            && self.state.is_some()
+            && election.force_at.is_none()
+        {
+            election.force_at = Some(context.now + context.config.election_timeout);
+            election.next_attempt_at = context.now;
+            election.attempt_count = 0;
+            self.contacted_at = context.now;
+        }
+    }
+
+    /// The replica with the better log takes over the forced recovery.
+    fn decide_forced_vote(
+        &mut self,
+        context: &Context<M>,
+        from: SatelliteId,
+        request: &VoteRequest,
+    ) -> bool {
+        let is_granted = self.state.is_none()
+            || (request.last, from) > (self.log.get_last(), self.member.satellite);
+        if !is_granted {
+            self.force_recovery(context);
+        } else if let RoleState::Leaderless(election) = &mut self.role {
+            election.force_at = None;
+        }
+        is_granted
+    }
+
+    fn become_single_voter(&mut self, context: &mut Context<M>, min_term: Term) {
+        tracing::warn!(group = ?self.group, "forced recovery: acknowledged writes may be lost");
+        self.raise_term(context, min_term.max(self.term) + FORCED_TERM_INCREMENT);
+        let membership = Membership::from_single_voter(self.member);
+        let index = self.append_entry(Payload::Membership(Box::new(membership)));
+        self.commit_through(context, index);
+        self.stored_on.clear();
+        self.become_leader(context, None);
+    }
+}

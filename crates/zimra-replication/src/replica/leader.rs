@@ -1,0 +1,355 @@
+//! The leader: proposals, commitment and the read lease.
+//!
+//! A read is safe while a quorum of voters is bound by promises to this leader, because every
+//! election needs one of them, and once the leader has applied whatever an earlier leader may have
+//! revealed. Commitment depends on no clock.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
+
+use super::progress::{Progress, Source};
+use super::{PendingProposal, Replica, RoleState};
+use crate::context::Context;
+use crate::disk::Completion;
+use crate::log::{Entry, Payload, Position, Term};
+use crate::membership::Member;
+use crate::message::{AppendResponse, Notice};
+use crate::peers::{Peer, Peers};
+use crate::tombstones::History;
+use crate::{Defect, Event, Placement, ProposalId, ProposeError};
+
+/// The number of heartbeat intervals without a quorum after which a leader resigns.
+const QUORUM_GRACE_INTERVAL_COUNT: u32 = 3;
+
+pub(super) struct Leader {
+    /// One entry per satellite with a voter or a learner, other than this one.
+    pub(super) followers: Vec<Progress>,
+    pub(super) placement: Option<Placement>,
+    /// The index up to which the leader's own log is synced.
+    pub(super) synced_index: u64,
+    /// The index of the first entry of this term.
+    pub(super) term_start_index: u64,
+    /// Whether the lease came by transfer, together with the previous leader's commit index.
+    pub(super) is_by_transfer: bool,
+    quorum_lost_at: Option<MonotonicTime>,
+    /// Whether `Event::Readable` is owed: the lease is new, or a read was refused.
+    is_readable_awaited: Cell<bool>,
+}
+
+impl Leader {
+    pub(super) fn find_progress(&self, satellite: SatelliteId) -> Option<&Progress> {
+        self.followers.iter().find(|progress| progress.satellite == satellite)
+    }
+
+    pub(super) fn find_progress_mut(&mut self, satellite: SatelliteId) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|progress| progress.satellite == satellite)
+    }
+
+    fn find_voter_progress(&self, voter: Member) -> Option<&Progress> {
+        self.followers.iter().find(|progress| progress.get_member() == Some(voter))
+    }
+}
+
+impl<M: StateMachine> Replica<M> {
+    /// Takes the lease of the current term after an election. `first_payload` is `None` if the last
+    /// entry already belongs to the term.
+    pub(super) fn become_leader(
+        &mut self,
+        context: &mut Context<M>,
+        first_payload: Option<Payload>,
+    ) {
+        self.acquire_lease(context, false);
+        if let Some(payload) = first_payload {
+            self.append_entry(payload);
+        }
+    }
+
+    pub(super) fn acquire_lease(&mut self, context: &mut Context<M>, by_transfer: bool) {
+        self.cancel_installation(context);
+        let last = self.log.get_last();
+        let leader = Leader {
+            followers: Vec::new(),
+            placement: None,
+            synced_index: 0,
+            term_start_index: last.index + u64::from(last.term < self.term),
+            is_by_transfer: by_transfer,
+            quorum_lost_at: None,
+            is_readable_awaited: Cell::new(true),
+        };
+        self.set_role(context, RoleState::Leader(Box::new(leader)));
+        for satellite in self.log.get_membership().list_satellites() {
+            self.add_follower(context, satellite);
+        }
+        context.emit(Event::LeaseAcquired {
+            group: self.group,
+            lease_number: self.term,
+            by_transfer,
+        });
+    }
+
+    /// Ends the lease of `leader`, after the role has changed and before the term does.
+    pub(super) fn release_lease(&mut self, context: &mut Context<M>, leader: &Leader) {
+        let (group, term) = (self.group, self.term);
+        self.resigned_term = term;
+        self.write_entries(context);
+        for progress in &leader.followers {
+            context.peers.post_notice(progress.satellite, group, Notice::Resign { term });
+        }
+        let successor = match self.role {
+            RoleState::Transferring { successor, .. } => Some(successor),
+            _ => None,
+        };
+        context.emit(Event::LeaseReleased { group, lease_number: term, successor });
+        if successor.is_none() {
+            self.abandon_proposals(context, 0);
+        }
+    }
+
+    /// Removes this replica, and with it all others, of a creation attempt that lost.
+    pub(crate) fn dissolve(&mut self, context: &mut Context<M>) {
+        let mut satellites = self.log.get_membership().list_satellites();
+        satellites.extend(self.list_followers());
+        self.become_leaderless(context);
+        for satellite in satellites.into_iter().filter(|&other| other != self.member.satellite) {
+            let notice =
+                Notice::Retire { term: self.term, replica: None, history: History::Dissolved };
+            context.peers.post_notice(satellite, self.group, notice);
+        }
+        self.removal = Some(History::Dissolved);
+    }
+
+    /// Starts replicating to `satellite`, unless that is this one or a follower already.
+    pub(super) fn add_follower(&mut self, context: &mut Context<M>, satellite: SatelliteId) {
+        if let RoleState::Leader(leader) = &mut self.role
+            && satellite != self.member.satellite
+            && leader.find_progress(satellite).is_none()
+        {
+            context.peers.cancel_notice(satellite, self.group);
+            leader.followers.reserve_exact(1);
+            leader.followers.push(Progress::new(satellite, self.log.get_last().index));
+        }
+    }
+
+    /// Returns the satellites to which this replica, as the leader, replicates.
+    pub(crate) fn list_followers(&self) -> impl Iterator<Item = SatelliteId> {
+        let followers = match &self.role {
+            RoleState::Leader(leader) => leader.followers.as_slice(),
+            _ => &[],
+        };
+        followers.iter().map(|progress| progress.satellite)
+    }
+
+    pub(super) fn append_entry(&mut self, payload: Payload) -> u64 {
+        self.log.push(Entry { term: self.term, payload })
+    }
+
+    pub(crate) fn propose(
+        &mut self,
+        context: &mut Context<M>,
+        command: Bytes,
+    ) -> Result<ProposalId, ProposeError> {
+        if !self.is_leader() {
+            return Err(ProposeError::NotHolder);
+        }
+        if self.log.count_bytes_after(self.commit.index) >= context.config.max_uncommitted_bytes {
+            return Err(ProposeError::Overloaded);
+        }
+        let id = ProposalId(context.allocate_id());
+        let index = self.append_entry(Payload::Command(command));
+        let expires_at = context.now + context.config.proposal_timeout;
+        self.proposals.push_back(PendingProposal { id, index, expires_at });
+        Ok(id)
+    }
+
+    fn is_readable(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
+        let is_bound = |voter| {
+            voter == self.member
+                || leader.find_voter_progress(voter).is_some_and(|it| it.has_promise(peers, now))
+        };
+        (leader.is_by_transfer || self.commit.term == self.term)
+            && (self.log.get_membership().has_quorum(is_bound)
+                || Defect::ReadWithoutLease.is_enabled())
+    }
+
+    pub(crate) fn read_state(&self, peers: &Peers, now: MonotonicTime) -> Option<&M> {
+        let RoleState::Leader(leader) = &self.role else { return None };
+        if !self.is_readable(leader, peers, now) {
+            leader.is_readable_awaited.set(true);
+            return None;
+        }
+        self.state.as_ref()
+    }
+
+    pub(super) fn announce_if_readable(&self, context: &mut Context<M>) {
+        if let RoleState::Leader(leader) = &self.role
+            && leader.is_readable_awaited.get()
+            && self.is_readable(leader, &context.peers, context.now)
+        {
+            leader.is_readable_awaited.set(false);
+            context.emit(Event::Readable { group: self.group });
+        }
+    }
+
+    pub(crate) fn handle_append_response(
+        &mut self,
+        context: &mut Context<M>,
+        from: SatelliteId,
+        response: AppendResponse,
+    ) {
+        if let RoleState::Leader(leader) = &mut self.role
+            && response.term == self.term
+            && let Some(progress) = leader.find_progress_mut(from)
+        {
+            progress.handle_response(context, self.group, &self.log, response);
+            self.advance_commit(context);
+        }
+    }
+
+    pub(crate) fn handle_no_replica(
+        &mut self,
+        context: &mut Context<M>,
+        from: SatelliteId,
+        term: Term,
+    ) {
+        if let RoleState::Leader(leader) = &mut self.role
+            && term == self.term
+            && let Some(progress) = leader.find_progress_mut(from)
+            && progress.replica.is_some()
+        {
+            progress.reset(context, self.group, &self.log);
+        }
+    }
+
+    pub(crate) fn handle_stale_term(&mut self, context: &mut Context<M>, term: Term) {
+        if self.is_leader() && term > self.term {
+            self.become_leaderless(context);
+            self.raise_term(context, term);
+        }
+    }
+
+    pub(crate) fn handle_local_sync(&mut self, context: &mut Context<M>, last: Position) {
+        if let RoleState::Leader(leader) = &mut self.role
+            && last.term == self.term
+        {
+            leader.synced_index = last.index;
+            self.advance_commit(context);
+        }
+    }
+
+    fn advance_commit(&mut self, context: &mut Context<M>) {
+        let RoleState::Leader(leader) = &self.role else { return };
+        let membership = self.log.get_membership();
+        let index = membership.compute_quorum_index(|voter| {
+            if voter == self.member || Defect::AcknowledgeBeforeSecondSync.is_enabled() {
+                return leader.synced_index;
+            }
+            leader.find_voter_progress(voter).map_or(0, |progress| progress.match_index)
+        });
+        // Counting copies of an earlier term's entry is unsafe if a leader of a term in between
+        // could still overwrite it. A transfer leaves no term in between.
+        let may_count = index >= leader.term_start_index || leader.is_by_transfer;
+        if index <= self.commit.index || !may_count || membership.has_single_voter() {
+            return;
+        }
+        let own_copy = (leader.synced_index >= index).then_some(self.member.satellite);
+        let other_copies = leader.followers.iter().filter(|progress| progress.match_index >= index);
+        self.stored_on =
+            own_copy.into_iter().chain(other_copies.map(|it| it.satellite)).take(3).collect();
+        self.commit_through(context, index);
+    }
+
+    /// Starts the checkpoint stream that the follower on `to` is queued for.
+    pub(crate) fn start_stream(&mut self, context: &mut Context<M>, to: SatelliteId) {
+        if let RoleState::Leader(leader) = &mut self.role
+            && let Some(progress) = leader.find_progress_mut(to)
+            && let Some(receiver) = progress.begin_checkpoint(self.commit.index)
+            && let Some(checkpoint) = self.take_checkpoint()
+        {
+            let id = context.allocate_id();
+            context.checkpoint_sender.start_stream(
+                context.now,
+                id,
+                self.group,
+                receiver,
+                checkpoint,
+            );
+        }
+    }
+
+    pub(super) fn advance_leader(
+        &mut self,
+        context: &mut Context<M>,
+        is_heartbeat_due: bool,
+    ) -> Option<MonotonicTime> {
+        if self.must_resign(context) {
+            self.become_leaderless(context);
+        }
+        if !self.is_leader() {
+            return None;
+        }
+        let successor = self.converge_to_placement(context);
+        if self.write_entries(context) {
+            let (group, last) = (self.group, self.log.get_last());
+            let completion = Completion::AcknowledgeLocally { group, last };
+            context.disk.defer(self.storage.last_batch_number, completion);
+        }
+        let needs_timer = self.replicate(context, is_heartbeat_due);
+        if let Some(successor) = successor {
+            self.send_transfer(context, successor);
+        }
+        self.announce_if_readable(context);
+        needs_timer.then_some(context.next_heartbeat_at)
+    }
+
+    /// Sends what is due to each follower, and returns whether the next heartbeat has work.
+    fn replicate(&mut self, context: &mut Context<M>, is_heartbeat_due: bool) -> bool {
+        let RoleState::Leader(leader) = &self.role else { return false };
+        let unneeded_index = leader.followers.iter().map(Progress::get_unneeded_index).min();
+        self.compact_log(context, unneeded_index.unwrap_or(u64::MAX));
+
+        let commit = self.describe_commit();
+        let source = Source { group: self.group, term: self.term, log: &self.log, commit };
+        let RoleState::Leader(leader) = &mut self.role else { return false };
+        let mut needs_timer = leader.quorum_lost_at.is_some();
+        for progress in &mut leader.followers {
+            if is_heartbeat_due {
+                progress.handle_heartbeat_timer(context, &source);
+            }
+            progress.send_entries(context, &source);
+            needs_timer =
+                needs_timer || progress.needs_timer(&context.peers, &self.log, self.commit.index);
+        }
+        needs_timer
+    }
+
+    /// Returns whether the leader has lost its quorum, or has a stalled disk while the other voters
+    /// could do without it. Resigning releases followers that still receive its heartbeats.
+    fn must_resign(&mut self, context: &Context<M>) -> bool {
+        let RoleState::Leader(leader) = &mut self.role else { return false };
+        if Defect::AcceptOldLease.is_enabled() || Defect::ReadWithoutLease.is_enabled() {
+            return false;
+        }
+        let membership = self.log.get_membership();
+        let is_live_follower = |voter: Member| {
+            leader.find_progress(voter.satellite).is_some_and(|progress| {
+                progress.replica.is_none_or(|replica| replica == voter.replica)
+                    && context.peers.is_reachable(voter.satellite)
+            })
+        };
+        let is_healthy_follower = |voter: Member| {
+            is_live_follower(voter)
+                && context.peers.get(voter.satellite).is_some_and(Peer::is_responsive)
+        };
+        if context.is_disk_stalled() && membership.has_quorum(is_healthy_follower) {
+            return true;
+        }
+        if membership.has_quorum(|voter| voter == self.member || is_live_follower(voter)) {
+            leader.quorum_lost_at = None;
+            return false;
+        }
+        let lost_at = *leader.quorum_lost_at.get_or_insert(context.now);
+        context.now - lost_at >= QUORUM_GRACE_INTERVAL_COUNT * context.config.heartbeat_interval
+    }
+}

@@ -1,0 +1,380 @@
+//! One replica of one group: its state, and the transitions that all roles share.
+
+mod ballot;
+mod election;
+mod follower;
+mod install;
+mod leader;
+mod placement;
+mod progress;
+mod storage;
+mod transfer;
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
+
+use self::election::Election;
+use self::install::Installation;
+use self::leader::Leader;
+use self::storage::Storage;
+use crate::context::Context;
+use crate::log::{Log, Payload, Position, Term};
+use crate::membership::{Member, Membership, ReplicaId};
+use crate::message::{Commit, Sender};
+use crate::record::StoredReplica;
+use crate::tombstones::{History, Tombstone};
+use crate::{Defect, Event, GroupStatus, LeaseHint, ProposalId, Role};
+
+enum RoleState {
+    Leader(Box<Leader>),
+    /// Bound by the engine's promise to `leader`.
+    Follower {
+        leader: Sender,
+    },
+    /// Has sent a transfer, and is bound by the promise in it until `expires_at`.
+    Transferring {
+        successor: SatelliteId,
+        expires_at: MonotonicTime,
+    },
+    /// Bound by no promise. This is the only role that votes.
+    Leaderless(Box<Election>),
+}
+
+struct PendingProposal {
+    id: ProposalId,
+    index: u64,
+    expires_at: MonotonicTime,
+}
+
+pub(crate) struct Replica<M> {
+    group: GroupId,
+    member: Member,
+    /// The highest term seen. The replica votes only in later ones.
+    term: Term,
+    /// The term found on disk, if the replica was loaded from there.
+    boot_term: Option<Term>,
+    /// The highest term whose leader is known to have resigned.
+    resigned_term: Term,
+    role: RoleState,
+    /// When a leader last sent entries, or the replica last changed its role.
+    contacted_at: MonotonicTime,
+    log: Log,
+    /// The last committed entry. Entries are applied as soon as they are committed.
+    commit: Position,
+    /// The satellites known to have synced `commit`.
+    stored_on: SmallVec<[SatelliteId; 3]>,
+    /// `None` until the first checkpoint is installed.
+    state: Option<M>,
+    /// The history in the tombstone that this replica replaced. It applies while `state` is `None`.
+    previous_history: History,
+    installation: Option<Box<Installation<M>>>,
+    storage: Storage,
+    /// In ascending order of index. They outlive a planned transfer.
+    proposals: VecDeque<PendingProposal>,
+    fixed_satellites: Option<[SatelliteId; 3]>,
+    /// Set when the engine should replace this replica by a tombstone with this history.
+    removal: Option<History>,
+    /// The engine's timer for this replica.
+    pub(crate) deadline: Option<MonotonicTime>,
+    /// Whether the engine will advance this replica in the current turn.
+    pub(crate) is_dirty: bool,
+}
+
+impl<M: StateMachine> Replica<M> {
+    /// Returns a replica without state, which waits for a checkpoint.
+    pub(crate) fn from_tombstone(
+        context: &mut Context<M>,
+        group: GroupId,
+        tombstone: Tombstone,
+    ) -> Self {
+        let replica = ReplicaId(context.allocate_id());
+        Self {
+            group,
+            member: Member { satellite: context.satellite, replica },
+            term: tombstone.term,
+            boot_term: None,
+            resigned_term: 0,
+            role: RoleState::Leaderless(Election::new(context.now)),
+            contacted_at: context.now,
+            log: Log::new(Position::default(), Membership::default()),
+            commit: Position::default(),
+            stored_on: SmallVec::new(),
+            state: None,
+            previous_history: tombstone.history,
+            installation: None,
+            storage: Storage::default(),
+            proposals: VecDeque::new(),
+            fixed_satellites: None,
+            removal: None,
+            deadline: None,
+            is_dirty: false,
+        }
+    }
+
+    /// Returns a new member whose log is the one found on disk.
+    pub(crate) fn from_disk(
+        context: &mut Context<M>,
+        group: GroupId,
+        term: Term,
+        stored: StoredReplica<M>,
+    ) -> Self {
+        let mut replica = Self::from_tombstone(context, group, Tombstone::default());
+        replica.term = term;
+        replica.boot_term = Some(term);
+        replica.storage = Storage::from_disk(&stored);
+        replica.commit = stored.log.get_start();
+        replica.log = stored.log;
+        replica.state = Some(stored.state);
+        replica.commit_through(context, stored.commit_index);
+        replica.compact_log(context, 0);
+
+        let membership = replica.log.get_membership();
+        if membership.has_single_voter() && replica.log.get_last().term == 1 {
+            // The group committed nothing, or this disk was rolled back to the group's creation.
+            replica.removal = Some(History::Unknown);
+        }
+        if Defect::VoteFromOldDisk.is_enabled() {
+            replica.member = membership.find_voter(context.satellite).unwrap_or(replica.member);
+        }
+        replica
+    }
+
+    /// Returns the leader and only voter of a new group.
+    pub(crate) fn create_group(context: &mut Context<M>, group: GroupId) -> Self {
+        let mut replica = Self::from_tombstone(context, group, Tombstone::default());
+        replica.term = 1;
+        let membership = Membership::from_single_voter(replica.member);
+        replica.format(context, Position { term: 1, index: 1 }, membership);
+        replica.become_leader(context, None);
+        replica
+    }
+
+    /// Returns a replica of a fixed group as it would boot from the group's very first disk.
+    pub(crate) fn create_fixed(
+        context: &mut Context<M>,
+        group: GroupId,
+        satellites: [SatelliteId; 3],
+        term: Term,
+    ) -> Self {
+        let mut replica = Self::from_tombstone(context, group, Tombstone::default());
+        replica.term = term;
+        replica.boot_term = Some(term);
+        let voters =
+            satellites.map(|satellite| Member { satellite, replica: ReplicaId::PLACEHOLDER });
+        replica.format(context, Position::default(), Membership::from_voters(voters.into()));
+        replica
+    }
+
+    pub(crate) fn set_fixed_satellites(&mut self, satellites: [SatelliteId; 3]) {
+        self.fixed_satellites = Some(satellites);
+    }
+
+    pub(crate) fn get_state(&self) -> Option<&M> {
+        self.state.as_ref()
+    }
+
+    pub(crate) fn get_stored_on(&self) -> SmallVec<[SatelliteId; 3]> {
+        self.stored_on.clone()
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        matches!(self.role, RoleState::Leader(_))
+    }
+
+    pub(crate) fn is_following(&self, sender: Sender) -> bool {
+        matches!(self.role, RoleState::Follower { leader } if leader == sender)
+    }
+
+    pub(crate) fn is_removed(&self) -> bool {
+        self.removal.is_some()
+    }
+
+    fn is_voter(&self) -> bool {
+        self.log.get_membership().contains(self.member)
+    }
+
+    /// Returns whether this or an earlier replica on this satellite is a voter.
+    fn is_on_voter_satellite(&self) -> bool {
+        self.log.get_membership().contains_satellite(self.member.satellite)
+    }
+
+    pub(crate) fn get_lease(&self) -> LeaseHint {
+        let holder = match self.role {
+            RoleState::Leader(_) => Some(self.member.satellite),
+            RoleState::Follower { leader } => Some(leader.satellite),
+            RoleState::Transferring { successor, .. } => Some(successor),
+            RoleState::Leaderless(_) => None,
+        };
+        LeaseHint { lease_number: self.term, holder }
+    }
+
+    pub(crate) fn get_status(&self) -> GroupStatus {
+        let membership = self.log.get_membership();
+        let role = match self.role {
+            RoleState::Leader(_) => Role::Holder,
+            _ if self.state.is_none() => Role::Staging,
+            RoleState::Leaderless(_) if self.is_voter() => Role::Candidate,
+            RoleState::Leaderless(_) if self.boot_term.is_some() => Role::Booting,
+            _ if self.is_voter() => Role::Follower,
+            _ => Role::Learner,
+        };
+        let is_learner = |satellite: &SatelliteId| !membership.contains_satellite(*satellite);
+        GroupStatus {
+            role,
+            lease_number: self.term,
+            holder: self.get_lease().holder,
+            voters: membership.list_satellites().to_vec(),
+            learners: self.list_followers().filter(is_learner).collect(),
+            is_joint: membership.is_joint() || self.log.get_membership_position() > self.commit,
+            commit_index: self.commit.index,
+            checkpoint_bytes: self.storage.checkpoint_bytes,
+            waiting_for: self.list_awaited_satellites(),
+        }
+    }
+
+    fn get_history(&self) -> History {
+        if self.state.is_none() {
+            return self.previous_history.clone();
+        }
+        let satellites = self.log.get_membership_at(self.commit.index).list_satellites();
+        History::Committed { position: self.commit, satellites }
+    }
+
+    fn describe_commit(&self) -> Commit {
+        Commit {
+            position: self.commit,
+            stored_on: self.stored_on.clone(),
+            compacted_index: self.log.get_start().index,
+        }
+    }
+
+    /// Does the replica's pending work, and returns when it next needs to be advanced.
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context<M>,
+        is_heartbeat_due: bool,
+    ) -> Option<MonotonicTime> {
+        let now = context.now;
+        while let Some(proposal) = self.proposals.pop_front_if(|first| first.expires_at <= now) {
+            context.emit(Event::ProposalAbandoned { group: self.group, proposal: proposal.id });
+        }
+        // Each step may change the role for the steps after it.
+        let deadlines = [
+            self.advance_leader(context, is_heartbeat_due),
+            self.advance_transfer(context),
+            self.advance_election(context),
+            self.advance_installation(context),
+            self.remove_if_orphaned(context),
+            self.proposals.front().map(|proposal| proposal.expires_at),
+        ];
+        self.schedule_checkpoint(context);
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Removes a replica that is no voter and that no leader has claimed for `orphan_timeout`. Its
+    /// tombstone answers vote requests exactly as it would have.
+    fn remove_if_orphaned(&mut self, context: &Context<M>) -> Option<MonotonicTime> {
+        let is_leaderless = matches!(self.role, RoleState::Leaderless(_));
+        if self.state.is_some() && (!is_leaderless || self.is_on_voter_satellite()) {
+            return None;
+        }
+        // Only a forced recovery excludes a satellite of a fixed group, and only until it returns.
+        if self.fixed_satellites.is_some() {
+            return None;
+        }
+        let deadline = self.contacted_at + context.config.orphan_timeout;
+        if deadline <= context.now {
+            self.removal = Some(self.get_history());
+        }
+        Some(deadline)
+    }
+
+    /// Removes this replica if `history` shows that the group no longer counts on it: its satellite
+    /// is not among the committed voters, and nothing in its log is a later promotion.
+    fn remove_if_superseded(&mut self, history: &History) {
+        let is_superseded = match history {
+            History::Unknown => false,
+            History::Committed { position, satellites } => {
+                !satellites.contains(&self.member.satellite)
+                    && *position >= self.log.get_membership_position()
+                    && self.get_history().is_covered_by(*position)
+            }
+            History::Dissolved => true,
+        };
+        if is_superseded && self.fixed_satellites.is_none() {
+            self.removal = Some(history.clone());
+        }
+    }
+
+    /// Replaces this replica by a tombstone, in memory and on disk.
+    pub(crate) fn destroy(mut self, context: &mut Context<M>) {
+        self.abandon_proposals(context, 0);
+        self.cancel_installation(context);
+        let history = self.removal.take().unwrap_or_default();
+        let term = self.term.max(history.get_position().term);
+        let has_hint = term == self.term && history != History::Dissolved;
+        let holder = self.get_lease().holder.filter(|_| has_hint);
+        let tombstone = Tombstone { term, history, holder, created_at: context.now };
+        context.write_tombstone(self.group, tombstone);
+        if let Some(state) = self.state {
+            context.emit(Event::ReplicaRemoved { group: self.group, state });
+        }
+    }
+
+    /// Changes the role. A leader must do so before it adopts a later term.
+    fn set_role(&mut self, context: &mut Context<M>, role: RoleState) {
+        let previous_holder = self.get_lease().holder;
+        if let RoleState::Leader(leader) = std::mem::replace(&mut self.role, role) {
+            self.release_lease(context, &leader);
+        }
+        self.contacted_at = context.now;
+        if self.get_lease().holder != previous_holder {
+            context.emit(Event::HolderChanged { group: self.group });
+        }
+    }
+
+    pub(crate) fn become_leaderless(&mut self, context: &mut Context<M>) {
+        self.set_role(context, RoleState::Leaderless(Election::new(context.now)));
+    }
+
+    /// Commits and applies the entries up to `index`.
+    fn commit_through(&mut self, context: &mut Context<M>, index: u64) {
+        let (group, is_leader) = (self.group, self.is_leader());
+        let Some(state) = &mut self.state else { return };
+        while self.commit.index < index
+            && let Some(entry) = self.log.get_entry(self.commit.index + 1)
+        {
+            self.commit = Position { term: entry.term, index: self.commit.index + 1 };
+            match &entry.payload {
+                Payload::Command(command) => {
+                    let output = state.apply_command(command);
+                    let pending =
+                        self.proposals.pop_front_if(|first| first.index == self.commit.index);
+                    let proposal = pending.map(|pending| pending.id);
+                    if is_leader || proposal.is_some() {
+                        context.emit(Event::Applied { group, proposal, output });
+                    }
+                }
+                Payload::Membership(membership) if !membership.is_joint() => {
+                    context.emit(Event::MembershipChanged { group });
+                }
+                Payload::Membership(_) | Payload::Empty => {}
+            }
+        }
+    }
+
+    fn compact_log(&mut self, context: &Context<M>, unneeded_index: u64) {
+        let max_bytes = context.config.max_log_bytes.max(self.storage.checkpoint_bytes);
+        self.log.compact(self.commit.index, unneeded_index, max_bytes);
+    }
+
+    /// Abandons the proposals at `first_index` and later.
+    fn abandon_proposals(&mut self, context: &mut Context<M>, first_index: u64) {
+        let kept_count = self.proposals.partition_point(|proposal| proposal.index < first_index);
+        for proposal in self.proposals.drain(kept_count..) {
+            context.emit(Event::ProposalAbandoned { group: self.group, proposal: proposal.id });
+        }
+    }
+}

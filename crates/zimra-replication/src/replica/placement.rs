@@ -1,0 +1,174 @@
+//! Moves a group toward its placement, one safe step at a time.
+//!
+//! A step begins only when the previous membership, and an entry of the leader's own term, are
+//! committed. A voter leaves only by being replaced with a replica that has caught up, and the
+//! leader never replaces itself, so no step reduces the number of copies or delays a write.
+//! Learners have no effect on quorums, so they need no log entries: a transfer lists them, and
+//! after a failover the next placement finds them again.
+
+use smallvec::{SmallVec, smallvec};
+use zimra_protocol::{SatelliteId, StateMachine};
+
+use super::leader::Leader;
+use super::{Replica, RoleState};
+use crate::Placement;
+use crate::context::Context;
+use crate::log::Payload;
+use crate::membership::{Member, Membership, ReplicaId, Voters};
+use crate::message::Notice;
+
+impl<M: StateMachine> Replica<M> {
+    pub(crate) fn set_placement(&mut self, context: &mut Context<M>, mut placement: Placement) {
+        if let Some(satellites) = self.fixed_satellites {
+            placement.voters = satellites;
+            placement.learners.clear();
+        }
+        for &satellite in placement.voters.iter().chain(&placement.learners) {
+            self.add_follower(context, satellite);
+        }
+        if let RoleState::Leader(leader) = &mut self.role {
+            leader.placement = Some(placement);
+        }
+    }
+
+    /// Takes the next step. Returns the successor if that step is a transfer.
+    pub(super) fn converge_to_placement(&mut self, context: &mut Context<M>) -> Option<Member> {
+        for satellite in self.fixed_satellites.into_iter().flatten() {
+            self.add_follower(context, satellite);
+        }
+        let RoleState::Leader(leader) = &self.role else { return None };
+        if self.commit.term < self.term || self.commit < self.log.get_membership_position() {
+            return None;
+        }
+        let current = self.log.get_membership();
+        let next = if current.is_joint() {
+            Membership::from_voters(current.voters.clone())
+        } else if let Some(successor) = self.select_successor(context, leader) {
+            return Some(successor);
+        } else if let Some(voters) = self.select_voters(context, leader) {
+            Membership { voters, outgoing: current.voters.clone() }
+        } else {
+            self.retire_unnamed_followers(context);
+            return None;
+        };
+        self.append_entry(Payload::Membership(Box::new(next)));
+        None
+    }
+
+    fn find_caught_up(
+        &self,
+        context: &Context<M>,
+        leader: &Leader,
+        satellite: SatelliteId,
+    ) -> Option<Member> {
+        let progress = leader.find_progress(satellite)?;
+        progress.get_member().filter(|_| progress.is_caught_up(context, self.commit.index))
+    }
+
+    fn select_successor(&self, context: &Context<M>, leader: &Leader) -> Option<Member> {
+        let find_eligible = |satellite| {
+            let member = self.find_caught_up(context, leader, satellite)?;
+            self.log.get_membership().contains(member).then_some(member)
+        };
+        match (&leader.placement, self.fixed_satellites) {
+            (Some(placement), _) => find_eligible(placement.leader),
+            // A fixed group cannot leave a draining satellite, but its lease can.
+            (None, Some(satellites)) if !context.is_accepting_replicas => satellites
+                .into_iter()
+                .filter(|&satellite| !context.peers.is_suspected(satellite))
+                .find_map(find_eligible),
+            (None, _) => None,
+        }
+    }
+
+    /// Returns the satellites that should have voters, beginning with the intended leader.
+    fn list_target_satellites(&self, leader: &Leader) -> SmallVec<[SatelliteId; 3]> {
+        match (&leader.placement, self.fixed_satellites) {
+            (Some(placement), _) => {
+                let mut satellites = placement.voters;
+                satellites.sort_by_key(|&satellite| satellite != placement.leader);
+                satellites.into()
+            }
+            (None, Some(satellites)) => satellites.into(),
+            (None, None) => self.log.get_membership().iter().map(|voter| voter.satellite).collect(),
+        }
+    }
+
+    /// Returns the next set of voters, if a change is needed and possible now.
+    fn select_voters(&self, context: &Context<M>, leader: &Leader) -> Option<Voters> {
+        let targets = self.list_target_satellites(leader);
+        let current = self.log.get_membership();
+        if current.has_single_voter() {
+            return self.select_first_voters(context, leader, &targets);
+        }
+        let mut replicas = leader.followers.iter().filter_map(|progress| progress.get_member());
+        if replicas.all(|member| current.contains(member)) {
+            return None;
+        }
+
+        let mut voters = current.voters.clone();
+        for &satellite in &targets {
+            if voters.iter().all(|voter| voter.satellite != satellite)
+                && let Some(member) = self.find_caught_up(context, leader, satellite)
+            {
+                // If this leader is the only voter left to replace, the intended leader displaces
+                // another target, which returns after the transfer.
+                let may_displace_target =
+                    leader.placement.as_ref().is_some_and(|it| it.leader == satellite);
+                let replaced = voters
+                    .iter_mut()
+                    .filter(|voter| **voter != self.member)
+                    .filter(|voter| may_displace_target || !targets.contains(&voter.satellite))
+                    .min_by_key(|voter| {
+                        let replica = self.find_caught_up(context, leader, voter.satellite);
+                        (targets.contains(&voter.satellite), replica == Some(**voter))
+                    });
+                if let Some(replaced) = replaced {
+                    *replaced = member;
+                }
+            }
+        }
+        // A restarted satellite's new replica replaces its old one.
+        for voter in &mut voters {
+            *voter = self.find_caught_up(context, leader, voter.satellite).unwrap_or(*voter);
+        }
+        (voters != current.voters).then_some(voters)
+    }
+
+    /// Grows a group from one voter to three. One of them may be a placeholder for an unreachable
+    /// satellite, since a fixed group has no other satellite to choose.
+    fn select_first_voters(
+        &self,
+        context: &Context<M>,
+        leader: &Leader,
+        targets: &[SatelliteId],
+    ) -> Option<Voters> {
+        let mut voters: Voters = smallvec![self.member];
+        for &satellite in targets {
+            if voters.len() < 3 && voters.iter().all(|voter| voter.satellite != satellite) {
+                let placeholder = (!context.peers.is_reachable(satellite))
+                    .then_some(Member { satellite, replica: ReplicaId::PLACEHOLDER });
+                voters.push(self.find_caught_up(context, leader, satellite).or(placeholder)?);
+            }
+        }
+        let live_voters = voters.iter().filter(|voter| voter.replica != ReplicaId::PLACEHOLDER);
+        (voters.len() == 3 && live_voters.count() >= 2).then_some(voters)
+    }
+
+    fn retire_unnamed_followers(&mut self, context: &mut Context<M>) {
+        while let RoleState::Leader(leader) = &mut self.role
+            && let Some(placement) = &leader.placement
+            && let Some(index) = leader.followers.iter().position(|progress| {
+                !placement.voters.contains(&progress.satellite)
+                    && !placement.learners.contains(&progress.satellite)
+                    && !self.log.get_membership().contains_satellite(progress.satellite)
+            })
+        {
+            let progress = leader.followers.remove(index);
+            let history = self.get_history();
+            let notice = Notice::Retire { term: self.term, replica: progress.replica, history };
+            context.peers.post_notice(progress.satellite, self.group, notice);
+            context.checkpoint_sender.cancel_stream(self.group, progress.satellite);
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! A leader's replication to one satellite.
+//!
+//! Messages are addressed to the satellite, and each response names the replica that gave it. What
+//! a replica has acknowledged counts only for the voter with that replica's id.
+
+use std::time::Duration;
+
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
+
+use crate::context::Context;
+use crate::log::{Log, Position, Term};
+use crate::membership::{Member, ReplicaId};
+use crate::message::{Append, AppendResponse, Commit, Epoch, GroupMessage, Notice, Rejection};
+use crate::peers::Peers;
+
+/// The size of the unacknowledged entries at which sending stops.
+const WINDOW_BYTES: u64 = 2 << 20;
+
+/// The interval between probes of a replica that is waiting for a checkpoint.
+const STAGING_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Replicating,
+    /// Waiting for a free checkpoint stream.
+    Queued,
+    /// Receiving the checkpoint at `index`, from this leader or an earlier one.
+    Installing {
+        index: u64,
+    },
+}
+
+/// The leader's state, as far as replication to one satellite needs it.
+pub(super) struct Source<'a> {
+    pub(super) group: GroupId,
+    pub(super) term: Term,
+    pub(super) log: &'a Log,
+    pub(super) commit: Commit,
+}
+
+pub(super) struct Progress {
+    pub(super) satellite: SatelliteId,
+    /// The replica that last answered.
+    pub(super) replica: Option<ReplicaId>,
+    /// The index up to which `replica` has synced the leader's log.
+    pub(super) match_index: u64,
+    pub(super) sent_index: u64,
+    mode: Mode,
+    round: u32,
+    /// The epoch of the promise under which `replica` follows this leader.
+    epoch: Option<Epoch>,
+    /// The end of the promise in the transfer, if `replica` was the previous leader.
+    transfer_promise_expires_at: MonotonicTime,
+    /// The previous leader has proposals up to this index, and needs to learn their commit at once.
+    awaited_commit_index: Option<u64>,
+    announced_commit_index: u64,
+    /// When the current wait for a response began. `None` makes the next probe immediate.
+    waiting_since: Option<MonotonicTime>,
+    /// The leader's last index at some time, until `replica` acknowledges it.
+    lag_sample: Option<(u64, MonotonicTime)>,
+    /// How long the previous `lag_sample` took.
+    lag: Duration,
+}
+
+impl Progress {
+    /// Returns the progress of a satellite that is presumed to have the log up to `sent_index`.
+    pub(super) fn new(satellite: SatelliteId, sent_index: u64) -> Self {
+        Self {
+            satellite,
+            replica: None,
+            match_index: 0,
+            sent_index,
+            mode: Mode::Replicating,
+            round: 0,
+            epoch: None,
+            transfer_promise_expires_at: MonotonicTime(0),
+            awaited_commit_index: None,
+            announced_commit_index: 0,
+            waiting_since: None,
+            lag_sample: None,
+            lag: Duration::MAX,
+        }
+    }
+
+    /// Records what a transfer says about its sender, whose log ends at `sent_index`.
+    pub(super) fn set_predecessor(
+        &mut self,
+        replica: ReplicaId,
+        synced_index: u64,
+        promise_expires_at: MonotonicTime,
+    ) {
+        self.replica = Some(replica);
+        self.match_index = synced_index.min(self.sent_index);
+        self.transfer_promise_expires_at = promise_expires_at;
+        self.awaited_commit_index = Some(self.sent_index);
+    }
+
+    pub(super) fn get_member(&self) -> Option<Member> {
+        self.replica.map(|replica| Member { satellite: self.satellite, replica })
+    }
+
+    pub(super) fn has_promise(&self, peers: &Peers, now: MonotonicTime) -> bool {
+        now < self.transfer_promise_expires_at
+            || peers.get(self.satellite).is_some_and(|peer| peer.has_promise(now, self.epoch))
+    }
+
+    /// Returns the index up to which this satellite needs no entries.
+    pub(super) fn get_unneeded_index(&self) -> u64 {
+        match self.mode {
+            Mode::Replicating => self.match_index,
+            Mode::Queued => u64::MAX,
+            Mode::Installing { index } => index,
+        }
+    }
+
+    /// Returns whether the replica could vote or lead without delaying writes or reads. Under load
+    /// a distant replica never reaches the commit index, so a steady short lag also qualifies.
+    pub(super) fn is_caught_up<M: StateMachine>(
+        &self,
+        context: &Context<M>,
+        commit_index: u64,
+    ) -> bool {
+        let Some(peer) = context.peers.get(self.satellite) else { return false };
+        let current_lag = self.lag_sample.map_or(Duration::ZERO, |(_, since)| context.now - since);
+        let max_lag = peer.get_round_trip() + context.config.max_replication_lag;
+        self.mode == Mode::Replicating
+            && peer.is_responsive()
+            && peer.has_promise(context.now, self.epoch)
+            && (self.match_index >= commit_index || self.lag.max(current_lag) <= max_lag)
+    }
+
+    /// Forgets the replica, because the satellite now has another one or none.
+    pub(super) fn reset<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        group: GroupId,
+        log: &Log,
+    ) {
+        context.checkpoint_sender.cancel_stream(group, self.satellite);
+        *self = Self { round: self.round, ..Self::new(self.satellite, log.get_last().index) };
+    }
+
+    pub(super) fn handle_response<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        group: GroupId,
+        log: &Log,
+        response: AppendResponse,
+    ) {
+        if self.replica.is_some_and(|replica| replica != response.replica) {
+            self.reset(context, group, log);
+        }
+        self.replica = Some(response.replica);
+        self.epoch = Some(response.epoch);
+        match response.outcome {
+            Ok(last) if log.contains(last) => self.handle_acknowledgement(context.now, log, last),
+            Err(rejection) if rejection.round == self.round => {
+                self.handle_rejection(context, group, log, &rejection);
+            }
+            Ok(_) | Err(_) => {}
+        }
+    }
+
+    fn handle_acknowledgement(&mut self, now: MonotonicTime, log: &Log, last: Position) {
+        if self.mode != Mode::Replicating {
+            self.rewind(last.index);
+        }
+        if last.index > self.match_index {
+            self.match_index = last.index;
+            self.sent_index = self.sent_index.max(last.index);
+            self.waiting_since = Some(now);
+        }
+        if let Some((_, since)) = self.lag_sample.take_if(|(index, _)| *index <= last.index) {
+            self.lag = now - since;
+            let last_index = log.get_last().index;
+            self.lag_sample = (self.match_index < last_index).then_some((last_index, now));
+        }
+    }
+
+    fn rewind(&mut self, sent_index: u64) {
+        self.mode = Mode::Replicating;
+        self.round = self.round.wrapping_add(1);
+        self.sent_index = sent_index.max(self.match_index);
+        self.announced_commit_index = 0;
+        self.waiting_since = None;
+    }
+
+    fn handle_rejection<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        group: GroupId,
+        log: &Log,
+        rejection: &Rejection,
+    ) {
+        let start_index = log.get_start().index;
+        if let Some(positions @ [last, _]) = rejection.positions {
+            if let Some(common) = positions.into_iter().find(|&position| log.contains(position)) {
+                return self.rewind(common.index);
+            }
+            // The logs may still agree at an entry between the two positions.
+            if self.mode == Mode::Replicating
+                && last.index.min(rejection.previous_index) > start_index
+            {
+                return self.rewind(start_index);
+            }
+        }
+        let has_stream = context.checkpoint_sender.has_stream(group, self.satellite);
+        match (self.mode, rejection.installing) {
+            (Mode::Installing { index }, _) if has_stream && index >= start_index => {}
+            (_, Some(position)) if log.contains(position) => {
+                self.mode = Mode::Installing { index: position.index };
+            }
+            (Mode::Queued, _) => {}
+            _ => {
+                self.mode = Mode::Queued;
+                context.checkpoint_sender.cancel_stream(group, self.satellite);
+                context.checkpoint_sender.enqueue(group, self.satellite);
+            }
+        }
+    }
+
+    /// Returns the receiver of a checkpoint at `index`, if the satellite still waits for one.
+    pub(super) fn begin_checkpoint(&mut self, index: u64) -> Option<Member> {
+        let receiver = self.get_member().filter(|_| self.mode == Mode::Queued)?;
+        self.mode = Mode::Installing { index };
+        Some(receiver)
+    }
+
+    /// Sends the new entries that the window allows, and any message that must not wait.
+    pub(super) fn send_entries<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        source: &Source<'_>,
+    ) {
+        let log = source.log;
+        let last_index = log.get_last().index;
+        // If entries were compacted before they were sent, the rejection leads to a checkpoint.
+        self.sent_index = self.sent_index.max(log.get_start().index);
+        while self.mode == Mode::Replicating
+            && self.sent_index < last_index
+            && log.count_bytes_after(self.match_index) - log.count_bytes_after(self.sent_index)
+                < WINDOW_BYTES
+            && context.peers.is_reachable(self.satellite)
+        {
+            if self.match_index == self.sent_index {
+                self.waiting_since = Some(context.now);
+            }
+            self.lag_sample.get_or_insert((last_index, context.now));
+            self.send_append(context, source, true);
+            // Only entries are retransmitted until acknowledged, so only they announce reliably.
+            self.announced_commit_index = source.commit.position.index.min(self.sent_index);
+        }
+        let commit_index = source.commit.position.index;
+        if self.waiting_since.is_none()
+            || self.awaited_commit_index.is_some_and(|index| index <= commit_index)
+        {
+            self.send_append(context, source, false);
+        }
+    }
+
+    fn send_append<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        source: &Source<'_>,
+        includes_entries: bool,
+    ) {
+        let Some(previous) = source.log.get_position(self.sent_index) else { return };
+        let entries =
+            if includes_entries { source.log.copy_batch_after(previous.index) } else { Vec::new() };
+        self.sent_index += entries.len() as u64;
+        self.waiting_since.get_or_insert(context.now);
+        self.awaited_commit_index.take_if(|index| *index <= source.commit.position.index);
+        let append = Append {
+            term: source.term,
+            round: self.round,
+            may_create: self.replica.is_none(),
+            previous,
+            entries,
+            commit: source.commit.clone(),
+        };
+        context.outbox.send_to_group(self.satellite, source.group, GroupMessage::Append(append));
+    }
+
+    /// Returns whether the replica has acknowledged the whole log under its current promise.
+    fn is_confirmed(&self, peers: &Peers, log: &Log) -> bool {
+        self.match_index == log.get_last().index
+            && self.mode == Mode::Replicating
+            && peers.get(self.satellite).is_some_and(|peer| peer.has_epoch(self.epoch))
+    }
+
+    /// Returns whether `handle_heartbeat_timer` has work. A peer that returns wakes its groups.
+    pub(super) fn needs_timer(&self, peers: &Peers, log: &Log, commit_index: u64) -> bool {
+        (self.announced_commit_index < commit_index || !self.is_confirmed(peers, log))
+            && peers.is_reachable(self.satellite)
+    }
+
+    /// Announces the commit index, and probes a replica whose response is overdue. The probe
+    /// carries no entries: its rejection says which ones to retransmit.
+    pub(super) fn handle_heartbeat_timer<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        source: &Source<'_>,
+    ) {
+        let commit_index = source.commit.position.index;
+        if self.announced_commit_index < commit_index && commit_index <= self.match_index {
+            self.announced_commit_index = commit_index;
+            let notice = Notice::Commit(source.commit.clone());
+            context.peers.post_notice(self.satellite, source.group, notice);
+        }
+        let peer = context.peers.get_or_add(self.satellite);
+        let timeout = match self.mode {
+            Mode::Replicating => peer.get_round_trip() + context.config.max_replication_lag,
+            Mode::Queued | Mode::Installing { .. } => STAGING_PROBE_INTERVAL,
+        };
+        if peer.is_reachable()
+            && self.waiting_since.is_some_and(|since| context.now - since >= timeout)
+            && !self.is_confirmed(&context.peers, source.log)
+        {
+            self.waiting_since = None;
+        }
+    }
+}
