@@ -22,6 +22,13 @@ pub(crate) fn append_frame(
     Ok(())
 }
 
+/// Appends a frame whose content is `header` followed by `data`.
+pub(crate) fn append_raw_frame(buffer: &mut Vec<u8>, header: &[u8], data: &[u8]) {
+    buffer.extend(((header.len() + data.len()) as u32).to_le_bytes());
+    buffer.extend(header);
+    buffer.extend(data);
+}
+
 /// Removes the first frame from `input` and returns its content, or `None` if it is incomplete.
 pub(crate) fn take_frame<'a>(
     input: &mut &'a [u8],
@@ -35,7 +42,7 @@ pub(crate) fn take_frame<'a>(
     Ok(Some(content))
 }
 
-fn check_length(length_bytes: usize, limit_bytes: usize) -> Result<(), TransportError> {
+pub(crate) fn check_length(length_bytes: usize, limit_bytes: usize) -> Result<(), TransportError> {
     if length_bytes > limit_bytes {
         return Err(TransportError::FrameTooLarge { length_bytes, limit_bytes });
     }

@@ -35,6 +35,11 @@ impl Service {
             Self::Admin => *b"ZMA\0",
         }
     }
+
+    pub(crate) fn from_preamble(preamble: Preamble, worker_count: u8) -> Option<Self> {
+        let mut services = (0..worker_count).map(Self::Worker).chain([Self::Admin]);
+        services.find(|service| service.to_preamble() == preamble)
+    }
 }
 
 /// The first frame from the connector.
@@ -69,4 +74,7 @@ pub enum Refusal {
     /// The satellite is below the terminal's horizon. Only an emulated cluster checks this.
     #[error("the satellite is not visible from the terminal's location")]
     NotVisible,
+    /// The satellite keeps its remaining file descriptors for other satellites and its disk.
+    #[error("the satellite has too many connections")]
+    TooManyConnections,
 }

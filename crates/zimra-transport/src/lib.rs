@@ -1,17 +1,29 @@
-//! Authenticated, framed connections to and between satellites.
+//! Authenticated, framed connections to and between satellites, and the emulation of their links.
 //!
 //! - A [`Credential`] proves a [`Role`] in one cluster. [`generate_credentials`] creates them.
 //! - On the ground, a [`Connector`] opens tokio connections, each a [`FrameSender`] and a
 //!   [`FrameReceiver`].
+//! - A satellite has one [`Network`]. Its [`Listener`] accepts sockets, and each of its threads
+//!   drives its own connections through a non-blocking [`Endpoint`].
 
+mod clock;
 mod credential;
+mod emulation;
 mod error;
 mod frame;
 mod ground;
 mod handshake;
+mod satellite;
 mod tls;
 
+pub use clock::read_clocks;
 pub use credential::{Credential, CredentialError, Role, generate_credentials};
+pub use emulation::NetworkFault;
 pub use error::TransportError;
 pub use ground::{Connector, FrameReceiver, FrameSender};
 pub use handshake::{Refusal, Service};
+pub use mio::Waker;
+pub use satellite::{AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network};
+
+/// The number of variants of `zimra_protocol::Priority`.
+const PRIORITY_COUNT: usize = zimra_protocol::Priority::Bulk as usize + 1;

@@ -1,0 +1,171 @@
+//! [`Connection`]: one stream, and the meaning of its frames in each state.
+
+use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use zimra_protocol::admin::AdminFrame;
+use zimra_protocol::api::ClientFrame;
+use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
+use zimra_protocol::{MonotonicTime, SatelliteId, Timestamp, codec};
+
+use super::Network;
+use super::admission::check_hello;
+use super::fragment::{MAX_FRAGMENT_BYTES, PeerFrame, Reassembler};
+use super::stream::Stream;
+use crate::frame::{append_frame, take_frame};
+use crate::handshake::{Hello, HelloReply, MAX_HELLO_BYTES, Origin};
+use crate::{Role, Service, TransportError};
+
+/// A connection of one endpoint. Ids are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+pub(super) enum State {
+    /// Accepted from this address, and waiting for its hello.
+    Accepting(IpAddr),
+    /// Waiting for this satellite's reply to the hello.
+    Connecting(SatelliteId),
+    Peer(SatelliteId, Reassembler),
+    Terminal,
+    Admin,
+}
+
+/// What a connection's input amounts to.
+pub(super) enum Received {
+    PeerConnected(SatelliteId),
+    /// An emulated ground link lasts for `lifetime`.
+    TerminalConnected {
+        terminal: u64,
+        lifetime: Option<Duration>,
+    },
+    AdminConnected,
+    PeerFrame(PeerFrame),
+    TerminalFrame(ClientFrame),
+    AdminFrame(AdminFrame),
+}
+
+pub(super) struct Connection {
+    pub(super) stream: Stream,
+    pub(super) state: State,
+    /// The end of the handshake timeout, of the ground link, or of a peer's idle interval.
+    pub(super) deadline: Option<MonotonicTime>,
+    pub(super) is_queued_for_read: bool,
+    pub(super) is_queued_for_write: bool,
+    /// Whether the socket took no more output, and has not reported being writable since.
+    pub(super) is_write_blocked: bool,
+    /// Whether the socket reported its end, which only a read after the last data returns.
+    pub(super) is_hung_up: bool,
+    /// The consecutive idle intervals in which a peer's connection was not used.
+    pub(super) idle_interval_count: u8,
+}
+
+impl Connection {
+    pub(super) fn new(stream: Stream, state: State) -> Self {
+        Self {
+            stream,
+            state,
+            deadline: None,
+            is_queued_for_read: false,
+            is_queued_for_write: false,
+            is_write_blocked: false,
+            is_hung_up: false,
+            idle_interval_count: 0,
+        }
+    }
+
+    /// Returns the satellite at the remote end, if it is known to be one.
+    pub(super) fn get_peer(&self) -> Option<SatelliteId> {
+        match self.state {
+            State::Connecting(peer) | State::Peer(peer, _) => Some(peer),
+            State::Accepting(_) | State::Terminal | State::Admin => None,
+        }
+    }
+
+    /// Adds this connection's `id` to `writable`, unless it is there or its socket is full.
+    pub(super) fn queue_for_write(
+        &mut self,
+        id: ConnectionId,
+        writable: &mut VecDeque<ConnectionId>,
+    ) {
+        if !self.is_write_blocked && !std::mem::replace(&mut self.is_queued_for_write, true) {
+            writable.push_back(id);
+        }
+    }
+
+    /// Decodes all complete frames of the stream's input into `received`.
+    pub(super) fn decode_input(
+        &mut self,
+        network: &Network,
+        service: Service,
+        time: Timestamp,
+        received: &mut Vec<Received>,
+    ) -> Result<(), TransportError> {
+        let mut decoded_bytes = 0;
+        loop {
+            let mut input = &self.stream.input[decoded_bytes..];
+            let Some(frame) = take_frame(&mut input, self.get_frame_limit_bytes())? else { break };
+            decoded_bytes = self.stream.input.len() - input.len();
+            match &mut self.state {
+                State::Terminal => received.push(Received::TerminalFrame(codec::decode(frame)?)),
+                State::Admin => received.push(Received::AdminFrame(codec::decode(frame)?)),
+                State::Peer(peer, reassembler) => {
+                    received
+                        .extend(reassembler.add_fragment(*peer, frame)?.map(Received::PeerFrame));
+                }
+                &mut State::Connecting(peer) => {
+                    codec::decode::<HelloReply>(frame)??;
+                    self.state = State::Peer(peer, Reassembler::default());
+                    received.push(Received::PeerConnected(peer));
+                }
+                &mut State::Accepting(address) => {
+                    let hello = codec::decode(frame)?;
+                    received.push(self.answer_hello(network, service, time, address, hello)?);
+                }
+            }
+        }
+        self.stream.consume_input(decoded_bytes);
+        Ok(())
+    }
+
+    fn get_frame_limit_bytes(&self) -> usize {
+        match self.state {
+            State::Accepting(_) | State::Connecting(_) => MAX_HELLO_BYTES,
+            State::Peer(..) => MAX_FRAGMENT_BYTES,
+            State::Terminal => MAX_REQUEST_BYTES,
+            State::Admin => MAX_FRAME_BYTES,
+        }
+    }
+
+    fn answer_hello(
+        &mut self,
+        network: &Network,
+        service: Service,
+        time: Timestamp,
+        remote_address: IpAddr,
+        hello: Hello,
+    ) -> Result<Received, TransportError> {
+        let certificate = self.stream.get_remote_certificate()?;
+        let role = Role::from_certificate(certificate).ok_or(TransportError::OtherCluster)?;
+        let mut hasher = DefaultHasher::new();
+        (certificate.as_ref(), remote_address).hash(&mut hasher);
+
+        let result = check_hello(network, service, &self.stream.socket, role, hello, time);
+        let reply: HelloReply = result.map(drop);
+        append_frame(&mut self.stream.output, &reply, MAX_HELLO_BYTES)?;
+        let lifetime = result?;
+        let received;
+        (self.state, received) = match hello.origin {
+            Origin::Satellite(peer) => {
+                (State::Peer(peer, Reassembler::default()), Received::PeerConnected(peer))
+            }
+            Origin::Terminal(_) => (
+                State::Terminal,
+                Received::TerminalConnected { terminal: hasher.finish(), lifetime },
+            ),
+            Origin::Admin => (State::Admin, Received::AdminConnected),
+        };
+        Ok(received)
+    }
+}

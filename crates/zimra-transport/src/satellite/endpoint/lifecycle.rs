@@ -1,0 +1,191 @@
+//! Opening connections, their timeouts, and closing them.
+//!
+//! An idle connection between satellites closes without losing a frame: one side announces that it
+//! has finished sending and keeps reading, and the other closes when it reads that.
+
+use std::time::Duration;
+
+use zimra_protocol::SatelliteId;
+
+use super::{Endpoint, Event};
+use crate::TransportError;
+use crate::frame::append_frame;
+use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES, Origin};
+use crate::satellite::connection::{Connection, State};
+use crate::satellite::peer::PeerState;
+use crate::satellite::stream::Stream;
+use crate::satellite::{AcceptedSocket, ConnectionId};
+
+const IDLE_INTERVAL: Duration = Duration::from_secs(30);
+/// A connection to a peer is finished at the end of this many intervals since its last use.
+const MAX_IDLE_INTERVAL_COUNT: u8 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Timer {
+    Connection(ConnectionId),
+    Backoff(SatelliteId),
+}
+
+impl Endpoint {
+    /// Starts the handshake of a socket that the listener accepted for this endpoint's service.
+    pub fn adopt_socket(&mut self, AcceptedSocket { socket, remote_address }: AcceptedSocket) {
+        let result = Stream::accept(socket, &self.network.tls)
+            .and_then(|stream| self.add_connection(stream, State::Accepting(remote_address)));
+        if let Err(error) = result {
+            tracing::warn!(%remote_address, %error, "cannot serve a connection");
+        }
+    }
+
+    /// Connects to `satellite` ahead of need, or keeps its connection from closing as idle.
+    pub fn prepare_connection(&mut self, satellite: SatelliteId) {
+        if !self.network.is_peer(satellite) {
+            return;
+        }
+        match self.peers.entry(satellite).or_default().state {
+            PeerState::Connected(id) => {
+                let Some(connection) = self.connections.get_mut(&id) else { return };
+                connection.idle_interval_count = 0;
+                connection.queue_for_write(id, &mut self.writable);
+            }
+            PeerState::Disconnected => match self.connect_peer(satellite) {
+                Ok(id) => {
+                    self.peers.entry(satellite).or_default().state = PeerState::Connecting(id)
+                }
+                Err(error) => {
+                    tracing::debug!(peer = %satellite, %error, "cannot connect");
+                    self.start_backoff(satellite);
+                }
+            },
+            PeerState::Backoff | PeerState::Connecting(_) => {}
+        }
+    }
+
+    fn connect_peer(&mut self, satellite: SatelliteId) -> Result<ConnectionId, TransportError> {
+        let socket = self.network.connect_socket(satellite)?;
+        let mut stream = Stream::connect(socket, &self.network.tls, self.service)?;
+        let origin = Origin::Satellite(self.network.satellite);
+        let hello = Hello { satellite, service: self.service, origin };
+        append_frame(&mut stream.output, &hello, MAX_HELLO_BYTES)?;
+        self.add_connection(stream, State::Connecting(satellite))
+    }
+
+    fn add_connection(
+        &mut self,
+        stream: Stream,
+        state: State,
+    ) -> Result<ConnectionId, TransportError> {
+        self.metrics.opened_connection_count += 1;
+        let id = ConnectionId(self.metrics.opened_connection_count);
+        let mut connection = Box::new(Connection::new(stream, state));
+        self.poller.register_socket(&mut connection.stream.socket, id)?;
+        connection.queue_for_write(id, &mut self.writable);
+        self.connections.insert(id, connection);
+        self.set_timeout(id, Some(HANDSHAKE_TIMEOUT));
+        Ok(id)
+    }
+
+    pub(super) fn handle_peer_connected(&mut self, id: ConnectionId, satellite: SatelliteId) {
+        self.peers.entry(satellite).or_default().handle_connected(id);
+        self.set_timeout(id, Some(IDLE_INTERVAL));
+        self.prepare_connection(satellite);
+    }
+
+    /// Replaces the timer of a connection.
+    pub(super) fn set_timeout(&mut self, id: ConnectionId, timeout: Option<Duration>) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let Some(deadline) = connection.deadline {
+            self.timers.remove(&(deadline, Timer::Connection(id)));
+        }
+        connection.deadline = timeout.map(|timeout| self.now.monotonic + timeout);
+        self.timers.extend(connection.deadline.map(|deadline| (deadline, Timer::Connection(id))));
+    }
+
+    pub(super) fn handle_timers(&mut self) {
+        while let Some(&(deadline, timer)) = self.timers.first()
+            && deadline <= self.now.monotonic
+        {
+            self.timers.pop_first();
+            match timer {
+                Timer::Connection(id) => self.handle_connection_timeout(id),
+                Timer::Backoff(satellite) => self.end_backoff(satellite),
+            }
+        }
+    }
+
+    fn handle_connection_timeout(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        match connection.state {
+            State::Peer(satellite, _)
+                if connection.idle_interval_count < MAX_IDLE_INTERVAL_COUNT =>
+            {
+                connection.idle_interval_count += 1;
+                if connection.idle_interval_count == MAX_IDLE_INTERVAL_COUNT {
+                    connection.stream.finish_output();
+                    connection.queue_for_write(id, &mut self.writable);
+                    self.detach_peer(id, satellite);
+                }
+                self.set_timeout(id, Some(IDLE_INTERVAL));
+            }
+            State::Accepting(_) | State::Connecting(_) => {
+                self.close_connection(id, &TransportError::HandshakeTimeout);
+            }
+            State::Peer(..) | State::Terminal | State::Admin => {
+                self.close_connection(id, &TransportError::Closed);
+            }
+        }
+    }
+
+    pub(super) fn close_connection(&mut self, id: ConnectionId, cause: &TransportError) {
+        self.set_timeout(id, None);
+        let Some(mut connection) = self.connections.remove(&id) else { return };
+        self.set_blocked_bytes(id, 0);
+        // The remote end learns of a refusal or a TLS alert only if the socket takes it now.
+        let traffic = self.metrics.get_traffic(&connection);
+        let _ = connection.stream.flush_output(&mut traffic.sent_bytes);
+        log_closure(&connection, cause);
+        self.metrics.slow_client_count += u64::from(matches!(cause, TransportError::QueueFull));
+        match connection.state {
+            State::Accepting(_) => self.metrics.failed_handshake_count += 1,
+            State::Connecting(satellite) | State::Peer(satellite, _) => {
+                self.detach_peer(id, satellite)
+            }
+            State::Terminal => self.events.push_back(Event::TerminalClosed { connection: id }),
+            State::Admin => {}
+        }
+    }
+
+    /// Stops sending to `satellite` over the connection `id`.
+    fn detach_peer(&mut self, id: ConnectionId, satellite: SatelliteId) {
+        if self.peers.get(&satellite).is_some_and(|peer| peer.is_using(id)) {
+            self.start_backoff(satellite);
+        }
+    }
+
+    fn start_backoff(&mut self, satellite: SatelliteId) {
+        let peer = self.peers.entry(satellite).or_default();
+        let end = peer.handle_failure(self.now.monotonic, &mut self.metrics.dropped_frame_count);
+        self.timers.insert((end, Timer::Backoff(satellite)));
+    }
+
+    fn end_backoff(&mut self, satellite: SatelliteId) {
+        let peer = self.peers.entry(satellite).or_default();
+        if peer.state == PeerState::Backoff {
+            peer.state = PeerState::Disconnected;
+            if !peer.queues.is_empty() {
+                self.prepare_connection(satellite);
+            }
+        }
+    }
+}
+
+/// Warns only about a peer's failure that an operator must fix. Anybody can open a connection, so a
+/// warning for each failed client would let them fill the log.
+fn log_closure(connection: &Connection, cause: &TransportError) {
+    use TransportError::{Closed, HandshakeTimeout, Io};
+    match (connection.get_peer(), cause) {
+        (peer @ None, _) | (peer, Closed | HandshakeTimeout | Io(_)) => {
+            tracing::debug!(peer = peer.map(|peer| peer.0), %cause, "closed a connection");
+        }
+        (Some(peer), _) => tracing::warn!(%peer, %cause, "the connection to a satellite failed"),
+    }
+}

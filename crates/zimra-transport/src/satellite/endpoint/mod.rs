@@ -1,0 +1,150 @@
+//! [`Endpoint`]: all connections of one thread.
+
+mod lifecycle;
+mod receive;
+mod send;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mio::Waker;
+use rustc_hash::FxHashMap;
+use zimra_protocol::admin::AdminFrame;
+use zimra_protocol::api::ClientFrame;
+use zimra_protocol::{MonotonicTime, Now, SatelliteId};
+
+use self::lifecycle::Timer;
+use self::receive::ReadQueues;
+use super::connection::{Connection, Received, State};
+use super::peer::Peer;
+use super::poller::Poller;
+use super::{ConnectionId, Network, PeerFrame};
+use crate::emulation::DelayQueue;
+use crate::{Service, read_clocks};
+
+/// Something that an endpoint received. Only the admin service receives `AdminFrame`, and only a
+/// worker receives the others.
+#[derive(Debug, PartialEq)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Event {
+    /// A frame from another satellite for this satellite's worker with the index `worker`.
+    PeerFrame { from: SatelliteId, worker: u8, frame: Bytes },
+    /// A terminal connected. `terminal` is a hash of its certificate and IP address.
+    TerminalConnected { connection: ConnectionId, terminal: u64 },
+    /// A terminal sent a frame.
+    TerminalFrame { connection: ConnectionId, frame: ClientFrame },
+    /// A terminal's connection closed.
+    TerminalClosed { connection: ConnectionId },
+    /// An operator sent a frame.
+    AdminFrame { connection: ConnectionId, frame: AdminFrame },
+}
+
+#[derive(Default)]
+struct Counters {
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+#[derive(Default)]
+struct Metrics {
+    peer_traffic: Counters,
+    client_traffic: Counters,
+    opened_connection_count: u64,
+    failed_handshake_count: u64,
+    slow_client_count: u64,
+    dropped_frame_count: u64,
+}
+
+impl Metrics {
+    fn get_traffic(&mut self, connection: &Connection) -> &mut Counters {
+        match connection.get_peer() {
+            Some(_) => &mut self.peer_traffic,
+            None => &mut self.client_traffic,
+        }
+    }
+}
+
+/// The connections of one thread. A client is a terminal, an operator, or a connection that has not
+/// said which it is; a peer is another satellite.
+///
+/// One turn of the thread is [`Self::receive_events`], then [`Self::poll_event`] and any sends,
+/// then [`Self::flush_output`].
+pub struct Endpoint {
+    network: Arc<Network>,
+    service: Service,
+    poller: Poller,
+    /// The machine's time when the current receive or flush began.
+    now: Now,
+    connections: FxHashMap<ConnectionId, Box<Connection>>,
+    peers: FxHashMap<SatelliteId, Peer>,
+    timers: BTreeSet<(MonotonicTime, Timer)>,
+    readable: ReadQueues,
+    /// Connections with output that their socket may take.
+    writable: VecDeque<ConnectionId>,
+    /// The frames for peers since the last flush.
+    new_frames: VecDeque<PeerFrame>,
+    delay_queue: DelayQueue,
+    /// The unsent output of clients whose sockets are full, as of their last frame.
+    blocked_bytes_by_client: FxHashMap<ConnectionId, usize>,
+    blocked_bytes: usize,
+    read_buffer: Box<[u8]>,
+    received: Vec<Received>,
+    events: VecDeque<Event>,
+    metrics: Metrics,
+}
+
+impl Endpoint {
+    /// Creates the endpoint of `service`, and a waker with which other threads end its wait.
+    pub fn new(network: Arc<Network>, service: Service) -> io::Result<(Self, Waker)> {
+        let (poller, waker) = Poller::new()?;
+        let endpoint = Self {
+            delay_queue: DelayQueue::new(network.links.clone()),
+            network,
+            service,
+            poller,
+            now: read_clocks(),
+            connections: FxHashMap::default(),
+            peers: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            readable: ReadQueues::default(),
+            writable: VecDeque::new(),
+            new_frames: VecDeque::new(),
+            blocked_bytes_by_client: FxHashMap::default(),
+            blocked_bytes: 0,
+            read_buffer: vec![0; receive::PEER_BUDGET.read_bytes].into(),
+            received: Vec::new(),
+            events: VecDeque::new(),
+            metrics: Metrics::default(),
+        };
+        Ok((endpoint, waker))
+    }
+
+    /// Returns the next event that was received.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Returns the endpoint's metrics by name. Byte counts include TLS.
+    pub fn list_metrics(&self) -> Vec<(&'static str, u64)> {
+        let metrics = &self.metrics;
+        let count_connections = |is_selected: fn(&State) -> bool| {
+            self.connections.values().filter(|each| is_selected(&each.state)).count() as u64
+        };
+        vec![
+            ("peer_connections", count_connections(|state| matches!(state, State::Peer(..)))),
+            ("terminal_connections", count_connections(|state| matches!(state, State::Terminal))),
+            ("peer_sent_bytes_total", metrics.peer_traffic.sent_bytes),
+            ("peer_received_bytes_total", metrics.peer_traffic.received_bytes),
+            ("ground_sent_bytes_total", metrics.client_traffic.sent_bytes),
+            ("ground_received_bytes_total", metrics.client_traffic.received_bytes),
+            ("opened_connections_total", metrics.opened_connection_count),
+            ("failed_handshakes_total", metrics.failed_handshake_count),
+            ("slow_client_disconnects_total", metrics.slow_client_count),
+            ("dropped_peer_frames_total", metrics.dropped_frame_count),
+            ("emulated_frame_losses_total", self.delay_queue.lost_frame_count),
+            ("worker_wakeups_total", self.poller.blocking_wait_count),
+        ]
+    }
+}

@@ -1,0 +1,175 @@
+//! The first half of a turn: waiting, and reading within a budget.
+//!
+//! Peers and clients have separate budgets, so a turn is short and no amount of client input keeps
+//! a heartbeat unread. Within each, connections take turns. Unread input stays in the kernel, where
+//! TCP slows its sender.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use std::{io, mem};
+
+use zimra_protocol::MonotonicTime;
+
+use super::{Endpoint, Event};
+use crate::emulation::Direction;
+use crate::satellite::connection::{Connection, Received, State};
+use crate::satellite::{ConnectionId, PeerFrame};
+use crate::{TransportError, read_clocks};
+
+pub(super) struct ReadBudget {
+    /// For all connections in one turn.
+    turn_bytes: usize,
+    /// For one connection in one turn.
+    pub(super) read_bytes: usize,
+}
+
+pub(super) const PEER_BUDGET: ReadBudget =
+    ReadBudget { turn_bytes: 2 * 1024 * 1024, read_bytes: 256 * 1024 };
+const CLIENT_BUDGET: ReadBudget = ReadBudget { turn_bytes: 96 * 1024, read_bytes: 16 * 1024 };
+/// What a read is charged beside its bytes, for its system call or its public-key operations.
+const READ_COST_BYTES: usize = 256;
+const HANDSHAKE_READ_COST_BYTES: usize = 4096;
+
+/// Connections with unread input, and since when each has waited.
+type ReadQueue = VecDeque<(ConnectionId, MonotonicTime)>;
+
+#[derive(Default)]
+pub(super) struct ReadQueues {
+    peers: ReadQueue,
+    clients: ReadQueue,
+}
+
+impl ReadQueues {
+    fn push_connection(
+        &mut self,
+        id: ConnectionId,
+        connection: &mut Connection,
+        now: MonotonicTime,
+    ) {
+        if !mem::replace(&mut connection.is_queued_for_read, true) {
+            match connection.get_peer() {
+                Some(_) => self.peers.push_back((id, now)),
+                None => self.clients.push_back((id, now)),
+            }
+        }
+    }
+}
+
+impl Endpoint {
+    /// Waits for input or the waker, at most until `deadline`, and queues the resulting events. It
+    /// may return early and without events.
+    pub fn receive_events(&mut self, deadline: Option<MonotonicTime>) -> io::Result<()> {
+        self.poller.wait_until(deadline.into_iter().chain(self.poll_timeout()).min())?;
+        self.now = read_clocks();
+        self.queue_ready_connections();
+        self.read_connections(|endpoint| &mut endpoint.readable.peers, PEER_BUDGET);
+        self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
+        self.handle_timers();
+        Ok(())
+    }
+
+    /// Returns how long the oldest client input that exceeded the budget has waited.
+    pub fn get_backlog(&self) -> Duration {
+        self.readable
+            .clients
+            .front()
+            .map_or(Duration::ZERO, |(_, since)| self.now.monotonic - *since)
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        let is_idle = self.readable.peers.is_empty()
+            && self.readable.clients.is_empty()
+            && self.writable.is_empty()
+            && self.events.is_empty();
+        if !is_idle {
+            return Some(self.now.monotonic);
+        }
+        let first_timer = self.timers.first().map(|(deadline, _)| *deadline);
+        first_timer.into_iter().chain(self.delay_queue.poll_timeout()).min()
+    }
+
+    fn queue_ready_connections(&mut self) {
+        for (id, event) in self.poller.list_events() {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.is_hung_up |= event.is_read_closed() || event.is_error();
+            if event.is_readable() || connection.is_hung_up {
+                self.readable.push_connection(id, connection, self.now.monotonic);
+            }
+            if event.is_writable() && mem::take(&mut connection.is_write_blocked) {
+                connection.queue_for_write(id, &mut self.writable);
+            }
+        }
+    }
+
+    fn read_connections(&mut self, get_queue: fn(&mut Self) -> &mut ReadQueue, budget: ReadBudget) {
+        let mut spent_bytes = 0;
+        for _ in 0..get_queue(self).len() {
+            let has_budget = |_: &mut _| spent_bytes < budget.turn_bytes;
+            let Some((id, _)) = get_queue(self).pop_front_if(has_budget) else { break };
+            if let Err(error) = self.read_connection(id, budget.read_bytes, &mut spent_bytes) {
+                self.close_connection(id, &error);
+            }
+        }
+    }
+
+    /// Reads at most `limit_bytes`, and queues the connection again if it may have more input.
+    fn read_connection(
+        &mut self,
+        id: ConnectionId,
+        limit_bytes: usize,
+        spent_bytes: &mut usize,
+    ) -> Result<(), TransportError> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        *spent_bytes += match connection.state {
+            State::Accepting(_) | State::Connecting(_) => HANDSHAKE_READ_COST_BYTES,
+            _ => READ_COST_BYTES,
+        };
+        let byte_count = connection.stream.read_input(&mut self.read_buffer[..limit_bytes])?;
+        *spent_bytes += byte_count;
+        self.metrics.get_traffic(connection).received_bytes += byte_count as u64;
+        connection.idle_interval_count = 0;
+        // TLS or the hello may need an answer. Flushing nothing makes no system call.
+        connection.queue_for_write(id, &mut self.writable);
+        let has_remote_finished = connection.stream.has_remote_finished;
+
+        let mut received = mem::take(&mut self.received);
+        let result =
+            connection.decode_input(&self.network, self.service, self.now.wall, &mut received);
+        connection.is_queued_for_read = false;
+        if byte_count == limit_bytes || (connection.is_hung_up && byte_count > 0) {
+            self.readable.push_connection(id, connection, self.now.monotonic);
+        }
+        received.drain(..).for_each(|item| self.handle_received(id, item));
+        self.received = received;
+        result?;
+        if has_remote_finished { Err(TransportError::Closed) } else { Ok(()) }
+    }
+
+    fn handle_received(&mut self, connection: ConnectionId, received: Received) {
+        match received {
+            Received::TerminalFrame(frame) => {
+                self.events.push_back(Event::TerminalFrame { connection, frame });
+            }
+            Received::AdminFrame(frame) => {
+                self.events.push_back(Event::AdminFrame { connection, frame });
+            }
+            Received::PeerFrame(frame) => {
+                if let Some(frame) =
+                    self.delay_queue.delay_frame(self.now, Direction::Inbound, frame)
+                {
+                    self.deliver_frame(frame);
+                }
+            }
+            Received::TerminalConnected { terminal, lifetime } => {
+                self.set_timeout(connection, lifetime);
+                self.events.push_back(Event::TerminalConnected { connection, terminal });
+            }
+            Received::AdminConnected => self.set_timeout(connection, None),
+            Received::PeerConnected(peer) => self.handle_peer_connected(connection, peer),
+        }
+    }
+
+    pub(super) fn deliver_frame(&mut self, PeerFrame { peer, worker, payload, .. }: PeerFrame) {
+        self.events.push_back(Event::PeerFrame { from: peer, worker, frame: payload });
+    }
+}

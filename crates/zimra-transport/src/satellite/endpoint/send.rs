@@ -1,0 +1,123 @@
+//! The second half of a turn: queueing frames, and writing each connection's output at once.
+
+use std::io::{self, ErrorKind};
+
+use bytes::Bytes;
+use serde::Serialize;
+use zimra_protocol::limits::MAX_FRAME_BYTES;
+use zimra_protocol::{Priority, WorkerAddress};
+
+use super::Endpoint;
+use crate::emulation::Direction;
+use crate::frame::{append_frame, check_length};
+use crate::satellite::peer::PeerState;
+use crate::satellite::{ConnectionId, PeerFrame};
+use crate::{TransportError, read_clocks};
+
+/// A client with more unsent output than this is disconnected.
+const MAX_CLIENT_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// Once all clients with full sockets have this much unsent output together, each is disconnected
+/// at its next frame.
+const MAX_BLOCKED_BYTES: usize = 256 * 1024 * 1024;
+/// The output for one peer in one turn. Beyond it, frames stay where urgent ones can pass them.
+const PEER_WRITE_BYTES: usize = 224 * 1024;
+
+impl Endpoint {
+    /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.
+    pub fn send_to_client(&mut self, id: ConnectionId, frame: &impl Serialize) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let Err(error) = append_frame(&mut connection.stream.output, frame, MAX_FRAME_BYTES) {
+            tracing::error!(%error, "cannot send a reply");
+            return self.close_connection(id, &error);
+        }
+        connection.queue_for_write(id, &mut self.writable);
+        let (unsent_bytes, is_blocked) =
+            (connection.stream.count_unsent_bytes(), connection.is_write_blocked);
+        if unsent_bytes > MAX_CLIENT_OUTPUT_BYTES {
+            self.close_connection(id, &TransportError::QueueFull);
+        } else if is_blocked {
+            self.set_blocked_bytes(id, unsent_bytes);
+        }
+    }
+
+    /// Sends `frame` to a worker of another satellite, and connects if necessary. The frame may be
+    /// lost or pass an earlier one, but it is never duplicated or changed.
+    pub fn send_to_peer(&mut self, to: WorkerAddress, priority: Priority, frame: Bytes) {
+        let WorkerAddress { satellite: peer, worker } = to;
+        if let Err(error) = check_length(frame.len(), MAX_FRAME_BYTES) {
+            tracing::error!(%peer, %error, "cannot send a frame");
+        } else if self.network.is_peer(peer) {
+            self.new_frames.push_back(PeerFrame { peer, worker, priority, payload: frame });
+        }
+    }
+
+    /// Writes the output of this turn, and the emulated frames that are due.
+    pub fn flush_output(&mut self) {
+        // A frame's delay starts now, or the time spent on the turn would count towards it.
+        self.now = read_clocks();
+        while let Some(frame) = self.new_frames.pop_front() {
+            if let Some(frame) = self.delay_queue.delay_frame(self.now, Direction::Outbound, frame)
+            {
+                self.queue_frame(frame);
+            }
+        }
+        while let Some(frames) = self.delay_queue.pop_due_frames(self.now.monotonic) {
+            for (direction, frame) in frames {
+                match direction {
+                    Direction::Inbound => self.deliver_frame(frame),
+                    Direction::Outbound => self.queue_frame(frame),
+                }
+            }
+        }
+        for _ in 0..self.writable.len() {
+            let Some(id) = self.writable.pop_front() else { break };
+            if let Err(error) = self.write_connection(id) {
+                self.close_connection(id, &error.into());
+            }
+        }
+    }
+
+    fn queue_frame(&mut self, frame: PeerFrame) {
+        let satellite = frame.peer;
+        if self.peers.entry(satellite).or_default().queues.push_frame(frame).is_err() {
+            self.metrics.dropped_frame_count += 1;
+        }
+        self.prepare_connection(satellite);
+    }
+
+    fn write_connection(&mut self, id: ConnectionId) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        connection.is_queued_for_write = false;
+        let peer = connection.get_peer().and_then(|satellite| self.peers.get_mut(&satellite));
+        let mut has_more = false;
+        if let Some(peer) = peer.filter(|peer| peer.state == PeerState::Connected(id)) {
+            peer.queues.pop_fragments(&mut connection.stream.output, PEER_WRITE_BYTES);
+            has_more = !peer.queues.is_empty();
+        }
+        let traffic = self.metrics.get_traffic(connection);
+        match connection.stream.flush_output(&mut traffic.sent_bytes) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                connection.is_write_blocked = true
+            }
+            result => result?,
+        }
+        if has_more {
+            connection.queue_for_write(id, &mut self.writable);
+        } else if connection.get_peer().is_none() {
+            let unsent_bytes = connection.stream.count_unsent_bytes();
+            self.set_blocked_bytes(id, unsent_bytes);
+        }
+        Ok(())
+    }
+
+    /// Records the output that a client's socket did not take, and enforces `MAX_BLOCKED_BYTES`.
+    pub(super) fn set_blocked_bytes(&mut self, id: ConnectionId, unsent_bytes: usize) {
+        self.blocked_bytes -= self.blocked_bytes_by_client.remove(&id).unwrap_or(0);
+        if self.blocked_bytes + unsent_bytes > MAX_BLOCKED_BYTES {
+            self.close_connection(id, &TransportError::QueueFull);
+        } else if unsent_bytes > 0 {
+            self.blocked_bytes += unsent_bytes;
+            self.blocked_bytes_by_client.insert(id, unsent_bytes);
+        }
+    }
+}

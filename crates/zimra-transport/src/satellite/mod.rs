@@ -1,0 +1,18 @@
+//! A satellite's end of its connections: non-blocking sockets, driven by their threads' own loops.
+
+mod admission;
+mod connection;
+mod endpoint;
+mod fragment;
+mod listener;
+mod network;
+mod peer;
+mod poller;
+mod resolver;
+mod stream;
+
+pub use connection::ConnectionId;
+pub use endpoint::{Endpoint, Event};
+pub(crate) use fragment::PeerFrame;
+pub use listener::{AcceptedSocket, Listener};
+pub use network::Network;

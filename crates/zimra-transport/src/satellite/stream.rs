@@ -1,0 +1,138 @@
+//! [`Stream`]: TLS over a non-blocking socket, with one system call per read and per flush.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+
+use mio::net::TcpStream;
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConnection, ServerConnection};
+
+use crate::handshake::{Preamble, Service};
+use crate::tls::TlsConfig;
+use crate::{Role, TransportError};
+
+/// The most ciphertext that one system call writes.
+const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;
+/// An empty buffer keeps at most this capacity.
+const RETAINED_BUFFER_BYTES: usize = 32 * 1024;
+
+pub(super) struct Stream {
+    pub(super) socket: TcpStream,
+    tls: rustls::Connection,
+    /// Decrypted bytes that do not form a whole frame yet.
+    pub(super) input: Vec<u8>,
+    /// Bytes to send, of which the first `encrypted_bytes` have been passed to TLS.
+    pub(super) output: Vec<u8>,
+    encrypted_bytes: usize,
+    unsent_preamble: Option<Preamble>,
+    /// Whether the remote end has announced that it sends nothing more.
+    pub(super) has_remote_finished: bool,
+}
+
+impl Stream {
+    pub(super) fn accept(socket: TcpStream, tls: &TlsConfig) -> Result<Self, TransportError> {
+        Ok(Self::new(socket, ServerConnection::new(tls.server.clone())?.into(), None))
+    }
+
+    pub(super) fn connect(
+        socket: TcpStream,
+        tls: &TlsConfig,
+        service: Service,
+    ) -> Result<Self, TransportError> {
+        let tls = ClientConnection::new(tls.client.clone(), Role::Host.to_server_name())?;
+        Ok(Self::new(socket, tls.into(), Some(service.to_preamble())))
+    }
+
+    fn new(socket: TcpStream, mut tls: rustls::Connection, preamble: Option<Preamble>) -> Self {
+        tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
+        Self {
+            socket,
+            tls,
+            input: Vec::new(),
+            output: Vec::new(),
+            encrypted_bytes: 0,
+            unsent_preamble: preamble,
+            has_remote_finished: false,
+        }
+    }
+
+    /// Returns the remote end's verified certificate, if it also negotiated the wire version.
+    pub(super) fn get_remote_certificate(&self) -> Result<&CertificateDer<'_>, TransportError> {
+        self.tls.alpn_protocol().ok_or(TransportError::OtherVersion)?;
+        let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
+        Ok(certificate.ok_or(rustls::Error::NoCertificatesPresented)?)
+    }
+
+    pub(super) fn count_unsent_bytes(&self) -> usize {
+        self.output.len() - self.encrypted_bytes
+    }
+
+    /// Reads once through `scratch`, appends the plaintext to `input`, and returns the number of
+    /// bytes read. If that is less than the length of `scratch`, the socket has no more data.
+    pub(super) fn read_input(&mut self, scratch: &mut [u8]) -> Result<usize, TransportError> {
+        let byte_count = match self.socket.read(scratch) {
+            Ok(0) => return Err(TransportError::Closed),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
+            result => result?,
+        };
+        let mut ciphertext = &scratch[..byte_count];
+        while !ciphertext.is_empty() && !self.has_remote_finished {
+            self.tls.read_tls(&mut ciphertext)?;
+            self.has_remote_finished = self.tls.process_new_packets()?.peer_has_closed();
+            let mut reader = self.tls.reader();
+            while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
+                let length = plaintext.len();
+                self.input.extend(plaintext);
+                reader.consume(length);
+            }
+        }
+        Ok(byte_count)
+    }
+
+    /// Removes the first `byte_count` bytes of `input`.
+    pub(super) fn consume_input(&mut self, byte_count: usize) {
+        self.input.drain(..byte_count);
+        if self.input.is_empty() {
+            release_if_large(&mut self.input);
+        }
+    }
+
+    /// Writes all output, or fails with `WouldBlock`. It adds the bytes written to `sent_bytes`.
+    pub(super) fn flush_output(&mut self, sent_bytes: &mut u64) -> io::Result<()> {
+        if let Some(preamble) = self.unsent_preamble {
+            // A socket that is still connecting takes nothing, and a new one takes all four bytes.
+            self.socket.write_all(&preamble)?;
+            self.unsent_preamble = None;
+        }
+        loop {
+            if self.count_unsent_bytes() > 0 {
+                self.encrypted_bytes +=
+                    self.tls.writer().write(&self.output[self.encrypted_bytes..])?;
+                self.discard_encrypted_output();
+            }
+            if !self.tls.wants_write() {
+                return Ok(());
+            }
+            *sent_bytes += self.tls.write_tls(&mut self.socket)? as u64;
+        }
+    }
+
+    /// Announces, at the next flush, that this end sends nothing more. Reading continues.
+    pub(super) fn finish_output(&mut self) {
+        self.tls.send_close_notify();
+    }
+
+    fn discard_encrypted_output(&mut self) {
+        if self.encrypted_bytes >= self.count_unsent_bytes() {
+            self.output.drain(..std::mem::take(&mut self.encrypted_bytes));
+        }
+        if self.output.is_empty() {
+            release_if_large(&mut self.output);
+        }
+    }
+}
+
+fn release_if_large(buffer: &mut Vec<u8>) {
+    if buffer.capacity() > RETAINED_BUFFER_BYTES {
+        *buffer = Vec::new();
+    }
+}
