@@ -28,12 +28,13 @@ const MAX_FRAME_OVERHEAD_BYTES: usize = 11;
 ///
 /// Clones share the connection. It closes when the last clone, [`Session`] and [`EventStream`] are
 /// dropped.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Client {
     shared: Arc<Shared>,
     timeout: Duration,
 }
 
+#[derive(Debug)]
 struct Shared {
     location: Location,
     /// Bounded by `request_permits` and the number of streams.

@@ -16,7 +16,7 @@ use crate::{Acknowledged, Client, EventStream, FromResponse, MessagePage};
 /// A method that creates something takes a `key`. `None` generates one, which covers the retries of
 /// that call. To repeat a call after `outcome_unknown` or a restart, store a key from
 /// [`generate_key`](crate::generate_key) and pass it each time.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Session {
     client: Client,
     token: Token,

@@ -58,7 +58,7 @@ pub enum ChangeCause {
 
 /// Written by a client's task and read by its handles. A request that succeeds on its first attempt
 /// does not lock it.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct SharedStatus(Arc<Mutex<Status>>);
 
 impl SharedStatus {
@@ -67,7 +67,7 @@ impl SharedStatus {
     }
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Status {
     pub(crate) statistics: Statistics,
     pub(crate) changes: VecDeque<SatelliteChange>,

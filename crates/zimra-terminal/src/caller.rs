@@ -1,0 +1,105 @@
+//! [`Caller`]: the credential and idempotency key of an HTTP request, and the call to a satellite.
+
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
+use axum::http::request::Parts;
+use zimra_client::api::{Operation, Request};
+use zimra_client::{Client, Cursor, ErrorCode, EventStream, FromResponse, IdempotencyKey, Token};
+
+use crate::extract::get_header;
+use crate::problem::{Problem, Result, create_field_problem};
+
+pub(crate) const KEY_HEADER: &str = "Idempotency-Key";
+const AUTHORIZATION_HEADER: &str = "Authorization";
+
+/// A write is answered within 2 s, including the HTTP exchange.
+const WRITE_TIMEOUT: Duration = Duration::from_millis(1800);
+const READ_TIMEOUT: Duration = Duration::from_secs(4);
+/// Password hashes wait in a queue during a login storm.
+const PASSWORD_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The sender of a request that has a well-formed token. Satellites verify the token.
+pub(crate) struct Caller {
+    anonymous: AnonymousCaller,
+    token: Token,
+}
+
+/// The sender of a request that needs no token.
+pub(crate) struct AnonymousCaller {
+    pub(crate) client: Client,
+    idempotency_key: Option<IdempotencyKey>,
+}
+
+impl Caller {
+    /// Fails unless the request has a key. With a generated key, the sender's retry would duplicate.
+    pub(crate) fn require_key(&self) -> Result<()> {
+        if self.anonymous.idempotency_key.is_some() {
+            return Ok(());
+        }
+        let reason = "this header is required: send a unique string, preferably a UUIDv7";
+        Err(create_field_problem(ErrorCode::InvalidRequest, KEY_HEADER, reason))
+    }
+
+    pub(crate) async fn execute<T: FromResponse>(self, operation: Operation) -> Result<T> {
+        self.anonymous.execute_with_token(Some(self.token), operation).await
+    }
+
+    pub(crate) async fn subscribe(self, since: Option<Cursor>) -> Result<EventStream> {
+        let session = self.anonymous.client.with_timeout(READ_TIMEOUT).create_session(self.token);
+        Ok(session.subscribe(since).await?)
+    }
+}
+
+impl AnonymousCaller {
+    pub(crate) async fn execute<T: FromResponse>(self, operation: Operation) -> Result<T> {
+        self.execute_with_token(None, operation).await
+    }
+
+    async fn execute_with_token<T: FromResponse>(
+        self,
+        token: Option<Token>,
+        operation: Operation,
+    ) -> Result<T> {
+        let client = self.client.with_timeout(select_timeout(&operation));
+        let request = Request { token, idempotency_key: self.idempotency_key, operation };
+        Ok(T::from_response(client.execute(request).await?)?)
+    }
+}
+
+impl FromRequestParts<Client> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, client: &Client) -> Result<Self> {
+        let token = parse_token(&parts.headers).ok_or_else(|| {
+            let reason = "expected `Bearer TOKEN`, with the token of a sign-up or sign-in";
+            create_field_problem(ErrorCode::Unauthenticated, AUTHORIZATION_HEADER, reason)
+        })?;
+        Ok(Self { anonymous: AnonymousCaller::from_request_parts(parts, client).await?, token })
+    }
+}
+
+impl FromRequestParts<Client> for AnonymousCaller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, client: &Client) -> Result<Self> {
+        let key = get_header(&parts.headers, KEY_HEADER)?.filter(|_| !parts.method.is_safe());
+        Ok(Self { client: client.clone(), idempotency_key: key.map(str::parse).transpose()? })
+    }
+}
+
+fn select_timeout(operation: &Operation) -> Duration {
+    if operation.hashes_password() {
+        PASSWORD_TIMEOUT
+    } else if operation.is_write() {
+        WRITE_TIMEOUT
+    } else {
+        READ_TIMEOUT
+    }
+}
+
+fn parse_token(headers: &HeaderMap) -> Option<Token> {
+    let (scheme, token) = get_header(headers, AUTHORIZATION_HEADER).ok()??.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("Bearer").then_some(token)?.parse().ok()
+}

@@ -1,0 +1,114 @@
+//! Extractors whose rejections are problem documents that name the field.
+
+use std::fmt::Display;
+use std::str::FromStr;
+
+use axum::body::Bytes;
+use axum::extract::{FromRequest, FromRequestParts, RawPathParams, Request};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
+use serde::de::DeserializeOwned;
+use zimra_client::ErrorCode;
+use zimra_protocol::limits::MAX_REQUEST_BYTES;
+
+use crate::problem::{Problem, Result, create_field_problem};
+
+const BODY_FIELD: &str = "body";
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// A JSON object. An empty body is the empty object. `Content-Type` is ignored, because `curl -d`
+/// sends a form type; that permits no cross-site request forgery, since there are no cookies.
+pub(crate) struct Body<T>(pub(crate) T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        match Bytes::from_request(request, state).await {
+            Ok(bytes) => parse_body(&bytes).map(Self),
+            Err(rejection) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
+                let reason = format!("exceeds the limit of {MAX_REQUEST_BYTES} bytes");
+                Err(create_field_problem(ErrorCode::TooLarge, BODY_FIELD, reason))
+            }
+            Err(rejection) => Err(create_syntax_problem(BODY_FIELD, rejection)),
+        }
+    }
+}
+
+fn parse_body<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let json = match bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii() {
+        [] => b"{}",
+        // serde would also read a struct from an array.
+        json @ [b'{', ..] => json,
+        _ => return Err(create_syntax_problem(BODY_FIELD, "expected a JSON object")),
+    };
+    let mut deserializer = serde_json::Deserializer::from_slice(json);
+    let value = serde_path_to_error::deserialize(&mut deserializer)
+        .map_err(|error| create_syntax_problem(&find_field(&error, BODY_FIELD), error.inner()))?;
+    deserializer.end().map_err(|error| create_syntax_problem(BODY_FIELD, error))?;
+    Ok(value)
+}
+
+/// The query string. Unknown parameters are ignored.
+pub(crate) struct Query<T>(pub(crate) T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+        let result = serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs));
+        result.map(Self).map_err(|error| match find_field(&error, "query").as_str() {
+            field @ ("cursor" | "since") => {
+                create_field_problem(ErrorCode::InvalidCursor, field, error.inner())
+            }
+            field => create_syntax_problem(field, error.inner()),
+        })
+    }
+}
+
+/// The path parameter at `INDEX`. Ids are opaque, so a malformed one is simply not found.
+pub(crate) struct Path<T, const INDEX: usize = 0>(pub(crate) T);
+
+impl<T, S, const INDEX: usize> FromRequestParts<S> for Path<T, INDEX>
+where
+    T: FromStr<Err: Display>,
+    S: Send + Sync,
+{
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        let parameters = RawPathParams::from_request_parts(parts, state)
+            .await
+            .map_err(|rejection| create_field_problem(ErrorCode::NotFound, "path", rejection))?;
+        let (name, value) = parameters.iter().nth(INDEX).expect("the route has this parameter");
+        value
+            .parse()
+            .map(Self)
+            .map_err(|error| create_field_problem(ErrorCode::NotFound, name, error))
+    }
+}
+
+/// Returns the value of the header `name`, which must be UTF-8.
+pub(crate) fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>> {
+    let value = headers.get(name).map(|value| str::from_utf8(value.as_bytes()));
+    value.transpose().map_err(|error| create_syntax_problem(name, error))
+}
+
+/// Creates an `invalid_request` problem about `field`.
+pub(crate) fn create_syntax_problem(field: &str, reason: impl Display) -> Problem {
+    create_field_problem(ErrorCode::InvalidRequest, field, reason)
+}
+
+/// Returns the top-level field that caused `error`, or `container` if there is none.
+fn find_field(error: &serde_path_to_error::Error<impl Display>, container: &str) -> String {
+    if let Some(serde_path_to_error::Segment::Map { key }) = error.path().iter().next() {
+        return key.clone();
+    }
+    // serde raises these errors at the container, and names the field only in the message.
+    let message = error.inner().to_string();
+    let remainder = ["missing field `", "duplicate field `"]
+        .iter()
+        .find_map(|prefix| message.strip_prefix(prefix)?.split_once('`'));
+    remainder.map_or(container, |(field, _)| field).to_owned()
+}

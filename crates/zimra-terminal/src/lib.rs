@@ -1,0 +1,16 @@
+//! The terminal: a stable address on the ground that serves Zimra's HTTP API and web client.
+//!
+//! A [`Terminal`] translates JSON and server-sent events to and from a [`zimra_client::Client`].
+//! It holds no state and checks only syntax: satellites authenticate, authorize and enforce limits.
+
+mod caller;
+mod extract;
+mod model;
+mod monitoring;
+mod openapi;
+mod problem;
+mod routes;
+mod server;
+
+pub use problem::Problem;
+pub use server::{BindError, Terminal, TlsFiles};

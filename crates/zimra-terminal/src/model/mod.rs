@@ -1,0 +1,41 @@
+//! The JSON forms of the API's results. Their doc comments become the OpenAPI descriptions.
+
+mod account;
+mod conversation;
+mod list;
+mod post;
+mod scalar;
+
+use serde::Serialize;
+use utoipa::ToSchema;
+use zimra_client::api;
+
+pub(crate) use account::{Account, Credentials, Profile, Session};
+pub(crate) use conversation::{Conversation, ConversationEvent, Message, ReadEvent, Role};
+pub(crate) use list::{List, ListQuery, SyncList, SyncQuery, convert_items};
+pub(crate) use post::Post;
+pub(crate) use scalar::{AccountId, ConversationId, Cursor, PostId, SessionId, Time};
+
+/// Where a write was stored. Only emulated clusters return it, because it reveals a location.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Receipt {
+    /// The H3 index of the cell that stored the write.
+    cell: String,
+    /// The lease under which the write was proposed.
+    lease_number: u64,
+    /// The satellite that held that lease.
+    holder: u16,
+    /// The satellites that had synced the write when it was acknowledged.
+    stored_on: Vec<u16>,
+}
+
+impl From<api::Receipt> for Receipt {
+    fn from(receipt: api::Receipt) -> Self {
+        Self {
+            cell: receipt.cell.to_string(),
+            lease_number: receipt.lease_number,
+            holder: receipt.holder.0,
+            stored_on: receipt.stored_on.iter().map(|satellite| satellite.0).collect(),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Ids, cursors and times, which are strings in JSON.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use utoipa::ToSchema;
+use zimra_protocol::Timestamp;
+
+macro_rules! define_opaque_strings {
+    ($($(#[$documentation:meta])* $name:ident,)*) => {$(
+        $(#[$documentation])*
+        #[derive(Clone, Copy, ToSchema)]
+        #[schema(value_type = String)]
+        pub(crate) struct $name(pub(crate) zimra_client::$name);
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(&self.0)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map(Self).map_err(de::Error::custom)
+            }
+        }
+    )*};
+}
+
+define_opaque_strings! {
+    /// The opaque id of an account.
+    AccountId,
+    /// The opaque id of a signed-in device.
+    SessionId,
+    /// The opaque id of a post.
+    PostId,
+    /// The opaque id of a conversation.
+    ConversationId,
+    /// An opaque position in a list or event stream.
+    Cursor,
+}
+
+/// An RFC 3339 time in UTC.
+#[derive(Clone, Copy, ToSchema)]
+#[schema(value_type = String, format = DateTime)]
+pub(crate) struct Time(pub(crate) Timestamp);
+
+impl Serialize for Time {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Timestamp(unix_us) = self.0;
+        let time = jiff::Timestamp::from_microsecond(unix_us as i64).map_err(ser::Error::custom)?;
+        // With a fixed precision, times sort as text.
+        serializer.collect_str(&format_args!("{time:.3}"))
+    }
+}

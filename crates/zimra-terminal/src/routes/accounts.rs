@@ -1,0 +1,202 @@
+//! Sign-up, sessions and profiles.
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use zimra_client::api::{self, AccountRequest, Operation, Page, Password};
+use zimra_client::{AccountId, Client, SessionId};
+use zimra_protocol::ParseIdError;
+
+use super::{Created, execute_command, respond_created};
+use crate::caller::{AnonymousCaller, Caller};
+use crate::extract::{Body, Path, Query, create_syntax_problem};
+use crate::model::{Credentials, List, Profile, Session};
+use crate::problem::Result;
+
+pub(super) fn build_router() -> OpenApiRouter<Client> {
+    OpenApiRouter::new()
+        .routes(routes!(sign_up))
+        .routes(routes!(sign_in, list_sessions))
+        .routes(routes!(revoke_session))
+        .routes(routes!(get_own_profile, update_profile))
+        .routes(routes!(get_profile))
+        .routes(routes!(look_up_handle))
+        .routes(routes!(change_password))
+}
+
+/// An account id in a path, or `me`, which is `None`.
+pub(super) struct AccountSelector(pub(super) Option<AccountId>);
+
+impl std::str::FromStr for AccountSelector {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdError> {
+        (text != "me").then(|| text.parse()).transpose().map(Self)
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct SignUpBody {
+    /// 3 to 30 of `a-z`, `0-9` and `_`, in any letter case.
+    #[schema(min_length = 3, example = "amara")]
+    handle: String,
+    /// 8 to 1,024 bytes.
+    #[schema(format = Password, max_length = 1024, example = "correct horse")]
+    password: String,
+    /// The account's home, by default the terminal's location. It requires `longitude`.
+    #[schema(minimum = -90, maximum = 90)]
+    latitude: Option<f64>,
+    #[schema(minimum = -180, maximum = 180)]
+    longitude: Option<f64>,
+}
+
+/// Creates an account. A retry returns the same account and a fresh token.
+#[utoipa::path(
+    post, path = "/v1/accounts", tag = "accounts", security(()), request_body = SignUpBody,
+    responses((status = CREATED, description = "The first session.", body = Credentials))
+)]
+async fn sign_up(
+    caller: AnonymousCaller,
+    Body(body): Body<SignUpBody>,
+) -> Result<Created<Credentials>> {
+    let terminal = caller.client.get_location();
+    let (latitude, longitude) = match (body.latitude, body.longitude) {
+        (Some(latitude), Some(longitude)) => (latitude, longitude),
+        (None, None) => (terminal.latitude, terminal.longitude),
+        (None, _) => return Err(create_syntax_problem("latitude", "is required with longitude")),
+        (_, None) => return Err(create_syntax_problem("longitude", "is required with latitude")),
+    };
+    let (handle, password) = (body.handle, Password(body.password));
+    open_session(caller, AccountRequest::SignUp { handle, password, latitude, longitude }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+struct SignInBody {
+    #[schema(example = "amara")]
+    handle: String,
+    #[schema(format = Password, example = "correct horse")]
+    password: String,
+}
+
+/// Signs in as a new device.
+#[utoipa::path(
+    post, path = "/v1/sessions", tag = "accounts", security(()), request_body = SignInBody,
+    responses((status = CREATED, description = "The new session.", body = Credentials))
+)]
+async fn sign_in(
+    caller: AnonymousCaller,
+    Body(body): Body<SignInBody>,
+) -> Result<Created<Credentials>> {
+    let request = AccountRequest::SignIn { handle: body.handle, password: Password(body.password) };
+    open_session(caller, request).await
+}
+
+/// Lists the caller's signed-in devices.
+#[utoipa::path(
+    get, path = "/v1/sessions", tag = "accounts",
+    responses((status = OK, description = "All sessions.", body = List<Session>))
+)]
+async fn list_sessions(caller: Caller) -> Result<Json<List<Session>>> {
+    let items: Vec<api::SessionInfo> =
+        caller.execute(Operation::Account(AccountRequest::ListSessions)).await?;
+    Ok(Json(Page { items, next_cursor: None }.into()))
+}
+
+/// Revokes a session and closes its event streams.
+#[utoipa::path(
+    delete, path = "/v1/sessions/{id}", tag = "accounts",
+    responses((status = NO_CONTENT, description = "The session is revoked."))
+)]
+async fn revoke_session(caller: Caller, Path(session_id): Path<SessionId>) -> Result<StatusCode> {
+    execute_command(caller, Operation::Account(AccountRequest::RevokeSession { session_id })).await
+}
+
+/// Returns the caller's profile.
+#[utoipa::path(
+    get, path = "/v1/accounts/me", tag = "accounts",
+    responses((status = OK, description = "The profile.", body = Profile))
+)]
+async fn get_own_profile(caller: Caller) -> Result<Json<Profile>> {
+    request_profile(caller, AccountRequest::GetProfile { account_id: None }).await
+}
+
+/// Returns an account's profile.
+#[utoipa::path(
+    get, path = "/v1/accounts/{id}", tag = "accounts",
+    responses((status = OK, description = "The profile.", body = Profile))
+)]
+async fn get_profile(caller: Caller, Path(account_id): Path<AccountId>) -> Result<Json<Profile>> {
+    request_profile(caller, AccountRequest::GetProfile { account_id: Some(account_id) }).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct LookupQuery {
+    /// A handle, in any letter case.
+    handle: String,
+}
+
+/// Returns the profile of the account that has a handle.
+#[utoipa::path(
+    get, path = "/v1/accounts/lookup", tag = "accounts", params(LookupQuery),
+    responses((status = OK, description = "The profile.", body = Profile))
+)]
+async fn look_up_handle(caller: Caller, Query(query): Query<LookupQuery>) -> Result<Json<Profile>> {
+    request_profile(caller, AccountRequest::LookUpHandle { handle: query.handle }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ProfileBody {
+    /// At most 256 bytes, in any script.
+    display_name: Option<String>,
+    /// At most 2,048 bytes.
+    bio: Option<String>,
+}
+
+/// Changes the given fields of the caller's profile.
+#[utoipa::path(
+    patch, path = "/v1/accounts/me", tag = "accounts", request_body = ProfileBody,
+    responses((status = OK, description = "The changed profile.", body = Profile))
+)]
+async fn update_profile(caller: Caller, Body(body): Body<ProfileBody>) -> Result<Json<Profile>> {
+    let ProfileBody { display_name, bio } = body;
+    request_profile(caller, AccountRequest::UpdateProfile { display_name, bio }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+struct PasswordBody {
+    #[schema(format = Password)]
+    current_password: String,
+    /// 8 to 1,024 bytes.
+    #[schema(format = Password, max_length = 1024)]
+    password: String,
+}
+
+/// Changes the password and revokes the caller's other sessions.
+#[utoipa::path(
+    put, path = "/v1/accounts/me/password", tag = "accounts", request_body = PasswordBody,
+    responses((status = NO_CONTENT, description = "The password is changed."))
+)]
+async fn change_password(caller: Caller, Body(body): Body<PasswordBody>) -> Result<StatusCode> {
+    let request = AccountRequest::ChangePassword {
+        current_password: Password(body.current_password),
+        password: Password(body.password),
+    };
+    execute_command(caller, Operation::Account(request)).await
+}
+
+async fn open_session(
+    caller: AnonymousCaller,
+    request: AccountRequest,
+) -> Result<Created<Credentials>> {
+    respond_created(caller.execute::<api::Credentials>(Operation::Account(request)).await?)
+}
+
+async fn request_profile(caller: Caller, request: AccountRequest) -> Result<Json<Profile>> {
+    Ok(Json(caller.execute::<api::Profile>(Operation::Account(request)).await?.into()))
+}

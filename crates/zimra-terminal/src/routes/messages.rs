@@ -1,0 +1,157 @@
+//! Messages and read positions.
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use zimra_client::api::{self, ConversationRequest, MessageRange, Operation};
+use zimra_client::{Acknowledged, Client, ConversationId, ErrorCode, MessagePage};
+use zimra_protocol::ParseIdError;
+use zimra_protocol::limits::DEFAULT_MESSAGE_PAGE_ITEMS;
+
+use super::{Created, execute_command, respond_created};
+use crate::caller::Caller;
+use crate::extract::{Body, Path, Query, create_syntax_problem};
+use crate::model::{Message, convert_items};
+use crate::openapi::RequiredKey;
+use crate::problem::{Result, create_field_problem};
+
+pub(super) fn build_router() -> OpenApiRouter<Client> {
+    OpenApiRouter::new()
+        .routes(routes!(send_message, list_messages))
+        .routes(routes!(delete_message))
+        .routes(routes!(mark_read))
+}
+
+#[derive(Deserialize, ToSchema)]
+struct MessageBody {
+    /// At most 16 KiB of UTF-8.
+    #[schema(min_length = 1, max_length = 16384)]
+    text: String,
+}
+
+/// Appends a message to a conversation.
+#[utoipa::path(
+    post, path = "/v1/conversations/{id}/messages", tag = "messages", params(RequiredKey),
+    request_body = MessageBody,
+    responses((status = CREATED, description = "The message is on two satellites.", body = Message))
+)]
+async fn send_message(
+    caller: Caller,
+    Path(conversation_id): Path<ConversationId>,
+    Body(MessageBody { text }): Body<MessageBody>,
+) -> Result<Created<Message>> {
+    caller.require_key()?;
+    let operation =
+        Operation::Conversation(ConversationRequest::SendMessage { conversation_id, text });
+    respond_created(caller.execute::<Acknowledged<api::Message>>(operation).await?)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct MessageQuery {
+    /// The greatest number of messages.
+    #[param(minimum = 1, maximum = 200, default = 50)]
+    limit: Option<u32>,
+    /// Selects the messages that directly follow this sequence number.
+    after: Option<u64>,
+    /// Selects the messages that directly precede this sequence number.
+    before: Option<u64>,
+    /// The `next_cursor` of the previous page.
+    cursor: Option<String>,
+}
+
+impl MessageQuery {
+    fn get_range(&self) -> Result<MessageRange> {
+        match (self.after, self.before, &self.cursor) {
+            (None, None, None) => Ok(MessageRange::Newest),
+            (Some(sequence), None, None) => Ok(MessageRange::After(sequence)),
+            (None, Some(sequence), None) => Ok(MessageRange::Before(sequence)),
+            (None, None, Some(cursor)) => parse_cursor(cursor).ok_or_else(|| {
+                create_field_problem(ErrorCode::InvalidCursor, "cursor", ParseIdError)
+            }),
+            (.., None) => Err(create_syntax_problem("before", "cannot be combined with after")),
+            _ => Err(create_syntax_problem("cursor", "cannot be combined with after or before")),
+        }
+    }
+}
+
+fn parse_cursor(cursor: &str) -> Option<MessageRange> {
+    match cursor.trim().split_once('-')? {
+        ("after", sequence) => sequence.parse().ok().map(MessageRange::After),
+        ("before", sequence) => sequence.parse().ok().map(MessageRange::Before),
+        _ => None,
+    }
+}
+
+fn format_next_cursor(range: MessageRange, page: &MessagePage) -> Option<String> {
+    match range {
+        _ if !page.has_more => None,
+        MessageRange::After(_) => Some(format!("after-{}", page.items.last()?.sequence)),
+        _ => Some(format!("before-{}", page.items.first()?.sequence)),
+    }
+}
+
+/// One page of a conversation, oldest first.
+#[derive(Serialize, ToSchema)]
+struct MessageList {
+    items: Vec<Message>,
+    /// The `cursor` of the next page in the direction of the request, or null.
+    #[schema(required)]
+    next_cursor: Option<String>,
+    /// Whether there is such a page.
+    has_more: bool,
+}
+
+/// Lists messages, by default the newest. Give at most one of `after`, `before` and `cursor`.
+#[utoipa::path(
+    get, path = "/v1/conversations/{id}/messages", tag = "messages", params(MessageQuery),
+    responses((status = OK, description = "A page of messages.", body = MessageList))
+)]
+async fn list_messages(
+    caller: Caller,
+    Path(conversation_id): Path<ConversationId>,
+    Query(query): Query<MessageQuery>,
+) -> Result<Json<MessageList>> {
+    let (range, limit) = (query.get_range()?, query.limit.unwrap_or(DEFAULT_MESSAGE_PAGE_ITEMS));
+    let request = ConversationRequest::ListMessages { conversation_id, range, limit };
+    let page: MessagePage = caller.execute(Operation::Conversation(request)).await?;
+    let next_cursor = format_next_cursor(range, &page);
+    Ok(Json(MessageList { items: convert_items(page.items), next_cursor, has_more: page.has_more }))
+}
+
+/// Replaces one of the caller's messages with a tombstone that has the same sequence number.
+#[utoipa::path(
+    delete, path = "/v1/conversations/{id}/messages/{sequence}", tag = "messages",
+    responses((status = NO_CONTENT, description = "The message is deleted."))
+)]
+async fn delete_message(
+    caller: Caller,
+    Path(conversation_id): Path<ConversationId>,
+    Path(sequence): Path<u64, 1>,
+) -> Result<StatusCode> {
+    let request = ConversationRequest::DeleteMessage { conversation_id, sequence };
+    execute_command(caller, Operation::Conversation(request)).await
+}
+
+#[derive(Deserialize, ToSchema)]
+struct ReadBody {
+    /// The last message that the caller has read. A lower value than before changes nothing.
+    sequence: u64,
+}
+
+/// Raises the caller's read position, on all devices.
+#[utoipa::path(
+    put, path = "/v1/conversations/{id}/read", tag = "messages", request_body = ReadBody,
+    responses((status = NO_CONTENT, description = "The position is stored."))
+)]
+async fn mark_read(
+    caller: Caller,
+    Path(conversation_id): Path<ConversationId>,
+    Body(ReadBody { sequence }): Body<ReadBody>,
+) -> Result<StatusCode> {
+    let request = ConversationRequest::MarkRead { conversation_id, sequence };
+    execute_command(caller, Operation::Conversation(request)).await
+}

@@ -1,0 +1,108 @@
+//! Posts and the feed.
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use zimra_client::api::{self, Operation, Page, PostRequest, SyncPage};
+use zimra_client::{Acknowledged, Client, PostId};
+
+use super::accounts::AccountSelector;
+use super::{Created, execute_command, respond_created};
+use crate::caller::Caller;
+use crate::extract::{Body, Path, Query};
+use crate::model::{self, List, ListQuery, Post, SyncList, SyncQuery};
+use crate::openapi::RequiredKey;
+use crate::problem::Result;
+
+pub(super) fn build_router() -> OpenApiRouter<Client> {
+    OpenApiRouter::new()
+        .routes(routes!(create_post))
+        .routes(routes!(get_post, delete_post))
+        .routes(routes!(list_replies))
+        .routes(routes!(list_posts))
+        .routes(routes!(get_feed))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct PostBody {
+    /// At most 16 KiB of UTF-8.
+    #[schema(min_length = 1, max_length = 16384)]
+    text: String,
+    reply_to: Option<model::PostId>,
+}
+
+/// Publishes a post or a reply.
+#[utoipa::path(
+    post, path = "/v1/posts", tag = "posts", params(RequiredKey), request_body = PostBody,
+    responses((status = CREATED, description = "The post is on two satellites.", body = Post))
+)]
+async fn create_post(caller: Caller, Body(body): Body<PostBody>) -> Result<Created<Post>> {
+    caller.require_key()?;
+    let request =
+        PostRequest::CreatePost { text: body.text, reply_to: body.reply_to.map(|id| id.0) };
+    respond_created(caller.execute::<Acknowledged<api::Post>>(Operation::Post(request)).await?)
+}
+
+/// Returns a post.
+#[utoipa::path(
+    get, path = "/v1/posts/{id}", tag = "posts",
+    responses((status = OK, description = "The post.", body = Post))
+)]
+async fn get_post(caller: Caller, Path(post_id): Path<PostId>) -> Result<Json<Post>> {
+    let request = PostRequest::GetPost { post_id };
+    Ok(Json(caller.execute::<api::Post>(Operation::Post(request)).await?.into()))
+}
+
+/// Deletes one of the caller's posts.
+#[utoipa::path(
+    delete, path = "/v1/posts/{id}", tag = "posts",
+    responses((status = NO_CONTENT, description = "The post is deleted."))
+)]
+async fn delete_post(caller: Caller, Path(post_id): Path<PostId>) -> Result<StatusCode> {
+    execute_command(caller, Operation::Post(PostRequest::DeletePost { post_id })).await
+}
+
+/// Lists the replies to a post, oldest first.
+#[utoipa::path(
+    get, path = "/v1/posts/{id}/replies", tag = "posts", params(ListQuery),
+    responses((status = OK, description = "A page of posts.", body = List<Post>))
+)]
+async fn list_replies(
+    caller: Caller,
+    Path(post_id): Path<PostId>,
+    Query(query): Query<ListQuery>,
+) -> Result<Json<List<Post>>> {
+    request_posts(caller, PostRequest::ListReplies { post_id, page: query.into() }).await
+}
+
+/// Lists an account's posts, newest first. `id` may be `me`.
+#[utoipa::path(
+    get, path = "/v1/accounts/{id}/posts", tag = "posts", params(ListQuery),
+    responses((status = OK, description = "A page of posts.", body = List<Post>))
+)]
+async fn list_posts(
+    caller: Caller,
+    Path(AccountSelector(account_id)): Path<AccountSelector>,
+    Query(query): Query<ListQuery>,
+) -> Result<Json<List<Post>>> {
+    request_posts(caller, PostRequest::ListPosts { account_id, page: query.into() }).await
+}
+
+/// Lists the caller's own and followed posts, newest first.
+#[utoipa::path(
+    get, path = "/v1/feed", tag = "posts", params(SyncQuery),
+    responses((status = OK, description = "A page of the feed.", body = SyncList<Post>))
+)]
+async fn get_feed(caller: Caller, Query(query): Query<SyncQuery>) -> Result<Json<SyncList<Post>>> {
+    let request =
+        PostRequest::GetFeed { position: query.get_position()?, limit: query.get_limit() };
+    Ok(Json(caller.execute::<SyncPage<api::Post>>(Operation::Post(request)).await?.into()))
+}
+
+async fn request_posts(caller: Caller, request: PostRequest) -> Result<Json<List<Post>>> {
+    Ok(Json(caller.execute::<Page<api::Post>>(Operation::Post(request)).await?.into()))
+}

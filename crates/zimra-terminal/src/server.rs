@@ -1,0 +1,131 @@
+//! [`Terminal`]: the listener, TLS and the middleware of all routes.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use axum::extract::DefaultBodyLimit;
+use axum::http::{HeaderValue, header};
+use axum::{Router, middleware};
+use axum_server::Server;
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use tower_http::compression::CompressionLayer;
+use tower_http::compression::predicate::{DefaultPredicate, Predicate, SizeAbove};
+use tower_http::set_header::SetResponseHeaderLayer;
+use tower_http::timeout::RequestBodyTimeoutLayer;
+use zimra_client::Client;
+use zimra_protocol::limits::MAX_REQUEST_BYTES;
+
+use crate::monitoring::{self, Monitor};
+use crate::{problem, routes};
+
+/// The longest wait for a request's headers, and for each part of its body.
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// Compression saves no packet below this size.
+const MIN_COMPRESSED_BYTES: u16 = 256;
+
+/// The PEM files of a terminal that serves HTTPS.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    /// The certificate chain, leaf first.
+    pub certificate_path: PathBuf,
+    /// The private key.
+    pub key_path: PathBuf,
+}
+
+/// Why a terminal cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    /// Passwords and tokens would cross a network unencrypted.
+    #[error(
+        "{0} is not a loopback address, so it needs TLS: give a certificate and a key, or listen \
+         on 127.0.0.1"
+    )]
+    TlsRequired(SocketAddr),
+    /// The certificate or key cannot be used.
+    #[error(
+        "cannot load the TLS certificate {certificate} with the key {key}: {1}",
+        certificate = .0.certificate_path.display(),
+        key = .0.key_path.display()
+    )]
+    Tls(TlsFiles, io::Error),
+    /// The address cannot be used.
+    #[error("cannot listen on {0}: {1}; choose another address with --http")]
+    Listen(SocketAddr, io::Error),
+}
+
+/// An HTTP server that is bound to its address.
+pub struct Terminal {
+    client: Client,
+    listener: TcpListener,
+    address: SocketAddr,
+    tls: Option<RustlsConfig>,
+    router: Router,
+}
+
+impl Terminal {
+    /// Listens on `address`, which must be a loopback address unless `tls` is given.
+    pub async fn bind(
+        client: Client,
+        address: SocketAddr,
+        tls: Option<TlsFiles>,
+    ) -> Result<Self, BindError> {
+        let tls = match tls {
+            Some(files) => {
+                let result = RustlsConfig::from_pem_file(&files.certificate_path, &files.key_path);
+                Some(result.await.map_err(|error| BindError::Tls(files, error))?)
+            }
+            None if address.ip().to_canonical().is_loopback() => None,
+            None => return Err(BindError::TlsRequired(address)),
+        };
+        let (address, listener) = TcpListener::bind(address)
+            .and_then(|listener| Ok((listener.local_addr()?, listener)))
+            .map_err(|error| BindError::Listen(address, error))?;
+        let router = routes::build_router(client.clone());
+        Ok(Self { client, listener, address, tls, router })
+    }
+
+    /// Returns the base URL, with the actual port and without a trailing slash.
+    pub fn get_url(&self) -> String {
+        format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.address)
+    }
+
+    /// Adds routes, which get the same compression, limits and metrics as the API.
+    pub fn merge_routes(self, routes: Router) -> Self {
+        Self { router: self.router.merge(routes), ..self }
+    }
+
+    /// Accepts connections until the future is dropped.
+    pub async fn serve(self) -> io::Result<()> {
+        let service = add_middleware(self.router, Monitor::new(self.client)).into_make_service();
+        let mut server: Server<_, _> = axum_server::from_tcp(self.listener)?
+            .acceptor(NoDelayAcceptor::new())
+            .first_request_timeout(READ_TIMEOUT);
+        server.http_builder().http1().header_read_timeout(READ_TIMEOUT);
+        match self.tls {
+            Some(tls) => {
+                server.map(|tcp| RustlsAcceptor::new(tls).acceptor(tcp)).serve(service).await
+            }
+            None => server.serve(service).await,
+        }
+    }
+}
+
+fn add_middleware(router: Router, monitor: Monitor) -> Router {
+    let set_default_header =
+        |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
+    // The default predicate excludes event streams, whose events a compressor would hold back.
+    let is_compressible = DefaultPredicate::new().and(SizeAbove::new(MIN_COMPRESSED_BYTES.into()));
+    router
+        .merge(monitoring::build_router(monitor.clone()))
+        .fallback(problem::reject_unknown_route)
+        .method_not_allowed_fallback(problem::reject_unknown_method)
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(RequestBodyTimeoutLayer::new(READ_TIMEOUT))
+        .layer(set_default_header(header::CACHE_CONTROL, "no-store"))
+        .layer(set_default_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
+        .layer(CompressionLayer::new().compress_when(is_compressible))
+        .layer(middleware::from_fn_with_state(monitor, monitoring::record_request))
+}
