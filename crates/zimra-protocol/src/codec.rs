@@ -65,6 +65,11 @@ impl<T: Serialize + DeserializeOwned> Encoded<T> {
         Self { bytes: encode(value), value_type: PhantomData }
     }
 
+    /// Wraps a result of [`Self::as_bytes`].
+    pub fn from_bytes(bytes: Bytes) -> Self {
+        Self { bytes, value_type: PhantomData }
+    }
+
     /// Decodes the value.
     pub fn decode(&self) -> Result<T, DecodeError> {
         decode(&self.bytes)

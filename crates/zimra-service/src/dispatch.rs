@@ -41,7 +41,7 @@ impl Service {
                 Box::pin(accounts::handle_request(self, request, operation, terminal)).await
             }
             Operation::Post(operation) => {
-                publishing::handle_request(self, request, operation).await
+                Box::pin(publishing::handle_request(self, request, operation)).await
             }
             Operation::Conversation(operation) => {
                 messaging::handle_request(self, request, operation).await
@@ -88,7 +88,7 @@ impl Service {
     pub async fn handle_worker_call(&self, call: &WorkerCall) -> Result<WorkerReply, Error> {
         match call {
             WorkerCall::Publishing(call) => {
-                publishing::handle_worker_call(self, call).await.map(WorkerReply::Publishing)
+                Ok(WorkerReply::Publishing(publishing::handle_worker_call(self, call)))
             }
             WorkerCall::Outbox(call) => {
                 outbox::handle_worker_call(self, call).await.map(WorkerReply::Outbox)
@@ -129,14 +129,15 @@ impl Service {
 
     /// Starts the background work of `cell` at the first readable moment of a lease.
     pub fn handle_lease_acquired(&self, cell: CellId) {
+        publishing::handle_lease_acquired(self, cell);
         outbox::handle_lease_acquired(self, cell);
         archive::handle_lease_acquired(self, cell);
     }
 
     /// Drops the volatile state of `cell`. A planned handoff has a `successor`.
-    pub fn handle_lease_released(&self, cell: CellId, successor: Option<SatelliteId>) {
+    pub fn handle_lease_released(&self, cell: CellId, _successor: Option<SatelliteId>) {
         messaging::handle_lease_released(self, cell);
-        publishing::handle_lease_released(self, cell, successor);
+        publishing::handle_lease_released(self, cell);
         outbox::handle_lease_released(self, cell);
         archive::handle_lease_released(self, cell);
     }

@@ -20,18 +20,17 @@ use crate::{accounts, archive, messaging, outbox, publishing};
 #[derive(Clone)]
 pub struct SharedState {
     pub(crate) cipher: IdCipher,
-    pub(crate) publishing: Arc<publishing::SatelliteState>,
     pub(crate) archive: Arc<archive::Holder>,
 }
 
 impl SharedState {
     /// Creates the state from the cluster's secret `id_key` and the satellite's `archive` store.
-    pub fn new(cluster: &ClusterConfig, id_key: [u8; 16], archive: Arc<dyn KeyValueStore>) -> Self {
-        Self {
-            cipher: IdCipher::new(id_key),
-            publishing: Arc::new(publishing::SatelliteState::new(cluster)),
-            archive: Arc::new(archive::Holder::new(archive)),
-        }
+    pub fn new(
+        _cluster: &ClusterConfig,
+        id_key: [u8; 16],
+        archive: Arc<dyn KeyValueStore>,
+    ) -> Self {
+        Self { cipher: IdCipher::new(id_key), archive: Arc::new(archive::Holder::new(archive)) }
     }
 }
 
@@ -70,6 +69,7 @@ impl Service {
         schedule: Arc<Schedule>,
         shared: SharedState,
     ) -> Self {
+        let publishing = publishing::WorkerState::new(&cluster);
         Self(Rc::new(ServiceState {
             host,
             address,
@@ -78,7 +78,7 @@ impl Service {
             shared,
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),
-            publishing: publishing::WorkerState::default(),
+            publishing,
             outbox: outbox::WorkerState::default(),
             archive: archive::WorkerState::default(),
         }))

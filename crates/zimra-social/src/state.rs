@@ -75,7 +75,7 @@ impl CellState {
                 messaging::apply_command(self, command, effects).map(Outcome::Messaging)
             }
             Command::Publishing(command) => {
-                publishing::apply_command(self, command, effects).map(Outcome::Publishing)
+                publishing::apply_command(self, command).map(Outcome::Publishing)
             }
             Command::Streams(command) => Ok(Outcome::Streams(self.streams.apply_command(command))),
             Command::Outbox(command) => {

@@ -72,11 +72,7 @@ pub(super) async fn get_profile(
 ) -> Result<Profile, Error> {
     let profile = service.call_cell(account.cell, GetProfile(account.index)).await?;
     let state = service.host.read_cell(caller.cell)?;
-    Ok(Profile {
-        following: false,
-        blocked: false,
-        ..*profile
-    })
+    Ok(Profile { following: false, blocked: false, ..*profile })
 }
 
 pub(super) async fn update_profile(

@@ -45,9 +45,15 @@ pub(super) fn build_envelopes(
     }
 }
 
-pub(super) fn accept_attachment(service: &Service, attachment: &Attachment) {
+pub(super) fn accept_attachment(
+    service: &Service,
+    attachment: &Attachment,
+    destinations: &[CellId],
+) {
     match attachment {
         Attachment::Messaging(attachment) => messaging::accept_attachment(service, attachment),
-        Attachment::Publishing(attachment) => publishing::accept_attachment(service, attachment),
+        Attachment::Publishing(attachment) => {
+            publishing::accept_attachment(service, attachment, destinations)
+        }
     }
 }

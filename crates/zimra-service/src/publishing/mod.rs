@@ -1,22 +1,144 @@
-//! Placeholder, to be replaced by the module's owner.
-#![allow(unused)]
+//! Posts, follows, blocks and feeds.
+//!
+//! Each worker has its own [`PostCache`], which holds the first pages of its active readers. New
+//! posts arrive with their notices, a reader's first load fetches the rest, and a holder warms its
+//! successor's cache before a handoff.
 
-use serde::{Deserialize, Serialize};
-use zimra_protocol::api::*;
-use zimra_protocol::*;
-use zimra_social::{CellState, define_requests};
+mod bodies;
+mod cache;
+mod feed;
+mod fetch;
+mod lists;
+mod notices;
+mod pending;
+mod posts;
+mod readers;
+mod relations;
+mod warming;
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::AbortHandle;
+use rustc_hash::FxHashMap;
+use zimra_config::ClusterConfig;
+use zimra_protocol::api::{PostRequest, Request, Response};
+use zimra_protocol::{AccountKey, CellId, Cursor, CursorKind, Error, ErrorCode, MonotonicTime};
+use zimra_social::define_requests;
+use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
+
+pub(crate) use bodies::Bodies as Attachment;
+use cache::PostCache;
+pub(crate) use feed::try_handle_request;
+use fetch::{FetchPosts, FetchedPost, SharedFetch};
+use lists::{PostPage, ReadPostPage, ReadReplyLinks, ReplyLinks};
+use notices::CommitNotice;
+pub(crate) use notices::{accept_attachment, build_envelopes};
+pub(crate) use pending::{handle_effect, handle_lease_acquired};
+use readers::ActiveReaders;
+use relations::ReadHead;
+pub(crate) use warming::prepare_handoff;
+use warming::{Handoffs, WarmCache};
 
 use crate::Service;
+use crate::accounts::admit_request;
+
+/// One tick of the cache's clock. An unread post stays cached for one to three minutes.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
+
+pub(crate) struct WorkerState {
+    cache: RefCell<PostCache>,
+    readers: RefCell<ActiveReaders>,
+    is_expiry_running: Cell<bool>,
+    /// The fetches in flight. Each ends within the timeout of a call.
+    fetches: RefCell<FxHashMap<PostVersion, SharedFetch>>,
+    handoffs: RefCell<Handoffs>,
+    /// The tasks that complete the pending work of held cells.
+    tasks: RefCell<FxHashMap<(CellId, Effect), AbortHandle>>,
+    /// The earliest time of the next expansion step.
+    next_step_time: Cell<MonotonicTime>,
+    counters: Counters,
+}
 
 #[derive(Default)]
-pub(crate) struct WorkerState {}
+struct Counters {
+    loads: Cell<u64>,
+    first_load_misses: Cell<u64>,
+    load_misses: Cell<u64>,
+    fetched_posts: Cell<u64>,
+    warming_bytes: Cell<u64>,
+}
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Example;
+impl WorkerState {
+    pub(crate) fn new(cluster: &ClusterConfig) -> Self {
+        let satellite_capacity_bytes = (cluster.post_cache_mib as usize) << 20;
+        let cache = PostCache::new(satellite_capacity_bytes / usize::from(cluster.worker_count));
+        Self {
+            cache: RefCell::new(cache),
+            readers: RefCell::default(),
+            is_expiry_running: Cell::default(),
+            fetches: RefCell::default(),
+            handoffs: RefCell::default(),
+            tasks: RefCell::default(),
+            next_step_time: Cell::default(),
+            counters: Counters::default(),
+        }
+    }
+}
+
+pub(crate) async fn handle_request(
+    service: &Service,
+    request: &Request,
+    operation: &PostRequest,
+) -> Result<Response, Error> {
+    let caller = admit_request(service, request)?.account;
+    let decrypt_post = |post_id| posts::decrypt_post(service, post_id);
+    Ok(match *operation {
+        PostRequest::GetFeed { position, limit } => {
+            feed::get_feed(service, caller, position, limit).await?
+        }
+        PostRequest::CreatePost { ref text, reply_to } => {
+            posts::create_post(service, caller, request, text, reply_to).await?
+        }
+        PostRequest::GetPost { post_id } => {
+            Response::Post(posts::get_post(service, caller, decrypt_post(post_id)?).await?, None)
+        }
+        PostRequest::DeletePost { post_id } => {
+            posts::delete_post(service, caller, decrypt_post(post_id)?).await?;
+            Response::Done
+        }
+        PostRequest::ListReplies { post_id, page } => {
+            let parent = decrypt_post(post_id)?;
+            Response::Posts(lists::list_replies(service, caller, parent, page).await?)
+        }
+        PostRequest::ListPosts { account_id, page } => {
+            let author = account_id.map_or(Ok(caller), |id| service.decrypt_account(id))?;
+            Response::Posts(lists::list_posts(service, caller, author, page).await?)
+        }
+        PostRequest::SetFollowing { account_id, is_following } => {
+            relations::set_following(service, caller, request, account_id, is_following).await?;
+            Response::Done
+        }
+        PostRequest::ListFollowing { page } => {
+            Response::Accounts(relations::list_following(service, caller, page).await?)
+        }
+        PostRequest::SetBlocked { account_id, is_blocked } => {
+            relations::set_blocked(service, caller, request, account_id, is_blocked).await?;
+            Response::Done
+        }
+        PostRequest::ListBlocks { page } => {
+            Response::Accounts(relations::list_blocks(service, caller, page).await?)
+        }
+    })
+}
 
 define_requests! {
     Publishing: CellCall -> CellReply {
-        Example -> u64,
+        FetchPosts -> Vec<FetchedPost>,
+        ReadHead -> AuthorHead,
+        ReadPostPage -> PostPage,
+        ReadReplyLinks -> ReplyLinks,
+        CommitNotice -> (),
     }
 }
 
@@ -25,78 +147,91 @@ pub(crate) async fn handle_cell_call(
     cell: CellId,
     call: &CellCall,
 ) -> Result<CellReply, Error> {
-    todo!()
+    match call {
+        CellCall::FetchPosts(FetchPosts(keys)) => {
+            fetch::read_local_posts(service, cell, keys).await.map(CellReply::FetchPosts)
+        }
+        CellCall::ReadHead(ReadHead(author)) => {
+            lists::read_head(service, *author).map(CellReply::ReadHead)
+        }
+        CellCall::ReadPostPage(call) => {
+            lists::read_post_page(service, call).await.map(CellReply::ReadPostPage)
+        }
+        CellCall::ReadReplyLinks(call) => {
+            lists::read_reply_links(service, call).await.map(CellReply::ReadReplyLinks)
+        }
+        CellCall::CommitNotice(call) => {
+            notices::commit_notice(service, cell, call).await.map(CellReply::CommitNotice)
+        }
+    }
 }
 
 define_requests! {
     Publishing: WorkerCall -> WorkerReply {
-        Example -> u64,
+        WarmCache -> (),
     }
 }
 
-pub(crate) async fn handle_worker_call(
-    service: &Service,
-    call: &WorkerCall,
-) -> Result<WorkerReply, Error> {
-    todo!()
+pub(crate) fn handle_worker_call(service: &Service, call: &WorkerCall) -> WorkerReply {
+    let WorkerCall::WarmCache(batch) = call;
+    warming::accept_batch(service, batch);
+    WorkerReply::WarmCache(())
 }
 
-pub(crate) async fn handle_request(
-    service: &Service,
-    request: &Request,
-    operation: &PostRequest,
-) -> Result<Response, Error> {
-    todo!()
-}
-
-pub(crate) fn handle_effect(
-    service: &Service,
-    cell: CellId,
-    effect: zimra_social::publishing::Effect,
-) {
-}
-
-pub(crate) fn handle_lease_released(
-    service: &Service,
-    cell: CellId,
-    successor: Option<SatelliteId>,
-) {
+pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
+    service.publishing.readers.borrow_mut().remove_cell(cell);
+    service.publishing.handoffs.borrow_mut().successors.remove(&cell);
+    pending::stop_tasks(service, cell);
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
-    Vec::new()
+    let WorkerState { cache, counters, .. } = &service.publishing;
+    vec![
+        ("feed_loads_total", counters.loads.get()),
+        ("feed_first_load_misses_total", counters.first_load_misses.get()),
+        ("feed_load_misses_total", counters.load_misses.get()),
+        ("post_fetches_total", counters.fetched_posts.get()),
+        ("post_cache_warming_bytes_total", counters.warming_bytes.get()),
+        ("post_cache_bytes", cache.borrow().get_size_bytes() as u64),
+    ]
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Attachment;
+fn add_count(counter: &Cell<u64>, count: usize) {
+    counter.update(|total| total + count as u64);
+}
 
-pub(crate) fn build_envelopes(
+fn decrypt_cursor(
     service: &Service,
-    state: &CellState,
-    topic: zimra_social::publishing::Topic,
-    versions: zimra_social::outbox::Versions,
-    envelopes: &mut Vec<crate::outbox::Envelope>,
-) {
+    kind: CursorKind,
+    owner: AccountKey,
+    cursor: Cursor,
+    field: &'static str,
+) -> Result<u64, Error> {
+    let position = service.shared.cipher.decrypt_cursor(kind, owner, cursor);
+    position.ok_or_else(|| Error::from(ErrorCode::InvalidCursor).with_field(field))
 }
 
-pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {}
-
-pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option<Response> {
-    None
-}
-
-pub(crate) fn prepare_handoff(
-    service: &Service,
-    cell: CellId,
-    successor: SatelliteId,
-    at: MonotonicTime,
-) {
-}
-
-pub(crate) struct SatelliteState {}
-
-impl SatelliteState {
-    pub(crate) fn new(cluster: &zimra_config::ClusterConfig) -> Self {
-        Self {}
+/// Inserts `posts` into the cache, and makes sure that they will expire.
+fn cache_posts<'a>(service: &Service, posts: impl IntoIterator<Item = (PostVersion, &'a [u8])>) {
+    let mut cache = service.publishing.cache.borrow_mut();
+    for (version, body) in posts {
+        cache.insert_post(version, body);
     }
+    if !service.publishing.is_expiry_running.replace(true) {
+        service.spawn_task(expire_entries);
+    }
+}
+
+/// Expires cached posts and readers until none is left, so that an idle worker has no timer.
+async fn expire_entries(service: Service) {
+    let WorkerState { cache, readers, is_expiry_running, .. } = &service.publishing;
+    while cache.borrow().get_size_bytes() > 0 || !readers.borrow().is_empty() {
+        service.sleep_for(EXPIRY_INTERVAL).await;
+        readers.borrow_mut().remove_inactive_cells(service.host.get_time().monotonic);
+        cache.borrow_mut().advance_clock();
+        while cache.borrow_mut().evict_expired_segment() {
+            service.sleep_for(Duration::ZERO).await;
+        }
+    }
+    is_expiry_running.set(false);
 }

@@ -1,0 +1,292 @@
+//! [`PostCache`]: one worker's encoded posts.
+//!
+//! Safety argument: the body of a [`PostVersion`] never changes, and a lookup names the revision
+//! that the reader's cell has committed. So no entry can be stale, and none is ever invalidated.
+//!
+//! Bodies are appended to a log of segments, and the oldest segment is evicted when the cache is
+//! full or the segment expires. A hit in a segment near eviction appends the body again.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use zimra_protocol::api::Post;
+use zimra_protocol::codec::Encoded;
+use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
+use zimra_protocol::{PostKey, SatelliteId};
+use zimra_social::publishing::PostVersion;
+
+use super::bodies::Bodies;
+
+const SEGMENT_BYTES: usize = 256 * 1024;
+/// The memory of one post's index entry and key, which counts toward its segment's size.
+const ENTRY_OVERHEAD_BYTES: usize = 72;
+/// The index is split so that growing it rehashes a small part at a time.
+const SHARD_COUNT: usize = 64;
+/// The age, in calls of [`PostCache::advance_clock`], from which a hit renews a body.
+const RENEWAL_AGE_TICKS: u32 = 6;
+const EXPIRY_AGE_TICKS: u32 = 9;
+
+#[derive(Clone, Copy)]
+struct Location {
+    revision: u32,
+    segment_number: u32,
+    offset_bytes: u32,
+    length_bytes: u16,
+    /// The satellite that was last sent the body, and the low bits of the tick at that time.
+    last_export: Option<(SatelliteId, u16)>,
+}
+
+struct Segment {
+    bytes: Vec<u8>,
+    keys: Vec<PostKey>,
+    creation_tick: u32,
+}
+
+/// A byte-bounded cache that holds the highest revision that it has seen of each post.
+pub(super) struct PostCache {
+    shards: [FxHashMap<PostKey, Location>; SHARD_COUNT],
+    segments: VecDeque<Segment>,
+    /// The number of the oldest segment. Segment numbers wrap.
+    first_segment_number: u32,
+    max_segment_count: usize,
+    tick: u32,
+}
+
+impl PostCache {
+    pub(super) fn new(capacity_bytes: usize) -> Self {
+        Self {
+            shards: std::array::from_fn(|_| FxHashMap::default()),
+            segments: VecDeque::new(),
+            first_segment_number: 0,
+            max_segment_count: (capacity_bytes / SEGMENT_BYTES).max(1),
+            tick: 0,
+        }
+    }
+
+    /// Returns an upper bound on the memory in use.
+    pub(super) fn get_size_bytes(&self) -> usize {
+        self.segments.len() * SEGMENT_BYTES
+    }
+
+    pub(super) fn get_post(&mut self, version: PostVersion) -> Option<Encoded<Post>> {
+        self.get_page(&[version])?.pop()
+    }
+
+    /// Returns the posts of `versions` as slices of one buffer, or `None` if any is missing.
+    pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<Vec<Encoded<Post>>> {
+        // Separate short loops let the processor overlap the memory accesses of different posts.
+        let mut locations = SmallVec::<[_; DEFAULT_PAGE_ITEMS as usize]>::new();
+        for &version in versions {
+            locations.push(*self.find_location(version)?);
+        }
+        let size_bytes = locations.iter().map(|location| usize::from(location.length_bytes)).sum();
+        let mut buffer = Vec::with_capacity(size_bytes);
+        for location in &locations {
+            buffer.extend_from_slice(self.get_body(location));
+        }
+        let mut buffer = Bytes::from(buffer);
+        let posts = versions.iter().zip(&locations).map(|(&version, location)| {
+            let body = buffer.split_to(location.length_bytes.into());
+            if self.is_near_eviction(location) {
+                self.append_body(version, &body);
+            }
+            Encoded::from_bytes(body)
+        });
+        Some(posts.collect())
+    }
+
+    pub(super) fn insert_post(&mut self, version: PostVersion, body: &[u8]) {
+        let is_redundant =
+            self.get_shard(version.post).get(&version.post).copied().is_some_and(|stored| {
+                stored.revision > version.revision
+                    || (stored.revision == version.revision && !self.is_near_eviction(&stored))
+            });
+        if !is_redundant {
+            self.append_body(version, body);
+        }
+    }
+
+    /// Adds a cached post to `bodies`, unless it was exported to `destination` in the current tick.
+    pub(super) fn export_post(
+        &mut self,
+        version: PostVersion,
+        destination: SatelliteId,
+        bodies: &mut Bodies,
+    ) {
+        let export = (destination, self.tick as u16);
+        if let Some(location) = self.find_location(version)
+            && location.last_export.replace(export) != Some(export)
+        {
+            let location = *location;
+            bodies.push(version, self.get_body(&location));
+        }
+    }
+
+    /// Makes every body one tick older.
+    pub(super) fn advance_clock(&mut self) {
+        self.tick += 1;
+    }
+
+    /// Evicts the oldest segment if it has expired, and returns whether it had.
+    pub(super) fn evict_expired_segment(&mut self) -> bool {
+        let is_expired = (self.segments.front())
+            .is_some_and(|segment| self.tick - segment.creation_tick >= EXPIRY_AGE_TICKS);
+        if is_expired {
+            self.evict_segment();
+        }
+        is_expired
+    }
+
+    fn get_shard(&mut self, key: PostKey) -> &mut FxHashMap<PostKey, Location> {
+        &mut self.shards[key.author.index.wrapping_add(key.sequence) as usize % SHARD_COUNT]
+    }
+
+    fn find_location(&mut self, version: PostVersion) -> Option<&mut Location> {
+        let location = self.get_shard(version.post).get_mut(&version.post)?;
+        (location.revision == version.revision).then_some(location)
+    }
+
+    fn get_segment_index(&self, location: &Location) -> usize {
+        location.segment_number.wrapping_sub(self.first_segment_number) as usize
+    }
+
+    fn get_body(&self, location: &Location) -> &[u8] {
+        let bytes = &self.segments[self.get_segment_index(location)].bytes;
+        &bytes[location.offset_bytes as usize..][..location.length_bytes.into()]
+    }
+
+    fn is_near_eviction(&self, location: &Location) -> bool {
+        let index = self.get_segment_index(location);
+        self.segments.get(index).is_none_or(|segment| {
+            let newer_segment_count = self.segments.len() - 1 - index;
+            newer_segment_count * 4 >= self.max_segment_count * 3
+                || self.tick - segment.creation_tick >= RENEWAL_AGE_TICKS
+        })
+    }
+
+    fn append_body(&mut self, version: PostVersion, body: &[u8]) {
+        // The limits on texts and names keep every valid post far below this length.
+        let Ok(length_bytes) = u16::try_from(body.len()) else { return };
+        let has_room = self.segments.back().is_some_and(|segment| {
+            let overhead_bytes = (segment.keys.len() + 1) * ENTRY_OVERHEAD_BYTES;
+            segment.creation_tick == self.tick
+                && segment.bytes.len() + body.len() + overhead_bytes <= SEGMENT_BYTES
+        });
+        if !has_room {
+            self.open_segment();
+        }
+        let index = self.segments.len() - 1;
+        let segment = &mut self.segments[index];
+        let location = Location {
+            revision: version.revision,
+            segment_number: self.first_segment_number.wrapping_add(index as u32),
+            offset_bytes: segment.bytes.len() as u32,
+            length_bytes,
+            last_export: None,
+        };
+        segment.bytes.extend_from_slice(body);
+        segment.keys.push(version.post);
+        self.get_shard(version.post).insert(version.post, location);
+    }
+
+    fn open_segment(&mut self) {
+        if let Some(previous) = self.segments.back_mut() {
+            previous.bytes.shrink_to_fit();
+            previous.keys.shrink_to_fit();
+        }
+        if self.segments.len() == self.max_segment_count {
+            self.evict_segment();
+        }
+        let bytes = Vec::with_capacity(SEGMENT_BYTES);
+        self.segments.push_back(Segment { bytes, keys: Vec::new(), creation_tick: self.tick });
+    }
+
+    fn evict_segment(&mut self) {
+        let Some(segment) = self.segments.pop_front() else { return };
+        let number = self.first_segment_number;
+        self.first_segment_number = number.wrapping_add(1);
+        for key in segment.keys {
+            let shard = self.get_shard(key);
+            if let Entry::Occupied(entry) = shard.entry(key)
+                && entry.get().segment_number == number
+            {
+                entry.remove();
+            }
+            if shard.len() * 8 < shard.capacity() {
+                shard.shrink_to(shard.len() * 2);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::{AccountKey, CellId};
+
+    use super::*;
+
+    fn create_version(sequence: u32, revision: u32) -> PostVersion {
+        let author = AccountKey { cell: CellId(1), index: 2 };
+        PostVersion { post: PostKey { author, sequence }, revision }
+    }
+
+    fn create_body(sequence: u32) -> Vec<u8> {
+        sequence.to_le_bytes().repeat(250)
+    }
+
+    #[test]
+    fn lookup_matches_only_the_highest_inserted_revision() {
+        let mut cache = PostCache::new(SEGMENT_BYTES);
+        for (revision, body) in [(0, b"first"), (2, b"third"), (1, b"stale")] {
+            cache.insert_post(create_version(1, revision), body);
+        }
+        for revision in [0, 1, 3] {
+            assert_eq!(cache.get_post(create_version(1, revision)), None);
+        }
+        assert_eq!(cache.get_post(create_version(1, 2)).unwrap().as_bytes(), b"third");
+    }
+
+    #[test]
+    fn full_cache_keeps_the_posts_that_are_read() {
+        let mut cache = PostCache::new(8 * SEGMENT_BYTES);
+        for sequence in 0..10_000 {
+            cache.insert_post(create_version(sequence, 0), &create_body(sequence));
+            let page =
+                cache.get_page(&[create_version(0, 0), create_version(sequence, 0)]).unwrap();
+            assert_eq!(page[0].as_bytes(), create_body(0));
+            assert_eq!(page[1].as_bytes(), create_body(sequence));
+        }
+        assert_eq!(cache.get_size_bytes(), 8 * SEGMENT_BYTES);
+        assert_eq!(cache.get_post(create_version(1, 0)), None);
+    }
+
+    #[test]
+    fn unread_posts_expire_and_release_their_memory() {
+        let mut cache = PostCache::new(8 * SEGMENT_BYTES);
+        cache.insert_post(create_version(1, 0), b"read");
+        cache.insert_post(create_version(2, 0), b"unread");
+        for _ in 0..EXPIRY_AGE_TICKS {
+            cache.advance_clock();
+            while cache.evict_expired_segment() {}
+            assert!(cache.get_post(create_version(1, 0)).is_some());
+        }
+        assert_eq!(cache.get_post(create_version(2, 0)), None);
+        (0..EXPIRY_AGE_TICKS).for_each(|_| cache.advance_clock());
+        while cache.evict_expired_segment() {}
+        assert_eq!(cache.get_size_bytes(), 0);
+        assert!(cache.shards.iter().all(|shard| shard.capacity() == 0));
+    }
+
+    #[test]
+    fn post_is_exported_once_to_each_destination() {
+        let (mut cache, mut bodies) = (PostCache::new(SEGMENT_BYTES), Bodies::default());
+        cache.insert_post(create_version(1, 0), b"body");
+        for destination in [7, 7, 8] {
+            cache.export_post(create_version(1, 0), SatelliteId(destination), &mut bodies);
+        }
+        assert_eq!(bodies.iter().count(), 2);
+    }
+}

@@ -1,0 +1,141 @@
+//! Feed loads: the references come from the reader's cell, and the bodies from the cache.
+
+use zimra_protocol::api::{
+    Operation, Post, PostRequest, Request, Response, SyncPage, SyncPosition,
+};
+use zimra_protocol::codec::Encoded;
+use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
+use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode};
+use zimra_social::CellState;
+use zimra_social::publishing::{FeedPage, FeedRange};
+
+use super::fetch::{commit_heads, fetch_versions, list_heads};
+use super::readers::ACTIVITY_S;
+use super::{add_count, decrypt_cursor, warming};
+use crate::Service;
+use crate::accounts::authenticate_request;
+use crate::validation::check_limit;
+
+/// Answers a feed load whose bodies are all cached. Errors are left to [`get_feed`].
+pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option<Response> {
+    let Operation::Post(PostRequest::GetFeed { position, limit }) = request.operation else {
+        return None;
+    };
+    let (session, state) = authenticate_request(service, request).ok()?;
+    let page = select_page(service, &state, session.account, position, limit).ok()?;
+    let items = service.publishing.cache.borrow_mut().get_page(&page.items)?;
+    record_load(service, session.account);
+    Some(build_response(service, session.account, &page, items))
+}
+
+pub(super) async fn get_feed(
+    service: &Service,
+    reader: AccountKey,
+    position: SyncPosition,
+    limit: u32,
+) -> Result<Response, Error> {
+    let is_first_load = record_load(service, reader);
+    let loaded = load_page(service, reader, position, limit).await?;
+    let counters = &service.publishing.counters;
+    let misses = if is_first_load { &counters.first_load_misses } else { &counters.load_misses };
+    add_count(misses, loaded.has_missed.into());
+    if loaded.has_missed {
+        warming::forward_posts(service, reader.cell, None, loaded.page.items.iter().copied());
+    }
+    Ok(build_response(service, reader, &loaded.page, loaded.items))
+}
+
+/// Keeps `reader` active, and returns whether it was inactive.
+fn record_load(service: &Service, reader: AccountKey) -> bool {
+    add_count(&service.publishing.counters.loads, 1);
+    let now = service.host.get_time().monotonic;
+    let was_inactive =
+        service.publishing.readers.borrow_mut().activate_reader(reader, ACTIVITY_S, now);
+    if was_inactive {
+        prefetch_first_page(service, reader);
+    }
+    was_inactive
+}
+
+/// Caches the first page of an active reader in the background, here and on the successor.
+pub(super) fn prefetch_first_page(service: &Service, reader: AccountKey) {
+    service.spawn_task(async move |service| {
+        let result = load_page(&service, reader, SyncPosition::Newest, DEFAULT_PAGE_ITEMS).await;
+        let versions = result.into_iter().flat_map(|loaded| loaded.page.items);
+        warming::forward_posts(&service, reader.cell, Some(reader), versions);
+    });
+}
+
+struct LoadedPage {
+    page: FeedPage,
+    items: Vec<Encoded<Post>>,
+    has_missed: bool,
+}
+
+/// Selects a page and fetches its missing bodies. A fetch that finds a deleted post hides it in
+/// the feed and selects again, so the loop ends after at most one round for each entry.
+async fn load_page(
+    service: &Service,
+    reader: AccountKey,
+    position: SyncPosition,
+    limit: u32,
+) -> Result<LoadedPage, Error> {
+    let (mut has_missed, mut previous_page) = (false, None);
+    loop {
+        let page =
+            select_page(service, &*service.host.read_cell(reader.cell)?, reader, position, limit)?;
+        if previous_page.as_ref() == Some(&page) {
+            return Err(Error::new(ErrorCode::Internal, "the feed refers to an unknown post"));
+        }
+        let cache = &service.publishing.cache;
+        let cached: Vec<_> =
+            page.items.iter().map(|&version| cache.borrow_mut().get_post(version)).collect();
+        let missing: Vec<_> = (page.items.iter().zip(&cached))
+            .filter_map(|(&version, body)| body.is_none().then_some(version))
+            .collect();
+        has_missed |= !missing.is_empty();
+        let fetched = fetch_versions(service, &missing).await?;
+        commit_heads(service, reader, list_heads(&fetched)).await?;
+        let mut fetched = fetched.into_iter();
+        let bodies = cached.into_iter().map(|body| body.or_else(|| fetched.next()?.body));
+        if let Some(items) = bodies.collect() {
+            return Ok(LoadedPage { page, items, has_missed });
+        }
+        previous_page = Some(page);
+    }
+}
+
+fn select_page(
+    service: &Service,
+    state: &CellState,
+    reader: AccountKey,
+    position: SyncPosition,
+    limit: u32,
+) -> Result<FeedPage, Error> {
+    let field = if matches!(position, SyncPosition::Since(_)) { "since" } else { "cursor" };
+    let decrypt = |cursor| decrypt_cursor(service, CursorKind::Feed, reader, cursor, field);
+    let range = match position {
+        SyncPosition::Newest => FeedRange::Newest,
+        SyncPosition::Before(cursor) => FeedRange::Before(decrypt(cursor)?),
+        SyncPosition::Since(cursor) => FeedRange::Since(decrypt(cursor)?),
+    };
+    let feed = state.publishing.feeds.get_feed(reader.index);
+    feed.select_page(range, check_limit(limit)?)
+        .ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field(field))
+}
+
+fn build_response(
+    service: &Service,
+    reader: AccountKey,
+    page: &FeedPage,
+    items: Vec<Encoded<Post>>,
+) -> Response {
+    let encrypt =
+        |boundary| service.shared.cipher.encrypt_cursor(CursorKind::Feed, reader, boundary);
+    Response::Feed(SyncPage {
+        items,
+        next_cursor: page.older_boundary.map(encrypt),
+        since_cursor: encrypt(page.newer_boundary),
+        has_more: page.has_more,
+    })
+}

@@ -1,0 +1,199 @@
+//! Reads posts from their authors' cells.
+//!
+//! Every result carries its author's head. A reader's cell commits a head with a newer revision
+//! before it reveals the result, so a feed never shows a post, or a display name, that the same
+//! account has already seen deleted or replaced.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared, try_join_all};
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::{AccountSummary, Post};
+use zimra_protocol::codec::Encoded;
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, PostKey, Timestamp};
+use zimra_social::publishing::{AuthorHead, DeliverHead, Follower, PostContent, PostVersion};
+use zimra_social::streams::StreamKey;
+
+use super::{add_count, cache_posts};
+use crate::Service;
+
+/// Reads posts of the called cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchPosts(pub(super) Vec<PostKey>);
+
+/// One post as its author's cell returned it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchedPost {
+    /// Has the author's revision from before the read, so `body` is no older than that.
+    pub(super) version: PostVersion,
+    /// `None` if the post is deleted or does not exist.
+    pub(super) body: Option<Encoded<Post>>,
+    /// The author's head from after the read, so it lists a deletion that `body` reflects.
+    pub(super) head: AuthorHead,
+}
+
+/// A fetch in flight, and the index of one post in its result.
+pub(super) type SharedFetch =
+    (Shared<LocalBoxFuture<'static, Result<Rc<[FetchedPost]>, Error>>>, usize);
+
+pub(super) fn encode_post(
+    service: &Service,
+    post: PostKey,
+    author: AccountSummary,
+    content: PostContent<'_>,
+    created_at: Timestamp,
+) -> Encoded<Post> {
+    let cipher = &service.shared.cipher;
+    Encoded::new(&Post {
+        post_id: cipher.encrypt_post(post),
+        author,
+        text: content.text.to_owned(),
+        reply_to: content.reply_to.map(|parent| cipher.encrypt_post(parent)),
+        created_at,
+    })
+}
+
+/// Reads `keys` in order, on the holder of their `cell`, from the cache, the cell or the archive.
+pub(super) async fn read_local_posts(
+    service: &Service,
+    cell: CellId,
+    keys: &[PostKey],
+) -> Result<Vec<FetchedPost>, Error> {
+    let (mut posts, mut misses) = (Vec::with_capacity(keys.len()), Vec::new());
+    {
+        let state = service.host.read_cell(cell)?;
+        for &post in keys {
+            let head = state.publishing.get_head(post.author.index);
+            let version = PostVersion { post, revision: head.revision };
+            let body = service.publishing.cache.borrow_mut().get_post(version);
+            if body.is_none() && (1..=head.sequence).contains(&post.sequence) {
+                let author = service.get_local_summary(&state, post.author.index)?;
+                misses.push((post, posts.len(), author));
+            }
+            posts.push(FetchedPost { version, body, head });
+        }
+    }
+    misses.sort_unstable_by_key(|&(post, ..)| post);
+    let ranges = merge_into_ranges(misses.iter().map(|&(post, ..)| post));
+    let records = service.read_ranges(cell, &ranges).await?.concat();
+    if records.len() != misses.len() {
+        return Err(Error::new(ErrorCode::Internal, "a stream lacks a post that its head covers"));
+    }
+    let state = service.host.read_cell(cell)?;
+    for ((post, index, author), (_, record)) in misses.into_iter().zip(records) {
+        let fetched = &mut posts[index];
+        fetched.head = state.publishing.get_head(post.author.index);
+        fetched.body = PostContent::from_record(&record)
+            .map(|content| encode_post(service, post, author, content, record.created_at));
+    }
+    cache_fetched_posts(service, &posts);
+    Ok(posts)
+}
+
+fn merge_into_ranges(
+    sorted_posts: impl Iterator<Item = PostKey>,
+) -> Vec<(StreamKey, std::ops::RangeInclusive<u64>)> {
+    let mut ranges: Vec<(_, std::ops::RangeInclusive<u64>)> = Vec::new();
+    for post in sorted_posts {
+        let (stream, sequence) = (StreamKey::Posts(post.author), u64::from(post.sequence));
+        match ranges.last_mut() {
+            Some((last_stream, range)) if *last_stream == stream && range.end() + 1 == sequence => {
+                *range = *range.start()..=sequence;
+            }
+            _ => ranges.push((stream, sequence..=sequence)),
+        }
+    }
+    ranges
+}
+
+fn cache_fetched_posts(service: &Service, posts: &[FetchedPost]) {
+    let bodies =
+        posts.iter().filter_map(|post| Some((post.version, post.body.as_ref()?.as_bytes())));
+    cache_posts(service, bodies);
+}
+
+/// Returns the current state of `keys` in order, with one call to each author's cell.
+pub(super) async fn fetch_posts(
+    service: &Service,
+    keys: impl IntoIterator<Item = PostKey>,
+) -> Result<Vec<FetchedPost>, Error> {
+    service.call_cells(keys.into_iter().map(|key| (key.author.cell, key)), FetchPosts).await
+}
+
+/// Returns `versions` in order, each at that revision or a later one, and caches them.
+///
+/// Concurrent loads share a fetch of the same version: whoever started it had already seen that
+/// revision committed, so its result is no older.
+pub(super) async fn fetch_versions(
+    service: &Service,
+    versions: &[PostVersion],
+) -> Result<Vec<FetchedPost>, Error> {
+    let fetches = &service.publishing.fetches;
+    let mut new_versions = BTreeMap::<_, Vec<_>>::new();
+    for version in versions.iter().filter(|version| !fetches.borrow().contains_key(version)) {
+        new_versions.entry(version.post.author.cell).or_default().push(*version);
+    }
+    new_versions.into_values().for_each(|versions| start_fetch(service, versions));
+    let waits: Vec<_> = versions.iter().map(|version| fetches.borrow()[version].clone()).collect();
+    let mut posts = Vec::with_capacity(waits.len());
+    for (fetch, index) in waits {
+        posts.push(fetch.await?[index].clone());
+    }
+    Ok(posts)
+}
+
+/// Runs the fetch as its own task, so that it completes even if its first waiter is cancelled.
+fn start_fetch(service: &Service, versions: Vec<PostVersion>) {
+    add_count(&service.publishing.counters.fetched_posts, versions.len());
+    let (task_service, task_versions) = (service.clone(), versions.clone());
+    let fetch = async move {
+        let (service, versions) = (task_service, task_versions);
+        let result = fetch_posts(&service, versions.iter().map(|version| version.post)).await;
+        for version in &versions {
+            service.publishing.fetches.borrow_mut().remove(version);
+        }
+        result.inspect(|posts| cache_fetched_posts(&service, posts)).map(Rc::from)
+    };
+    let fetch = fetch.boxed_local().shared();
+    let entries =
+        versions.into_iter().enumerate().map(|(index, key)| (key, (fetch.clone(), index)));
+    service.publishing.fetches.borrow_mut().extend(entries);
+    service.host.spawn_task(fetch.map(drop).boxed_local());
+}
+
+/// Commits to the feed of `reader` those of `heads` whose revision it has yet to receive.
+pub(super) async fn commit_heads<'a>(
+    service: &Service,
+    reader: AccountKey,
+    heads: impl IntoIterator<Item = (AccountKey, &'a AuthorHead)>,
+) -> Result<(), Error> {
+    let mut newest_heads = BTreeMap::new();
+    for (author, head) in heads.into_iter().filter(|(_, head)| head.revision > 0) {
+        let newest = newest_heads.entry(author).or_insert(head);
+        *newest = std::cmp::max_by_key(*newest, head, |head| head.revision);
+    }
+    if newest_heads.is_empty() {
+        return Ok(());
+    }
+    let mut commits = Vec::new();
+    {
+        let state = service.host.read_cell(reader.cell)?;
+        for (slot, source) in state.publishing.feeds.get_feed(reader.index).list_active_sources() {
+            if let Some(&head) = newest_heads.get(&source.author)
+                && head.revision > source.revision
+            {
+                let followers = vec![Follower { index: reader.index, slot }];
+                let command = DeliverHead { author: source.author, head: head.clone(), followers };
+                commits.push(service.propose_command(reader.cell, command));
+            }
+        }
+    }
+    try_join_all(commits).await.map(drop)
+}
+
+/// Lists the heads of `posts` for [`commit_heads`].
+pub(super) fn list_heads(posts: &[FetchedPost]) -> impl Iterator<Item = (AccountKey, &AuthorHead)> {
+    posts.iter().map(|post| (post.version.post.author, &post.head))
+}

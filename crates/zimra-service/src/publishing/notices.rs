@@ -1,0 +1,117 @@
+//! Sends and receives the notices of publishing topics, and the bodies that accompany new posts.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, PostKey};
+use zimra_social::CellState;
+use zimra_social::outbox::{self, ApplyNotices, Versions};
+use zimra_social::publishing::{
+    AppendReplyLink, Notice, PostContent, PostVersion, ReplyLink, Topic, build_notice,
+};
+use zimra_social::streams::StreamKey;
+
+use super::bodies::Bodies;
+use super::fetch::encode_post;
+use super::{cache_posts, warming};
+use crate::Service;
+use crate::outbox::{Attachment, Envelope};
+
+/// No further body is attached to a notice once its bodies have this size.
+const MAX_ATTACHMENT_BYTES: usize = 128 * 1024;
+
+pub(crate) fn build_envelopes(
+    service: &Service,
+    state: &CellState,
+    topic: Topic,
+    versions: Versions,
+    envelopes: &mut Vec<Envelope>,
+) {
+    let (notice, destinations) = build_notice(state, topic, versions.first);
+    let bodies = match &notice {
+        Notice::Head(author, head) => {
+            encode_new_posts(service, state, *author, head.revision, versions)
+        }
+        _ => None,
+    };
+    envelopes.push(Envelope {
+        notice: outbox::Notice::Publishing(notice),
+        attachment: bodies.map(Attachment::Publishing),
+        destinations: destinations.into(),
+    });
+}
+
+/// Encodes the newest posts of `author` within `sequences`, as far as they are in the cell.
+fn encode_new_posts(
+    service: &Service,
+    state: &CellState,
+    author: AccountKey,
+    revision: u32,
+    sequences: Versions,
+) -> Option<Bodies> {
+    let mut bodies = Bodies::default();
+    let stream = StreamKey::Posts(author);
+    let records = state.streams.list_tail_records(stream, sequences.first..=sequences.last);
+    for (sequence, record) in records.rev().take(DEFAULT_PAGE_ITEMS as usize) {
+        if bodies.get_size_bytes() < MAX_ATTACHMENT_BYTES
+            && let Some(content) = PostContent::from_record(record)
+        {
+            let post = PostKey { author, sequence: sequence as u32 };
+            let summary = service.get_local_summary(state, author.index).ok()?;
+            let body = encode_post(service, post, summary, content, record.created_at);
+            bodies.push(PostVersion { post, revision }, body.as_bytes());
+        }
+    }
+    (!bodies.is_empty()).then_some(bodies)
+}
+
+/// Caches the new posts of one author if one of its followers in `destinations` is active.
+pub(crate) fn accept_attachment(service: &Service, bodies: &Bodies, destinations: &[CellId]) {
+    let Some((PostVersion { post, .. }, _)) = bodies.iter().next() else { return };
+    let now = service.host.get_time().monotonic;
+    for &cell in destinations {
+        let Some(state) = service.host.peek_cell(cell) else { continue };
+        let followers = state.publishing.feeds.list_followers(post.author);
+        let indexes = followers.map(|follower| follower.index);
+        if service.publishing.readers.borrow().is_any_active(cell, indexes, now) {
+            cache_posts(service, bodies.iter());
+            warming::forward_posts(service, cell, None, bodies.iter().map(|(version, _)| version));
+        }
+    }
+}
+
+/// Commits a notice in the called cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitNotice(Notice);
+
+/// Commits the current notice of `topic` at its destination, ahead of the outbox of `cell`. The
+/// write that published `topic` is already stored, so no failure is reported as a refusal.
+pub(super) async fn deliver_topic(
+    service: &Service,
+    cell: CellId,
+    topic: Topic,
+) -> Result<(), Error> {
+    let (notice, destinations) = build_notice(&*service.host.read_cell(cell)?, topic, u64::MAX);
+    for destination in destinations {
+        let result = service.call_cell(destination, CommitNotice(notice.clone())).await;
+        result.map_err(|_| ErrorCode::OutcomeUnknown)?;
+    }
+    Ok(())
+}
+
+pub(super) async fn commit_notice(
+    service: &Service,
+    cell: CellId,
+    CommitNotice(notice): &CommitNotice,
+) -> Result<(), Error> {
+    if let Notice::Reply(link) = notice {
+        return append_reply_link(service, *link).await;
+    }
+    let notices = vec![outbox::Notice::Publishing(notice.clone())];
+    service.propose_command(cell, ApplyNotices(notices)).await
+}
+
+/// Appends `link` to its reply list exactly once, searching the archive if necessary.
+pub(super) async fn append_reply_link(service: &Service, link: ReplyLink) -> Result<(), Error> {
+    let stream = StreamKey::Replies(link.parent);
+    service.append_record(stream, link.to_record(), AppendReplyLink).await.map(drop)
+}

@@ -1,0 +1,111 @@
+//! Completes the work that a notice leaves in its cell: expansions to many followers, and reply
+//! links that need an archive check. The work is replicated and idempotent, so each holder simply
+//! starts it again.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use zimra_protocol::{AccountKey, CellId, Error};
+use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReplyLink};
+
+use super::notices::append_reply_link;
+use crate::Service;
+
+/// The followers of one command, chosen so that applying it takes well under a millisecond.
+const STEP_FOLLOWER_COUNT: usize = 1024;
+/// The pause before each step, in which the worker and the other replicas serve requests.
+const STEP_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_CONCURRENT_STEPS: usize = 32;
+const MAX_CONCURRENT_ITEMS: usize = 32;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Resumes the work that the previous holder left.
+pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
+    for effect in [Effect::ExpansionPending, Effect::ReplyLinkPending] {
+        handle_effect(service, cell, effect);
+    }
+}
+
+/// Makes sure that a task is working through the table that `effect` names.
+pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
+    if !has_work(service, cell, effect) {
+        return;
+    }
+    service.publishing.tasks.borrow_mut().entry((cell, effect)).or_insert_with(|| {
+        let (task, handle) = futures::future::abortable(run_task(service.clone(), cell, effect));
+        service.spawn_task(async |_| task.await.unwrap_or_default());
+        handle
+    });
+}
+
+pub(super) fn stop_tasks(service: &Service, cell: CellId) {
+    let mut tasks = service.publishing.tasks.borrow_mut();
+    tasks.extract_if(|key, _| key.0 == cell).for_each(|(_, handle)| handle.abort());
+}
+
+fn has_work(service: &Service, cell: CellId, effect: Effect) -> bool {
+    service.host.peek_cell(cell).is_some_and(|state| match effect {
+        Effect::ExpansionPending => !state.publishing.pending_expansions.is_empty(),
+        Effect::ReplyLinkPending => !state.publishing.pending_reply_links.is_empty(),
+    })
+}
+
+async fn run_task(service: Service, cell: CellId, effect: Effect) {
+    while has_work(&service, cell, effect) {
+        let result = match effect {
+            Effect::ExpansionPending => expand_heads(&service, cell).await,
+            Effect::ReplyLinkPending => append_reply_links(&service, cell).await,
+        };
+        if result.is_err() {
+            service.sleep_for(RETRY_INTERVAL).await;
+        }
+    }
+    service.publishing.tasks.borrow_mut().remove(&(cell, effect));
+}
+
+async fn expand_heads(service: &Service, cell: CellId) -> Result<(), Error> {
+    let authors: Vec<_> = (service.host.read_cell(cell)?.publishing.pending_expansions.iter())
+        .map(|(&author, _)| author)
+        .collect();
+    let expand = |author| expand_head(service, cell, author);
+    stream::iter(authors).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_ITEMS, expand).await
+}
+
+async fn expand_head(service: &Service, cell: CellId, author: AccountKey) -> Result<(), Error> {
+    let (pending, followers): (_, Vec<_>) = {
+        let publishing = &service.host.read_cell(cell)?.publishing;
+        let Some(pending) = publishing.pending_expansions.get(&author) else { return Ok(()) };
+        (pending.clone(), publishing.feeds.list_followers(author).collect())
+    };
+    let steps = stream::iter(followers.chunks(STEP_FOLLOWER_COUNT)).then(async |followers| {
+        wait_for_step(service, followers.len()).await;
+        Ok(DeliverHead { author, head: pending.head.clone(), followers: followers.to_vec() })
+    });
+    let propose = |command| service.propose_command(cell, command);
+    steps.try_for_each_concurrent(MAX_CONCURRENT_STEPS, propose).await?;
+    service.propose_command(cell, FinishExpansion { author, version: pending.version }).await
+}
+
+/// Paces the steps of all expansions on this worker. They take turns, so a large expansion does
+/// not hold back a small one.
+async fn wait_for_step(service: &Service, follower_count: usize) {
+    let (next_step_time, now) = (&service.publishing.next_step_time, service.host.get_time());
+    // Credit for two steps keeps the rate when the timer is coarser than `STEP_INTERVAL`.
+    let start = next_step_time.get().max(now.monotonic - STEP_INTERVAL * 2);
+    next_step_time.set(start + STEP_INTERVAL * follower_count as u32 / STEP_FOLLOWER_COUNT as u32);
+    if start > now.monotonic {
+        service.host.sleep_until(start).await;
+    }
+}
+
+async fn append_reply_links(service: &Service, cell: CellId) -> Result<(), Error> {
+    let links: Vec<_> = (service.host.read_cell(cell)?.publishing.pending_reply_links.iter())
+        .map(|(&link, ())| link)
+        .take(MAX_CONCURRENT_ITEMS)
+        .collect();
+    let appends = links.into_iter().map(async |link| {
+        append_reply_link(service, link).await?;
+        service.propose_command(cell, FinishReplyLink(link)).await
+    });
+    futures::future::try_join_all(appends).await.map(drop)
+}

@@ -1,0 +1,107 @@
+//! Creates, reads and deletes single posts.
+
+use zimra_protocol::api::{Post, Request, Response};
+use zimra_protocol::codec::Encoded;
+use zimra_protocol::{AccountKey, Error, ErrorCode, PostId, PostKey};
+use zimra_social::publishing::{
+    CreatePost, DeletePost, PostContent, PostVersion, ReplyLink, Topic,
+};
+use zimra_social::streams::{Record, StreamKey};
+
+use super::fetch::{commit_heads, encode_post, fetch_posts, list_heads};
+use super::{cache_posts, notices, warming};
+use crate::Service;
+use crate::records::StoredRecord;
+use crate::validation::{check_text, require_key};
+
+fn create_not_found_error() -> Error {
+    Error::new(ErrorCode::NotFound, "the post does not exist")
+}
+
+pub(super) fn decrypt_post(service: &Service, post_id: PostId) -> Result<PostKey, Error> {
+    service.shared.cipher.decrypt_post(post_id).ok_or_else(create_not_found_error)
+}
+
+pub(super) async fn create_post(
+    service: &Service,
+    author: AccountKey,
+    request: &Request,
+    text: &str,
+    reply_to: Option<PostId>,
+) -> Result<Response, Error> {
+    check_text(text)?;
+    let idempotency_key = Some(require_key(request)?.clone());
+    let reply_to = (reply_to.map(|post_id| decrypt_post(service, post_id)).transpose())
+        .map_err(|error| error.with_field("reply_to"))?;
+    let is_parent_missing = match reply_to {
+        Some(parent) => Box::pin(find_post(service, author, parent)).await?.is_none(),
+        None => false,
+    };
+    let content = PostContent { reply_to, text };
+    let created_at = service.host.get_time().wall;
+    let record = Record { sender: author, idempotency_key, created_at, body: content.to_body() };
+    let build_command = |append| CreatePost { append, is_parent_missing };
+    let stored = service.append_record(StreamKey::Posts(author), record, build_command).await?;
+    let post = PostKey { author, sequence: stored.sequence as u32 };
+    let body = encode_and_cache_post(service, post, content, &stored)?;
+    if let Some(parent) = reply_to {
+        // The author can read the reply list, so the link is committed before the acknowledgement.
+        let link = ReplyLink { parent, reply: post, created_at: stored.record.created_at };
+        Box::pin(notices::deliver_topic(service, author.cell, Topic::Reply(link))).await?;
+    }
+    Ok(Response::Post(body, stored.receipt))
+}
+
+/// Uses the request's `content`, because a retry gets its first result even after a deletion.
+fn encode_and_cache_post(
+    service: &Service,
+    post: PostKey,
+    content: PostContent<'_>,
+    stored: &StoredRecord,
+) -> Result<Encoded<Post>, Error> {
+    let AccountKey { cell, index } = post.author;
+    let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+    let author = service.get_local_summary(&state, index)?;
+    let body = encode_post(service, post, author, content, stored.record.created_at);
+    let record = state.streams.get_tail_record(StreamKey::Posts(post.author), stored.sequence);
+    if record.and_then(Record::get_payload).is_some() {
+        let version = PostVersion { post, revision: state.publishing.get_head(index).revision };
+        cache_posts(service, [(version, body.as_bytes())]);
+        warming::forward_posts(service, cell, None, [version]);
+    }
+    Ok(body)
+}
+
+/// Reads a post for `reader`. Returns `None` if it is deleted or does not exist.
+async fn find_post(
+    service: &Service,
+    reader: AccountKey,
+    post: PostKey,
+) -> Result<Option<Encoded<Post>>, Error> {
+    let mut fetched = fetch_posts(service, [post]).await?;
+    commit_heads(service, reader, list_heads(&fetched)).await?;
+    Ok(fetched.pop().and_then(|post| post.body))
+}
+
+pub(super) async fn get_post(
+    service: &Service,
+    reader: AccountKey,
+    post: PostKey,
+) -> Result<Encoded<Post>, Error> {
+    find_post(service, reader, post).await?.ok_or_else(create_not_found_error)
+}
+
+pub(super) async fn delete_post(
+    service: &Service,
+    caller: AccountKey,
+    post: PostKey,
+) -> Result<(), Error> {
+    if post.author != caller {
+        return Err(Error::new(ErrorCode::Forbidden, "only its author may delete a post"));
+    }
+    let record = service.read_record(StreamKey::Posts(caller), post.sequence.into()).await?;
+    if record.ok_or_else(create_not_found_error)?.get_payload().is_some() {
+        service.propose_command(caller.cell, DeletePost(post)).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! Follows and blocks.
+
+use std::cmp::Reverse;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::select;
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::{AccountSummary, Page, PageQuery, Request};
+use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
+use zimra_social::accounts::WriteFingerprint;
+use zimra_social::publishing::{SetBlocked, SetFollowing, Topic};
+
+use super::{decrypt_cursor, feed, notices};
+use crate::Service;
+use crate::validation::{check_limit, create_field_error};
+
+/// How long a follow or unfollow waits for the author's follower count, which is allowed to lag.
+const FOLLOWER_COUNT_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Returns the head of an account of the called cell, or `NotFound`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadHead(pub(super) AccountKey);
+
+/// Returns the other account of a relation, or `None` for removing one with the caller itself.
+fn resolve_target(
+    service: &Service,
+    caller: AccountKey,
+    account_id: AccountId,
+    is_added: bool,
+) -> Result<Option<AccountKey>, Error> {
+    let target = service.decrypt_account(account_id)?;
+    if target == caller && is_added {
+        return Err(create_field_error("account_id", "an account cannot follow or block itself"));
+    }
+    Ok((target != caller).then_some(target))
+}
+
+pub(super) async fn set_following(
+    service: &Service,
+    follower: AccountKey,
+    request: &Request,
+    account_id: AccountId,
+    is_following: bool,
+) -> Result<(), Error> {
+    let Some(author) = resolve_target(service, follower, account_id, is_following)? else {
+        return Ok(());
+    };
+    let head = match is_following {
+        true => Some(service.call_cell(author.cell, ReadHead(author)).await?),
+        false => None,
+    };
+    let fingerprint = (request.idempotency_key.as_ref())
+        .map(|key| WriteFingerprint::new(key, &("follow", author), &is_following));
+    let command = SetFollowing { follower_index: follower.index, author, head, fingerprint };
+    service.propose_command(follower.cell, command).await?;
+    let (indexes, now) = (std::iter::once(follower.index), service.host.get_time().monotonic);
+    if service.publishing.readers.borrow().is_any_active(follower.cell, indexes, now) {
+        feed::prefetch_first_page(service, follower);
+    }
+    // The outbox delivers the count if this attempt fails.
+    let delivery = notices::deliver_topic(service, follower.cell, Topic::FollowerCount { author });
+    select(pin!(delivery), service.sleep_for(FOLLOWER_COUNT_TIMEOUT)).await;
+    Ok(())
+}
+
+pub(super) async fn set_blocked(
+    service: &Service,
+    blocker: AccountKey,
+    request: &Request,
+    account_id: AccountId,
+    is_blocked: bool,
+) -> Result<(), Error> {
+    let Some(target) = resolve_target(service, blocker, account_id, is_blocked)? else {
+        return Ok(());
+    };
+    let fingerprint = (request.idempotency_key.as_ref())
+        .map(|key| WriteFingerprint::new(key, &("block", target), &is_blocked));
+    let blocker_index = blocker.index;
+    let command = SetBlocked { blocker_index, target, is_blocked, fingerprint };
+    service.propose_command(blocker.cell, command).await?;
+    // The target's cell enforces the block too, so it commits before the acknowledgement.
+    notices::deliver_topic(service, blocker.cell, Topic::Block { blocker_index, target }).await
+}
+
+/// Lists in slot order. An order by account key would reveal which accounts share a home cell.
+pub(super) async fn list_following(
+    service: &Service,
+    reader: AccountKey,
+    query: PageQuery,
+) -> Result<Page<AccountSummary>, Error> {
+    let kind = CursorKind::Following;
+    let limit = check_limit(query.limit)?;
+    let start = query
+        .cursor
+        .map_or(Ok(0), |cursor| decrypt_cursor(service, kind, reader, cursor, "cursor"))?;
+    let rows = (service.host.read_cell(reader.cell)?.publishing.feeds.get_feed(reader.index))
+        .list_active_sources()
+        .map(|(slot, source)| (u64::from(slot), source.author))
+        .filter(|&(slot, author)| slot >= start && author != reader)
+        .take(limit + 1)
+        .collect();
+    build_account_page(service, kind, reader, rows, limit).await
+}
+
+/// Lists the latest block first.
+pub(super) async fn list_blocks(
+    service: &Service,
+    reader: AccountKey,
+    query: PageQuery,
+) -> Result<Page<AccountSummary>, Error> {
+    let kind = CursorKind::Blocks;
+    let limit = check_limit(query.limit)?;
+    let start = (query.cursor)
+        .map_or(Ok(u64::MAX), |cursor| decrypt_cursor(service, kind, reader, cursor, "cursor"))?;
+    let mut rows: Vec<_> = (service.host.read_cell(reader.cell)?.publishing.blocks)
+        .list_blocked(reader.index)
+        .filter(|&(version, _)| version <= start)
+        .collect();
+    rows.sort_unstable_by_key(|&(version, _)| Reverse(version));
+    build_account_page(service, kind, reader, rows, limit).await
+}
+
+/// Returns the first `limit` of `rows`, which pair a cursor position with an account.
+async fn build_account_page(
+    service: &Service,
+    kind: CursorKind,
+    reader: AccountKey,
+    rows: Vec<(u64, AccountKey)>,
+    limit: usize,
+) -> Result<Page<AccountSummary>, Error> {
+    let accounts: Vec<_> = rows.iter().take(limit).map(|&(_, account)| account).collect();
+    let next_cursor = (rows.get(limit))
+        .map(|&(position, _)| service.shared.cipher.encrypt_cursor(kind, reader, position));
+    Ok(Page { items: service.get_summaries(&accounts).await?, next_cursor })
+}

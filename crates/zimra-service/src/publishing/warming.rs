@@ -1,0 +1,169 @@
+//! Fills the successor's cache before a handoff, so that the first feed loads after it hit.
+//!
+//! The holder sends its active readers and their first pages, and from then on forwards whatever
+//! it caches for the cell. All of this is best effort: a loss costs a fetch, never a wrong answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
+use zimra_protocol::{
+    AccountKey, CellId, Error, ErrorCode, MonotonicTime, Priority, SatelliteId, WorkerAddress,
+};
+use zimra_social::publishing::{FeedRange, PostVersion};
+
+use super::bodies::Bodies;
+use super::readers::ACTIVITY_S;
+use super::{add_count, cache_posts};
+use crate::{CallOptions, Service};
+
+const MAX_BATCH_READERS: usize = 128;
+const MAX_BATCH_BYTES: usize = 256 * 1024;
+const MAX_CONCURRENT_BATCHES: usize = 4;
+
+/// The handoffs that this worker is preparing.
+#[derive(Default)]
+pub(super) struct Handoffs {
+    pub(super) successors: FxHashMap<CellId, SatelliteId>,
+    /// What was forwarded in the current turn.
+    unsent: BTreeMap<SatelliteId, WarmCache>,
+}
+
+/// Gives a future holder active readers and the posts that they will load.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WarmCache {
+    /// Each reader with the seconds for which it stays active.
+    readers: Vec<(AccountKey, u32)>,
+    bodies: Bodies,
+}
+
+pub(crate) fn prepare_handoff(
+    service: &Service,
+    cell: CellId,
+    successor: SatelliteId,
+    at: MonotonicTime,
+) {
+    let state = &service.publishing;
+    if state.handoffs.borrow_mut().successors.insert(cell, successor) == Some(successor) {
+        return;
+    }
+    let start = service.host.get_time().monotonic;
+    let readers = state.readers.borrow().list_readers(cell, start);
+    if !readers.is_empty() {
+        // The second half of the time is a reserve for a slow link.
+        let transfer = Transfer { cell, successor, readers, start, duration: (at - start) / 2 };
+        service.spawn_task(async move |service| {
+            if let Err(error) = transfer.send_batches(&service).await {
+                tracing::debug!(%cell, %successor, %error, "cache warming stopped early");
+            }
+        });
+    }
+}
+
+/// The readers that were active when a handoff was announced.
+struct Transfer {
+    cell: CellId,
+    successor: SatelliteId,
+    readers: Vec<(u32, u32)>,
+    start: MonotonicTime,
+    duration: Duration,
+}
+
+impl Transfer {
+    async fn send_batches(&self, service: &Service) -> Result<(), Error> {
+        let batches = stream::try_unfold(0, async |sent_count| {
+            if sent_count == self.readers.len() {
+                return Ok(None);
+            }
+            let sent_fraction = sent_count as f64 / self.readers.len() as f64;
+            service.host.sleep_until(self.start + self.duration.mul_f64(sent_fraction)).await;
+            let batch = self.build_batch(service, sent_count).ok_or(ErrorCode::NotHolder)?;
+            let sent_count = sent_count + batch.readers.len();
+            Ok(Some((batch, sent_count)))
+        });
+        let send = |batch| send_batch(service, self.successor, batch);
+        batches.boxed_local().try_for_each_concurrent(MAX_CONCURRENT_BATCHES, send).await
+    }
+
+    /// Returns `None` if the handoff has happened or has another successor.
+    fn build_batch(&self, service: &Service, sent_count: usize) -> Option<WarmCache> {
+        let Self { cell, successor, .. } = *self;
+        let handoffs = service.publishing.handoffs.borrow();
+        handoffs.successors.get(&cell).filter(|&&current| current == successor)?;
+        let state = service.host.peek_cell(cell)?;
+        let mut cache = service.publishing.cache.borrow_mut();
+        let mut batch = WarmCache::default();
+        for &(index, remaining_s) in self.readers[sent_count..].iter().take(MAX_BATCH_READERS) {
+            batch.readers.push((AccountKey { cell, index }, remaining_s));
+            let feed = state.publishing.feeds.get_feed(index);
+            for version in feed.select_page(FeedRange::Newest, DEFAULT_PAGE_ITEMS as usize)?.items {
+                cache.export_post(version, successor, &mut batch.bodies);
+            }
+            if batch.bodies.get_size_bytes() >= MAX_BATCH_BYTES {
+                break;
+            }
+        }
+        Some(batch)
+    }
+}
+
+/// If `cell` is about to be handed off, sends the successor the cached posts of `versions`, and
+/// the reader that just loaded them.
+pub(super) fn forward_posts(
+    service: &Service,
+    cell: CellId,
+    reader: Option<AccountKey>,
+    versions: impl IntoIterator<Item = PostVersion>,
+) {
+    let mut handoffs = service.publishing.handoffs.borrow_mut();
+    let Some(&successor) = handoffs.successors.get(&cell) else { return };
+    if handoffs.unsent.is_empty() {
+        service.spawn_task(async |service| {
+            service.sleep_for(Duration::ZERO).await;
+            let unsent = std::mem::take(&mut service.publishing.handoffs.borrow_mut().unsent);
+            unsent.into_iter().for_each(|(to, batch)| spawn_send(&service, to, batch));
+        });
+    }
+    let batch = handoffs.unsent.entry(successor).or_default();
+    batch.readers.extend(reader.map(|reader| (reader, ACTIVITY_S)));
+    for version in versions {
+        service.publishing.cache.borrow_mut().export_post(version, successor, &mut batch.bodies);
+        if batch.bodies.get_size_bytes() >= MAX_BATCH_BYTES {
+            spawn_send(service, successor, std::mem::take(batch));
+        }
+    }
+}
+
+fn spawn_send(service: &Service, successor: SatelliteId, batch: WarmCache) {
+    if !batch.readers.is_empty() || !batch.bodies.is_empty() {
+        service.spawn_task(async move |service| drop(send_batch(&service, successor, batch).await));
+    }
+}
+
+async fn send_batch(
+    service: &Service,
+    satellite: SatelliteId,
+    batch: WarmCache,
+) -> Result<(), Error> {
+    add_count(&service.publishing.counters.warming_bytes, batch.bodies.get_size_bytes());
+    let options = CallOptions { priority: Priority::Bulk, ..CallOptions::default() };
+    service.call_worker(WorkerAddress { satellite, ..service.address }, batch, options).await
+}
+
+pub(super) fn accept_batch(service: &Service, batch: &WarmCache) {
+    let now = service.host.get_time().monotonic;
+    let mut active_readers = service.publishing.readers.borrow_mut();
+    for readers in batch.readers.chunk_by(|(first, _), (second, _)| first.cell == second.cell) {
+        let state = service.host.peek_cell(readers[0].0.cell);
+        let account_count = state.map_or(0, |state| state.get_account_count());
+        for &(reader, remaining_s) in readers {
+            if reader.index < account_count {
+                active_readers.activate_reader(reader, remaining_s.min(ACTIVITY_S), now);
+            }
+        }
+    }
+    cache_posts(service, batch.bodies.iter());
+}

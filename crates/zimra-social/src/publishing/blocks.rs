@@ -1,0 +1,114 @@
+//! Blocks. Both accounts' cells store a block, so either can enforce it without a remote call.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS;
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
+
+use super::follows::remove_follow;
+use super::{Topic, is_local_account, publish_topic};
+use crate::accounts::WriteFingerprint;
+use crate::checkpoint::checkpoint_fields;
+use crate::{CellState, Table};
+
+/// Blocks or unblocks another account. A block ends the follows in both directions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetBlocked {
+    /// The local account.
+    pub blocker_index: u32,
+    /// The other account.
+    pub target: AccountKey,
+    /// The new state.
+    pub is_blocked: bool,
+    /// Makes a late copy of the request change nothing.
+    pub fingerprint: Option<WriteFingerprint>,
+}
+
+/// Tells the cell of `target` whether `blocker` blocks it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BlockNotice {
+    blocker: AccountKey,
+    target: AccountKey,
+    block: IncomingBlock,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct IncomingBlock {
+    /// The `version` of the blocker's cell.
+    version: u64,
+    is_blocked: bool,
+}
+
+/// The blocks of one cell, by local account index and other account.
+#[derive(Default)]
+pub struct Blocks {
+    /// The `version` at which the local account blocked the other.
+    outgoing: Table<(u32, AccountKey), u64>,
+    /// An unblock stays, so that its version rejects a late copy of the block.
+    incoming: Table<(u32, AccountKey), IncomingBlock>,
+    /// Rises with every block and unblock by a local account.
+    version: u64,
+}
+
+checkpoint_fields!(Blocks { outgoing, incoming, version });
+
+impl Blocks {
+    /// Lists the accounts that the account `index` blocks, each with a number that is higher for
+    /// a later block.
+    pub fn list_blocked(&self, index: u32) -> impl Iterator<Item = (u64, AccountKey)> {
+        self.outgoing
+            .range((index, AccountKey { cell: CellId(0), index: 0 })..)
+            .take_while(move |((blocker_index, _), _)| *blocker_index == index)
+            .map(|(&(_, target), &version)| (version, target))
+    }
+
+    pub(super) fn is_blocking(&self, index: u32, other: AccountKey) -> bool {
+        self.outgoing.contains_key(&(index, other))
+    }
+
+    pub(super) fn is_blocked_by(&self, index: u32, other: AccountKey) -> bool {
+        self.incoming.get(&(index, other)).is_some_and(|block| block.is_blocked)
+    }
+
+    pub(super) fn build_notice(&self, blocker: AccountKey, target: AccountKey) -> BlockNotice {
+        let is_blocked = self.is_blocking(blocker.index, target);
+        BlockNotice { blocker, target, block: IncomingBlock { version: self.version, is_blocked } }
+    }
+}
+
+pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<(), Error> {
+    let SetBlocked { blocker_index, target, is_blocked, fingerprint } = command;
+    if state.accounts.is_repeated_write(blocker_index, fingerprint)? {
+        return Ok(());
+    }
+    let blocks = &mut state.publishing.blocks;
+    if is_blocked != blocks.is_blocking(blocker_index, target) {
+        if is_blocked && blocks.list_blocked(blocker_index).count() >= MAX_FOLLOWED_ACCOUNTS {
+            let detail = format!("an account can block at most {MAX_FOLLOWED_ACCOUNTS} accounts");
+            return Err(Error::new(ErrorCode::LimitExceeded, detail));
+        }
+        blocks.version += 1;
+        if is_blocked {
+            blocks.outgoing.insert((blocker_index, target), blocks.version);
+            remove_follow(state, blocker_index, target);
+        } else {
+            blocks.outgoing.remove(&(blocker_index, target));
+        }
+        publish_topic(state, Topic::Block { blocker_index, target }, 0);
+    }
+    state.accounts.record_write(blocker_index, fingerprint);
+    Ok(())
+}
+
+pub(super) fn record_block(state: &mut CellState, notice: BlockNotice) {
+    let BlockNotice { blocker, target, block } = notice;
+    if !is_local_account(state, target) {
+        return;
+    }
+    let stored = state.publishing.blocks.incoming.get_or_default((target.index, blocker));
+    if block.version > stored.version {
+        *stored = block;
+        if block.is_blocked {
+            remove_follow(state, target.index, blocker);
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! One account's follows and feed.
+//!
+//! Entries have positions 1, 2, 3 and so on in arrival order, and a ring holds the newest
+//! `MAX_FEED_ENTRIES`. An entry stores only the slot of its author in the account's list of
+//! sources, which takes about one byte.
+//!
+//! Invariant: a source's entries, newest first, are its posts `sequence`, `sequence - 1` and so on.
+//! The one operation that skips sequence numbers, following an author again, hides all of that
+//! author's earlier entries. Entries never move and a source's `sequence` never falls, so a feed
+//! shows a post at one position only.
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+use zimra_protocol::limits::{DEFAULT_PAGE_ITEMS, MAX_FEED_ENTRIES};
+use zimra_protocol::{AccountKey, CellId, PostKey};
+
+use super::head::AuthorHead;
+use super::packed_rows::PackedRows;
+
+/// The number of an author's latest posts that a follow brings into the feed.
+pub const BACKFILL_POST_COUNT: u32 = 20;
+const RING_CAPACITY: u64 = MAX_FEED_ENTRIES as u64;
+
+/// An author whose posts are or were delivered to a feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Source {
+    /// A followed account, a formerly followed one, or the feed's owner.
+    pub author: AccountKey,
+    /// False after an unfollow, which stops deliveries and filters the author's entries.
+    pub is_active: bool,
+    /// The `sequence` of the newest head that was delivered.
+    pub sequence: u32,
+    /// The `revision` of the newest head that was delivered.
+    pub revision: u32,
+}
+
+impl Source {
+    fn from_row([cell, index, is_active, sequence, revision]: [u64; 5]) -> Self {
+        Self {
+            author: AccountKey { cell: CellId(cell as u32), index: index as u32 },
+            is_active: is_active != 0,
+            sequence: sequence as u32,
+            revision: revision as u32,
+        }
+    }
+
+    fn to_row(self) -> [u64; 5] {
+        let Self { author, is_active, sequence, revision } = self;
+        [author.cell.0, author.index, is_active.into(), sequence, revision].map(u64::from)
+    }
+}
+
+/// A post as it was at one revision of its author.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PostVersion {
+    /// The post.
+    pub post: PostKey,
+    /// The `revision` of the author's head.
+    pub revision: u32,
+}
+
+/// Where a page starts. Boundary `b` lies between the entries at positions `b` and `b + 1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeedRange {
+    /// The newest entries.
+    Newest,
+    /// The newest entries before a boundary.
+    Before(u64),
+    /// The oldest entries after a boundary.
+    Since(u64),
+}
+
+/// The references of one page of a feed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedPage {
+    /// The posts, newest first, each with the revision that the feed has committed.
+    pub items: SmallVec<[PostVersion; DEFAULT_PAGE_ITEMS as usize]>,
+    /// The boundary of the next older page, if there is one.
+    pub older_boundary: Option<u64>,
+    /// The boundary after which newer entries follow.
+    pub newer_boundary: u64,
+    /// Whether more entries follow in the direction of the request.
+    pub has_more: bool,
+}
+
+struct Entry {
+    position: u64,
+    slot: usize,
+    is_hidden: bool,
+}
+
+/// The sources and entries of one account's feed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    sources: PackedRows<5>,
+    /// A ring of `[slot, is_hidden]`.
+    entries: PackedRows<2>,
+    newest_position: u64,
+}
+
+impl Feed {
+    /// Builds a feed from `posts`, oldest first. Returns `None` if they break the invariant.
+    pub(super) fn from_import(sources: &[Source], posts: &[PostKey]) -> Option<Self> {
+        let mut slots: rustc_hash::FxHashMap<_, _> = (sources.iter().zip(0..))
+            .map(|(source, slot)| (source.author, (slot, source.sequence)))
+            .collect();
+        let mut entries = Vec::with_capacity(MAX_FEED_ENTRIES);
+        for post in posts.iter().rev().take(MAX_FEED_ENTRIES) {
+            let (slot, expected_sequence) = slots.get_mut(&post.author)?;
+            (post.sequence == *expected_sequence).then_some(())?;
+            *expected_sequence = expected_sequence.checked_sub(1)?;
+            entries.push([*slot, 0]);
+        }
+        entries.reverse();
+        let rows: Vec<_> = sources.iter().map(|source| source.to_row()).collect();
+        (slots.len() == sources.len()).then(|| Self {
+            sources: PackedRows::from_rows(&rows),
+            entries: PackedRows::from_rows(&entries),
+            newest_position: entries.len() as u64,
+        })
+    }
+
+    /// Returns the active sources with their slots, in slot order.
+    pub fn list_active_sources(&self) -> impl Iterator<Item = (u16, Source)> {
+        self.list_sources().filter(|(_, source)| source.is_active)
+    }
+
+    /// Returns the slot and state of `author`, if it is an active source.
+    pub fn find_active_source(&self, author: AccountKey) -> Option<(u16, Source)> {
+        self.find_source(author).filter(|(_, source)| source.is_active)
+    }
+
+    /// Returns at most `limit` visible entries, or `None` if the boundary of `range` is ahead of
+    /// the feed or its entries are no longer retained.
+    pub fn select_page(&self, range: FeedRange, limit: usize) -> Option<FeedPage> {
+        let oldest_boundary = self.get_oldest_boundary();
+        let retained = oldest_boundary..=self.newest_position;
+        match range {
+            FeedRange::Newest => Some(self.select_before(self.newest_position, limit)),
+            FeedRange::Before(boundary) if boundary == oldest_boundary && boundary > 0 => None,
+            FeedRange::Before(boundary) => {
+                retained.contains(&boundary).then(|| self.select_before(boundary, limit))
+            }
+            FeedRange::Since(boundary) => {
+                retained.contains(&boundary).then(|| self.select_since(boundary, limit))
+            }
+        }
+    }
+
+    /// Activates `author`, which is not an active source, delivers its latest posts, and returns
+    /// its slot.
+    pub(super) fn activate_source(&mut self, author: AccountKey, head: &AuthorHead) -> u16 {
+        let (slot, mut source) = self.find_source(author).unwrap_or_else(|| {
+            (self.allocate_slot(), Source { author, is_active: false, sequence: 0, revision: 0 })
+        });
+        let last_skipped = head.sequence.saturating_sub(BACKFILL_POST_COUNT);
+        if source.sequence < last_skipped {
+            self.hide_entries(slot.into(), |_| true);
+            source.sequence = last_skipped;
+        }
+        self.sources.set(slot.into(), Source { is_active: true, ..source }.to_row());
+        self.deliver_head(slot, author, head);
+        slot
+    }
+
+    /// Stops deliveries from `author`. Returns its slot if it was active.
+    pub(super) fn deactivate_source(&mut self, author: AccountKey) -> Option<u16> {
+        let (slot, source) = self.find_active_source(author)?;
+        self.sources.set(slot.into(), Source { is_active: false, ..source }.to_row());
+        Some(slot)
+    }
+
+    /// Appends the posts and hides the deletions that are new in `head`. Does nothing unless
+    /// `author` is the active source at `slot`.
+    pub(super) fn deliver_head(&mut self, slot: u16, author: AccountKey, head: &AuthorHead) {
+        let slot = usize::from(slot);
+        if slot >= self.sources.len() {
+            return;
+        }
+        let source = Source::from_row(self.sources.get(slot));
+        let is_stale = head.sequence < source.sequence || head.revision < source.revision;
+        if source.author != author || !source.is_active || is_stale {
+            return;
+        }
+        let AuthorHead { sequence, revision, .. } = *head;
+        self.sources.set(slot, Source { sequence, revision, ..source }.to_row());
+        self.append_entries(slot, u64::from(sequence - source.sequence));
+        // Every deletion raises the revision, so an unchanged revision has no new deletion.
+        if revision > source.revision && !head.deleted_sequences.is_empty() {
+            self.hide_entries(slot, |age| head.is_deleted(sequence.wrapping_sub(age)));
+        }
+    }
+
+    fn append_entries(&mut self, slot: usize, entry_count: u64) {
+        let previous_position = self.newest_position;
+        self.newest_position += entry_count;
+        self.entries.grow_to(self.newest_position.min(RING_CAPACITY) as usize);
+        for boundary in previous_position.max(self.get_oldest_boundary())..self.newest_position {
+            self.entries.set(to_ring_index(boundary + 1), [slot as u64, 0]);
+        }
+    }
+
+    /// Hides the entries of `slot` for which `should_hide` accepts the number of newer entries
+    /// of that slot.
+    fn hide_entries(&mut self, slot: usize, should_hide: impl Fn(u32) -> bool) {
+        let positions: SmallVec<[u64; 8]> =
+            (self.list_entries(0).filter(|entry| entry.slot == slot))
+                .zip(0..)
+                .filter_map(|(entry, age)| should_hide(age).then_some(entry.position))
+                .collect();
+        for position in positions {
+            self.entries.set(to_ring_index(position), [slot as u64, 1]);
+        }
+    }
+
+    /// Returns an inactive slot to which no entry refers, adding one if there is none.
+    fn allocate_slot(&mut self) -> u16 {
+        let mut is_used: Vec<_> = self.list_sources().map(|(_, source)| source.is_active).collect();
+        for entry in self.list_entries(0) {
+            is_used[entry.slot] = true;
+        }
+        let slot = is_used.iter().position(|&is_used| !is_used).unwrap_or(is_used.len());
+        self.sources.grow_to(slot + 1);
+        slot as u16
+    }
+
+    fn select_before(&self, boundary: u64, limit: usize) -> FeedPage {
+        let mut visible = self.list_visible_posts(0).filter(|&(position, _)| position <= boundary);
+        let items = visible.by_ref().take(limit).map(|(_, item)| item).collect();
+        let older_boundary = visible.next().map(|(position, _)| position);
+        FeedPage {
+            items,
+            older_boundary,
+            newer_boundary: boundary,
+            has_more: older_boundary.is_some(),
+        }
+    }
+
+    fn select_since(&self, boundary: u64, limit: usize) -> FeedPage {
+        let unseen: SmallVec<[_; 8]> = self.list_visible_posts(boundary).collect();
+        let (remainder, page) = unseen.split_at(unseen.len().saturating_sub(limit));
+        let has_older = !page.is_empty() && boundary > self.get_oldest_boundary();
+        FeedPage {
+            items: page.iter().map(|&(_, item)| item).collect(),
+            older_boundary: has_older.then_some(boundary),
+            newer_boundary: remainder
+                .last()
+                .map_or(self.newest_position, |(position, _)| position - 1),
+            has_more: !remainder.is_empty(),
+        }
+    }
+
+    /// Returns the visible posts after `boundary` with their positions, newest first.
+    fn list_visible_posts(&self, boundary: u64) -> impl Iterator<Item = (u64, PostVersion)> {
+        let mut entry_counts: SmallVec<[u8; 256]> = smallvec![0; self.sources.len()];
+        self.list_entries(boundary).filter_map(move |entry| {
+            let source = Source::from_row(self.sources.get(entry.slot));
+            let sequence = source.sequence.wrapping_sub(entry_counts[entry.slot].into());
+            entry_counts[entry.slot] += 1;
+            let post = PostKey { author: source.author, sequence };
+            (source.is_active && !entry.is_hidden)
+                .then_some((entry.position, PostVersion { post, revision: source.revision }))
+        })
+    }
+
+    /// Returns the retained entries after `boundary`, newest first.
+    fn list_entries(&self, boundary: u64) -> impl Iterator<Item = Entry> {
+        (boundary.max(self.get_oldest_boundary())..self.newest_position).rev().map(|boundary| {
+            let position = boundary + 1;
+            let [slot, is_hidden] = self.entries.get(to_ring_index(position));
+            Entry { position, slot: slot as usize, is_hidden: is_hidden != 0 }
+        })
+    }
+
+    fn list_sources(&self) -> impl Iterator<Item = (u16, Source)> {
+        (0..=u16::MAX).zip(self.sources.iter().map(Source::from_row))
+    }
+
+    fn find_source(&self, author: AccountKey) -> Option<(u16, Source)> {
+        self.list_sources().find(|(_, source)| source.author == author)
+    }
+
+    fn get_oldest_boundary(&self) -> u64 {
+        self.newest_position.saturating_sub(RING_CAPACITY)
+    }
+}
+
+fn to_ring_index(position: u64) -> usize {
+    ((position - 1) % RING_CAPACITY) as usize
+}

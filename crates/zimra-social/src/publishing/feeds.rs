@@ -1,0 +1,153 @@
+//! The feeds of one cell, and the expansion of an author's head into them.
+//!
+//! The order of the follower index differs between replicas. No replicated state depends on it: a
+//! command delivers either to all followers of an author or to those that it lists.
+
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zimra_protocol::AccountKey;
+use zimra_protocol::codec::DecodeError;
+
+use super::follower_index::FollowerIndex;
+use super::{AuthorHead, Effect, Feed, Follower, Publishing};
+use crate::checkpoint::{Encoder, Section, decode_entry};
+use crate::{DenseTable, Effects};
+
+/// A notice for more followers than this is expanded by separate commands.
+const MAX_INLINE_FOLLOWERS: usize = 128;
+
+/// Delivers a head to the listed followers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeliverHead {
+    /// The author.
+    pub author: AccountKey,
+    /// A head that the author's cell has committed.
+    pub head: AuthorHead,
+    /// The feeds to deliver to. Those that no longer follow the author are skipped.
+    pub followers: Vec<Follower>,
+}
+
+/// A head that has yet to reach all followers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PendingExpansion {
+    /// The newest head received.
+    pub head: AuthorHead,
+    /// Changes with every notice, even a repeated one, which may be meant for a new follower.
+    pub version: u64,
+}
+
+/// Removes a pending expansion, unless another notice has arrived since it started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishExpansion {
+    /// The author.
+    pub author: AccountKey,
+    /// The [`PendingExpansion::version`] at which the holder listed the followers.
+    pub version: u64,
+}
+
+/// The feeds by account index, and an index of their active sources.
+#[derive(Default)]
+pub struct Feeds {
+    feeds: DenseTable<Feed>,
+    /// An account that has posted is listed as its own follower.
+    followers: FollowerIndex,
+}
+
+impl Feeds {
+    /// Returns the feed of the account `index`.
+    pub fn get_feed(&self, index: u32) -> &Feed {
+        static EMPTY_FEED: LazyLock<Feed> = LazyLock::new(Feed::default);
+        self.feeds.get(index).unwrap_or_else(|| &EMPTY_FEED)
+    }
+
+    /// Lists the feeds that receive the posts of `author`, including the author's own.
+    pub fn list_followers(&self, author: AccountKey) -> impl Iterator<Item = Follower> {
+        self.followers.list_followers(author)
+    }
+
+    /// Delivers `head` to one feed, first making `author` an active source if it is not. Returns
+    /// whether it was not.
+    pub(super) fn activate_source(
+        &mut self,
+        index: u32,
+        author: AccountKey,
+        head: &AuthorHead,
+    ) -> bool {
+        let feed = self.feeds.get_or_default(index);
+        if let Some((slot, _)) = feed.find_active_source(author) {
+            feed.deliver_head(slot, author, head);
+            return false;
+        }
+        let slot = feed.activate_source(author, head);
+        self.followers.insert(author, Follower { index, slot });
+        true
+    }
+
+    /// Returns whether `author` was an active source.
+    pub(super) fn deactivate_source(&mut self, index: u32, author: AccountKey) -> bool {
+        let slot = self.feeds.get_mut(index).and_then(|feed| feed.deactivate_source(author));
+        slot.inspect(|&slot| self.followers.remove(author, Follower { index, slot })).is_some()
+    }
+
+    pub(super) fn deliver_head(
+        &mut self,
+        author: AccountKey,
+        head: &AuthorHead,
+        followers: &[Follower],
+    ) {
+        for follower in followers {
+            if let Some(feed) = self.feeds.get_mut(follower.index) {
+                feed.deliver_head(follower.slot, author, head);
+            }
+        }
+    }
+
+    /// Stores `feed` in place of the empty feed of the account `index`.
+    pub(super) fn insert_feed(&mut self, index: u32, feed: Feed) {
+        for (slot, source) in feed.list_active_sources() {
+            self.followers.insert(source.author, Follower { index, slot });
+        }
+        *self.feeds.get_or_default(index) = feed;
+    }
+}
+
+impl Section for Feeds {
+    fn create_encoder(&self) -> Encoder {
+        self.feeds.create_encoder()
+    }
+
+    fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        self.insert_feed(self.feeds.len(), decode_entry(input)?);
+        Ok(())
+    }
+}
+
+pub(super) fn expand_head(
+    publishing: &mut Publishing,
+    author: AccountKey,
+    head: AuthorHead,
+    effects: &mut Effects,
+) {
+    let followers: SmallVec<[_; 16]> =
+        publishing.feeds.list_followers(author).take(MAX_INLINE_FOLLOWERS + 1).collect();
+    if followers.len() <= MAX_INLINE_FOLLOWERS {
+        publishing.feeds.deliver_head(author, &head, &followers);
+        return;
+    }
+    let pending = publishing.pending_expansions.get_or_default(author);
+    if head.get_version() > pending.head.get_version() {
+        pending.head = head;
+    }
+    publishing.expansion_version += 1;
+    pending.version = publishing.expansion_version;
+    effects.push(crate::Effect::Publishing(Effect::ExpansionPending));
+}
+
+pub(super) fn finish_expansion(publishing: &mut Publishing, command: FinishExpansion) {
+    let pending = publishing.pending_expansions.get(&command.author);
+    if pending.is_some_and(|pending| pending.version == command.version) {
+        publishing.pending_expansions.remove(&command.author);
+    }
+}

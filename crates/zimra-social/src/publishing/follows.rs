@@ -1,0 +1,112 @@
+//! Follows. The follower's cell stores the relation, and the author's cell learns only a count.
+//!
+//! A follow starts from a head that its handler read earlier, and the author may have changed
+//! since, before knowing of the follower. So each count names the oldest head that a new follower
+//! started from, and the author's cell sends its head again if that one is out of date.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS;
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
+
+use super::{AuthorHead, Topic, is_local_account, publish_topic};
+use crate::CellState;
+use crate::accounts::WriteFingerprint;
+
+/// Follows or unfollows another account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetFollowing {
+    /// The local account.
+    pub follower_index: u32,
+    /// The other account.
+    pub author: AccountKey,
+    /// The author's head for a follow, and `None` for an unfollow.
+    pub head: Option<AuthorHead>,
+    /// Makes a late copy of the request change nothing.
+    pub fingerprint: Option<WriteFingerprint>,
+}
+
+/// The number of an author's followers in one cell.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FollowerCount {
+    /// The author.
+    pub author: AccountKey,
+    /// The followers' cell.
+    pub cell: CellId,
+    /// The number of followers.
+    pub count: u32,
+    /// Orders the counts of one cell.
+    pub version: u64,
+    /// The lowest version of a head from which a new follower started, or `u64::MAX`.
+    pub head_version: u64,
+}
+
+pub(super) fn set_following(state: &mut CellState, command: SetFollowing) -> Result<(), Error> {
+    let SetFollowing { follower_index, author, head, fingerprint } = command;
+    if state.accounts.is_repeated_write(follower_index, fingerprint)? {
+        return Ok(());
+    }
+    match head {
+        Some(head) => add_follow(state, follower_index, author, &head)?,
+        None => remove_follow(state, follower_index, author),
+    }
+    state.accounts.record_write(follower_index, fingerprint);
+    Ok(())
+}
+
+fn add_follow(
+    state: &mut CellState,
+    index: u32,
+    author: AccountKey,
+    head: &AuthorHead,
+) -> Result<(), Error> {
+    let publishing = &mut state.publishing;
+    if publishing.is_blocked_between(index, author) {
+        return Err(ErrorCode::Blocked.into());
+    }
+    if publishing.authors.get_or_default(index).following_count as usize >= MAX_FOLLOWED_ACCOUNTS
+        && !publishing.is_following(AccountKey { cell: state.cell, index }, author)
+    {
+        let detail = format!("an account can follow at most {MAX_FOLLOWED_ACCOUNTS} accounts");
+        return Err(Error::new(ErrorCode::LimitExceeded, detail));
+    }
+    if publishing.feeds.activate_source(index, author, head) {
+        publishing.authors.get_or_default(index).following_count += 1;
+        publishing.follow_version += 1;
+        publish_topic(state, Topic::FollowerCount { author }, head.get_version());
+    }
+    Ok(())
+}
+
+pub(super) fn remove_follow(state: &mut CellState, index: u32, author: AccountKey) {
+    let publishing = &mut state.publishing;
+    if publishing.feeds.deactivate_source(index, author) {
+        publishing.authors.get_or_default(index).following_count -= 1;
+        publishing.follow_version += 1;
+        publish_topic(state, Topic::FollowerCount { author }, u64::MAX);
+    }
+}
+
+pub(super) fn count_followers(
+    state: &CellState,
+    author: AccountKey,
+    head_version: u64,
+) -> FollowerCount {
+    let cell = state.cell;
+    let followers = state.publishing.feeds.list_followers(author);
+    let count = followers.filter(|other| AccountKey { cell, index: other.index } != author).count();
+    let version = state.publishing.follow_version;
+    FollowerCount { author, cell, count: count as u32, version, head_version }
+}
+
+pub(super) fn record_follower_count(state: &mut CellState, notice: FollowerCount) {
+    if !is_local_account(state, notice.author) {
+        return;
+    }
+    let author_index = notice.author.index;
+    let author = state.publishing.authors.get_or_default(author_index);
+    author.set_follower_count(notice.cell, notice.count, notice.version);
+    // A count that a later one overtook still names a follower that may be behind.
+    if notice.head_version < author.head.get_version() {
+        publish_topic(state, Topic::MissedHead { author_index, destination: notice.cell }, 0);
+    }
+}

@@ -1,0 +1,47 @@
+//! Everything that a feed needs to know about an author's posts.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::limits::MAX_FEED_ENTRIES;
+
+/// A complete summary of an author's recent posts. A later head supersedes every earlier one, so
+/// heads may be lost, repeated or reordered on their way to a feed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuthorHead {
+    /// The sequence number of the newest post.
+    pub sequence: u32,
+    /// Rises whenever existing posts change: on a deletion and on a new display name.
+    pub revision: u32,
+    /// The deleted posts among the newest `MAX_FEED_ENTRIES`, in ascending order. No feed that is
+    /// at this head contains an older post.
+    pub deleted_sequences: Vec<u32>,
+}
+
+impl AuthorHead {
+    /// Returns a number that rises with every change of the head.
+    pub fn get_version(&self) -> u64 {
+        u64::from(self.sequence) + u64::from(self.revision)
+    }
+
+    /// Returns whether `deleted_sequences` contains `sequence`.
+    pub fn is_deleted(&self, sequence: u32) -> bool {
+        self.deleted_sequences.binary_search(&sequence).is_ok()
+    }
+
+    pub(super) fn record_post(&mut self, sequence: u32) {
+        self.sequence = sequence;
+        self.trim_deletions();
+    }
+
+    pub(super) fn record_deletion(&mut self, sequence: u32) {
+        self.revision += 1;
+        if let Err(index) = self.deleted_sequences.binary_search(&sequence) {
+            self.deleted_sequences.insert(index, sequence);
+        }
+        self.trim_deletions();
+    }
+
+    fn trim_deletions(&mut self) {
+        let last_expired = self.sequence.saturating_sub(MAX_FEED_ENTRIES as u32);
+        self.deleted_sequences.retain(|&sequence| sequence > last_expired);
+    }
+}

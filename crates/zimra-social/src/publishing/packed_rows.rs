@@ -1,0 +1,197 @@
+//! A bit-packed array of integer rows, which has the same form in memory and in a checkpoint.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_bytes::{ByteArray, Bytes};
+
+/// The widest column. A value and its bit offset within a byte fit in one 64-bit word.
+const MAX_WIDTH_BITS: u8 = 56;
+const WORD_BYTES: usize = 8;
+
+/// Rows of `N` unsigned integers below 2^56. Each column is as wide as the largest value that it
+/// has held, and storing a wider value repacks all rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct PackedRows<const N: usize> {
+    bytes: Box<[u8]>,
+    row_count: u32,
+    widths_bits: [u8; N],
+}
+
+impl<const N: usize> PackedRows<N> {
+    pub(super) fn len(&self) -> usize {
+        self.row_count as usize
+    }
+
+    /// Returns the row at `index`, which must be below `len()`.
+    #[inline]
+    pub(super) fn get(&self, index: usize) -> [u64; N] {
+        debug_assert!(index < self.len());
+        let mut offset_bits = index * sum_widths(self.widths_bits);
+        self.widths_bits.map(|width_bits| {
+            let (start, shift) = self.locate_word(offset_bits);
+            offset_bits += usize::from(width_bits);
+            self.read_word(start).wrapping_shr(shift) & create_mask(width_bits)
+        })
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = [u64; N]> {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    /// Replaces the row at `index`, which must be below `len()`.
+    #[inline]
+    pub(super) fn set(&mut self, index: usize, row: [u64; N]) {
+        debug_assert!(index < self.len());
+        if (0..N).all(|column| row[column] >> self.widths_bits[column] == 0) {
+            self.write_row(index, row);
+        } else {
+            self.repack(|rows| rows[index] = row);
+        }
+    }
+
+    /// Inserts `row` before `index`, in time linear in `len()`.
+    pub(super) fn insert(&mut self, index: usize, row: [u64; N]) {
+        self.repack(|rows| rows.insert(index, row));
+    }
+
+    /// Appends rows of zeros until there are at least `row_count`.
+    pub(super) fn grow_to(&mut self, row_count: usize) {
+        if row_count > self.len() {
+            let mut grown = Self::create_zeroed(row_count, self.widths_bits);
+            grown.bytes[..self.bytes.len()].copy_from_slice(&self.bytes);
+            *self = grown;
+        }
+    }
+
+    pub(super) fn from_rows(rows: &[[u64; N]]) -> Self {
+        let widths_bits = std::array::from_fn(|column| {
+            let union = rows.iter().fold(0, |union, row| union | row[column]);
+            ((u64::BITS - union.leading_zeros()) as u8).min(MAX_WIDTH_BITS)
+        });
+        let mut packed = Self::create_zeroed(rows.len(), widths_bits);
+        for (index, &row) in rows.iter().enumerate() {
+            packed.write_row(index, row);
+        }
+        packed
+    }
+
+    fn create_zeroed(row_count: usize, widths_bits: [u8; N]) -> Self {
+        let bytes = vec![0; compute_size_bytes(row_count, widths_bits)].into();
+        Self { bytes, row_count: row_count as u32, widths_bits }
+    }
+
+    #[cold]
+    fn repack(&mut self, edit_rows: impl FnOnce(&mut Vec<[u64; N]>)) {
+        let mut rows = self.iter().collect();
+        edit_rows(&mut rows);
+        *self = Self::from_rows(&rows);
+    }
+
+    #[inline]
+    fn write_row(&mut self, index: usize, row: [u64; N]) {
+        let mut offset_bits = index * sum_widths(self.widths_bits);
+        for (value, width_bits) in row.into_iter().zip(self.widths_bits) {
+            let (start, shift) = self.locate_word(offset_bits);
+            let mask = create_mask(width_bits).wrapping_shl(shift);
+            let word = self.read_word(start) & !mask | value.wrapping_shl(shift) & mask;
+            self.bytes[start..start + WORD_BYTES].copy_from_slice(&word.to_le_bytes());
+            offset_bits += usize::from(width_bits);
+        }
+    }
+
+    /// Returns the first byte of a word that contains the value at `offset_bits`, and the value's
+    /// shift within that word.
+    #[inline]
+    fn locate_word(&self, offset_bits: usize) -> (usize, u32) {
+        let start = (offset_bits / 8).min(self.bytes.len() - WORD_BYTES);
+        (start, (offset_bits - start * 8) as u32)
+    }
+
+    #[inline]
+    fn read_word(&self, start: usize) -> u64 {
+        u64::from_le_bytes(*self.bytes[start..].first_chunk().expect("start is a word's start"))
+    }
+}
+
+fn sum_widths<const N: usize>(widths_bits: [u8; N]) -> usize {
+    widths_bits.into_iter().map(usize::from).sum()
+}
+
+fn create_mask(width_bits: u8) -> u64 {
+    (1 << width_bits) - 1
+}
+
+fn compute_size_bytes<const N: usize>(row_count: usize, widths_bits: [u8; N]) -> usize {
+    match row_count {
+        0 => 0,
+        _ => (row_count * sum_widths(widths_bits)).div_ceil(8).max(WORD_BYTES),
+    }
+}
+
+impl<const N: usize> Default for PackedRows<N> {
+    fn default() -> Self {
+        Self::create_zeroed(0, [0; N])
+    }
+}
+
+impl<const N: usize> Serialize for PackedRows<N> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.row_count, ByteArray::new(self.widths_bits), Bytes::new(&self.bytes))
+            .serialize(serializer)
+    }
+}
+
+impl<'de, const N: usize> Deserialize<'de> for PackedRows<N> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (row_count, widths_bits, bytes) =
+            <(u32, ByteArray<N>, &Bytes)>::deserialize(deserializer)?;
+        let widths_bits = widths_bits.into_array();
+        if widths_bits.iter().any(|&width_bits| width_bits > MAX_WIDTH_BITS)
+            || bytes.len() != compute_size_bytes(row_count as usize, widths_bits)
+        {
+            return Err(de::Error::custom("packed rows do not match row_count and widths_bits"));
+        }
+        Ok(Self { bytes: bytes[..].into(), row_count, widths_bits })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use zimra_protocol::codec;
+
+    use super::*;
+
+    #[test]
+    fn random_edits_match_a_vector() {
+        for seed in 0..50 {
+            let mut random = ChaCha8Rng::seed_from_u64(seed);
+            let (mut packed, mut expected) = (PackedRows::<3>::default(), Vec::new());
+            let limits_bits: [u8; 3] = std::array::from_fn(|_| random.random_range(0..=56));
+            for _ in 0..100 {
+                let row = limits_bits.map(|limit_bits| {
+                    random.random::<u64>() & create_mask(random.random_range(0..=limit_bits))
+                });
+                let index = random.random_range(0..=expected.len());
+                if random.random_bool(0.2) {
+                    packed.insert(index, row);
+                    expected.insert(index, row);
+                } else {
+                    packed.grow_to(index + 2);
+                    expected.resize(expected.len().max(index + 2), [0; 3]);
+                    packed.set(index, row);
+                    expected[index] = row;
+                }
+                packed = codec::decode(&codec::encode(&packed)).unwrap();
+                assert_eq!(packed.iter().collect::<Vec<_>>(), expected, "seed {seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn encoding_with_wrong_row_count_is_rejected() {
+        let mut bytes = codec::encode(&PackedRows::from_rows(&[[1 << 40]; 2])).to_vec();
+        bytes[0] = 3;
+        assert!(codec::decode::<PackedRows<1>>(&bytes).is_err());
+    }
+}

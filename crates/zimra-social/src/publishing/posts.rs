@@ -1,0 +1,149 @@
+//! Posts and reply lists.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, PostKey, Timestamp, codec};
+
+use super::{Author, Effect, Topic, publish_topic};
+use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey};
+use crate::{CellState, Effects};
+
+/// The payload of a record in a [`StreamKey::Posts`] stream.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PostContent<'a> {
+    /// The post that this one replies to.
+    pub reply_to: Option<PostKey>,
+    /// The text.
+    pub text: &'a str,
+}
+
+impl<'a> PostContent<'a> {
+    /// Returns the content of `record`, or `None` if the post is deleted.
+    pub fn from_record(record: &'a Record) -> Option<Self> {
+        codec::decode(record.get_payload()?).ok()
+    }
+
+    /// Returns the body of a record with this content.
+    pub fn to_body(self) -> Body {
+        Body::Payload(codec::encode(&self))
+    }
+}
+
+/// Appends a post to the stream of its sender, and to the sender's own feed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreatePost {
+    /// A record whose payload is a [`PostContent`].
+    pub append: Append,
+    /// Whether `reply_to` names a deleted or unknown post. A retry succeeds regardless.
+    pub is_parent_missing: bool,
+}
+
+/// Deletes a post, which the handler has just read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletePost(pub PostKey);
+
+/// An element of a post's reply list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReplyLink {
+    /// The post that was replied to.
+    pub parent: PostKey,
+    /// The reply.
+    pub reply: PostKey,
+    /// The creation time of the reply.
+    pub created_at: Timestamp,
+}
+
+impl ReplyLink {
+    /// Returns the record for the parent's [`StreamKey::Replies`] stream. Its key is unique for
+    /// the reply and ordered by time, so a new link rarely needs an archive check.
+    pub fn to_record(self) -> Record {
+        let key = u128::from(self.created_at.0 / 1000) << 80 | u128::from(self.reply.sequence);
+        Record {
+            sender: self.reply.author,
+            idempotency_key: Some(IdempotencyKey::TimeOrdered(key.to_be_bytes())),
+            created_at: self.created_at,
+            body: Body::Payload(codec::encode(&self.reply.sequence)),
+        }
+    }
+
+    /// Returns the reply that a result of [`Self::to_record`] refers to.
+    pub fn decode_reply(record: &Record) -> Option<PostKey> {
+        let sequence = codec::decode(record.get_payload()?).ok()?;
+        Some(PostKey { author: record.sender, sequence })
+    }
+}
+
+/// Appends the record of a [`ReplyLink`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendReplyLink(pub Append);
+
+/// Removes a pending reply link, which is now in its reply list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishReplyLink(pub ReplyLink);
+
+pub(super) fn create_post(
+    state: &mut CellState,
+    CreatePost { append, is_parent_missing }: CreatePost,
+) -> Result<AppendOutcome, Error> {
+    let Record { sender, created_at, .. } = append.record;
+    let reply_to = PostContent::from_record(&append.record).and_then(|content| content.reply_to);
+    let permission = match reply_to {
+        Some(_) if is_parent_missing => {
+            Err(Error::new(ErrorCode::NotFound, "reply_to names no post").with_field("reply_to"))
+        }
+        Some(parent) if state.publishing.is_blocked_between(sender.index, parent.author) => {
+            Err(ErrorCode::Blocked.into())
+        }
+        _ => Ok(()),
+    };
+    let outcome = state.streams.append_record(append, permission)?;
+    if let AppendOutcome::Appended(sequence) = outcome {
+        let reply = PostKey { author: sender, sequence: sequence as u32 };
+        update_author(state, sender.index, |author| {
+            author.head.record_post(reply.sequence);
+            author.post_count += 1;
+        });
+        if let Some(parent) = reply_to {
+            publish_topic(state, Topic::Reply(ReplyLink { parent, reply, created_at }), 0);
+        }
+    }
+    Ok(outcome)
+}
+
+pub(super) fn delete_post(state: &mut CellState, DeletePost(post): DeletePost) {
+    if !state.publishing.get_head(post.author.index).is_deleted(post.sequence)
+        && state.streams.delete_record(StreamKey::Posts(post.author), post.sequence.into())
+    {
+        update_author(state, post.author.index, |author| {
+            author.head.record_deletion(post.sequence);
+            author.post_count = author.post_count.saturating_sub(1);
+        });
+    }
+}
+
+/// Invalidates the cached posts of the account `index`, which contain its display name.
+pub fn handle_display_name_changed(state: &mut CellState, index: u32) {
+    if state.publishing.get_head(index).sequence > 0 {
+        update_author(state, index, |author| author.head.revision += 1);
+    }
+}
+
+/// Changes an author's head, delivers it to the author's own feed, and publishes it.
+fn update_author(state: &mut CellState, index: u32, change_author: impl FnOnce(&mut Author)) {
+    let author = state.publishing.authors.get_or_default(index);
+    let first_unsent_sequence = u64::from(author.head.sequence) + 1;
+    change_author(author);
+    let key = AccountKey { cell: state.cell, index };
+    state.publishing.feeds.activate_source(index, key, &author.head);
+    if author.follower_cells.len() > 0 {
+        publish_topic(state, Topic::Head { author_index: index }, first_unsent_sequence);
+    }
+}
+
+pub(super) fn record_reply_link(state: &mut CellState, link: ReplyLink, effects: &mut Effects) {
+    let stream = StreamKey::Replies(link.parent);
+    let append = Append { stream, record: link.to_record(), checked_sequence: 0 };
+    if state.streams.append_record(append, Ok(())) == Ok(AppendOutcome::NeedsArchiveCheck) {
+        state.publishing.pending_reply_links.insert(link, ());
+        effects.push(crate::Effect::Publishing(Effect::ReplyLinkPending));
+    }
+}
