@@ -109,14 +109,6 @@ impl Cluster {
         Ok(Connector::new(self.load_credential(role)?, self.config.clone(), self.schedule.clone()))
     }
 
-    /// Returns the index of the host `name`.
-    pub fn find_host(&self, name: &str) -> Result<usize> {
-        let hosts = &self.config.hosts;
-        let index = hosts.iter().position(|host| host.eq_ignore_ascii_case(name.trim()));
-        index
-            .with_context(|| format!("unknown host {name:?}: expected one of {}", hosts.join(", ")))
-    }
-
     /// Returns the satellites of the host with index `host`.
     pub fn list_host_satellites(&self, host: usize) -> Vec<SatelliteId> {
         let satellites = self.config.constellation.list_satellites();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zimra_orbit::{Constellation, Schedule, ScheduleParameters};
+use zimra_orbit::{Constellation, ParameterError, Schedule, ScheduleParameters};
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use crate::{ConfigError, EmulationConfig, LimitsConfig, PasswordHashConfig};
@@ -69,6 +69,15 @@ impl ClusterConfig {
     /// Returns the emulation settings, or `None` in a real deployment.
     pub fn get_emulation(&self) -> Option<&EmulationConfig> {
         self.emulation.enabled.then_some(&self.emulation)
+    }
+
+    /// Returns the index of the host `name`.
+    pub fn find_host(&self, name: &str) -> Result<usize, ConfigError> {
+        let index = self.hosts.iter().position(|host| host.eq_ignore_ascii_case(name.trim()));
+        index.ok_or_else(|| {
+            let hosts = self.hosts.join(", ");
+            ParameterError(format!("unknown host {name:?}: expected one of {hosts}")).into()
+        })
     }
 
     /// Returns the host and port of `satellite`, a pair that implements `ToSocketAddrs`.

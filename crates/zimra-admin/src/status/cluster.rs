@@ -36,6 +36,8 @@ pub struct ClusterStatus {
     pub late_handoffs: Vec<GroupStatus>,
     /// The age of the oldest undelivered outbox entry.
     pub outbox_age_ms: u64,
+    /// The size of all logs and archives.
+    pub disk_used_bytes: u64,
     /// The satellites' metrics, summed.
     pub metrics: BTreeMap<String, u64>,
     /// All satellites, in order of id.
@@ -46,6 +48,11 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Returns whether every satellite answers and every group is served.
+    pub fn is_serving(&self) -> bool {
+        self.unreachable.is_empty() && self.unavailable.is_empty()
+    }
+
     /// Returns the status of the group `name`.
     pub fn find_group(&self, name: GroupName) -> Option<&GroupStatus> {
         let index = self.groups.binary_search_by_key(&name, |group| group.name).ok()?;
@@ -68,6 +75,7 @@ impl AdminClient {
         let unreachable: Vec<_> =
             reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
         let outbox_age_ms = groups.iter().map(|group| group.outbox_age_ms).max().unwrap_or(0);
+        let metrics = sum_metrics(&reports);
         ClusterStatus {
             cluster_id: self.cluster.config.cluster_id.clone(),
             healthy: unreachable.is_empty()
@@ -83,7 +91,8 @@ impl AdminClient {
             under_replicated,
             late_handoffs: select_groups(&|group| self.is_handoff_late(group, start)),
             outbox_age_ms,
-            metrics: sum_metrics(&reports),
+            disk_used_bytes: metrics.get("disk_used_bytes").copied().unwrap_or(0),
+            metrics,
             satellites: reports.keys().map(|id| self.describe_satellite(*id, &reports)).collect(),
             groups,
         }

@@ -1,0 +1,69 @@
+//! Arguments that several subcommands share.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use zimra_admin::{AdminClient, Cluster, raise_descriptor_limit};
+use zimra_config::DataDirectory;
+use zimra_orbit::Location;
+use zimra_protocol::CellId;
+
+pub(crate) const DATA_DIRECTORY_VARIABLE: &str = "ZIMRA_DATA_DIR";
+
+/// Selects an existing cluster.
+#[derive(clap::Args)]
+pub(crate) struct ClusterArguments {
+    /// The directory with the cluster's cluster.toml and credentials
+    #[arg(long, global = true, value_name = "DIR", env = DATA_DIRECTORY_VARIABLE)]
+    #[arg(default_value = DataDirectory::DEFAULT_ROOT)]
+    data_dir: PathBuf,
+}
+
+impl ClusterArguments {
+    pub(crate) fn open_cluster(&self) -> Result<Cluster> {
+        let cluster = Cluster::open(&self.data_dir)?;
+        raise_descriptor_limit(&cluster)?;
+        Ok(cluster)
+    }
+
+    pub(crate) fn create_admin_client(&self) -> Result<AdminClient> {
+        AdminClient::new(&self.open_cluster()?)
+    }
+}
+
+/// Selects at most one cell.
+#[derive(clap::Args)]
+#[group(multiple = false)]
+pub(crate) struct CellArguments {
+    /// The cell that contains this location
+    #[arg(long, global = true, value_name = "LAT,LON", allow_hyphen_values = true)]
+    at: Option<Location>,
+    /// The cell with this H3 index, as `zimra status` prints it
+    #[arg(long, global = true, value_name = "INDEX", value_parser = parse_cell_centre)]
+    cell: Option<Location>,
+}
+
+impl CellArguments {
+    pub(crate) fn find_cell(&self, cluster: &Cluster) -> Result<Option<CellId>> {
+        self.at.or(self.cell).map(|location| find_covered_cell(cluster, location)).transpose()
+    }
+}
+
+/// Returns the cell of `location`, or an error if the constellation does not cover it.
+pub(crate) fn find_covered_cell(cluster: &Cluster, location: Location) -> Result<CellId> {
+    ensure!(
+        cluster.schedule.is_covered(location.to_cell()),
+        "latitude {} is outside the coverage, which ends {} degrees from the equator",
+        location.latitude,
+        cluster.config.constellation.latitude_limit_degrees
+    );
+    Ok(location.to_cell())
+}
+
+fn parse_cell_centre(text: &str) -> Result<Location, &'static str> {
+    u64::from_str_radix(text.trim(), 16)
+        .ok()
+        .filter(|index| CellId::from_h3(*index).to_h3() == *index)
+        .and_then(|index| Location::from_cell(CellId::from_h3(index)))
+        .ok_or("expected an H3 index of resolution 5, such as 85589c87fffffff")
+}

@@ -1,0 +1,81 @@
+//! The `zimra` command line. Each subcommand has a module with its arguments and its output.
+
+mod arguments;
+mod fault;
+mod init;
+mod logging;
+mod maintenance;
+mod node;
+mod status;
+mod terminal;
+mod up;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+/// The exit code of `zimra status` for an unhealthy cluster. An error is 1, and bad usage is 2.
+const UNHEALTHY_EXIT_CODE: u8 = 3;
+
+/// Zimra: a social network served from a constellation of satellites.
+#[derive(Parser)]
+#[command(name = "zimra", version)]
+enum Command {
+    /// Start a cluster, or one host of it, and a terminal
+    Up(up::Arguments),
+    /// Create the configuration and credentials of a cluster on several hosts
+    Init(init::Arguments),
+    /// Run one satellite
+    Node(node::Arguments),
+    /// Run one more terminal, which serves the HTTP API
+    Terminal(terminal::Arguments),
+    /// Report the health of the cluster, or the lease of one cell
+    Status(status::Arguments),
+    /// Move all cells off a host, so that it is safe to stop
+    Drain(maintenance::DrainArguments),
+    /// Give the satellites of a lost host to another machine
+    Replace(maintenance::ReplaceArguments),
+    /// Override a recovery that waits for a lost satellite
+    Recover(maintenance::RecoverArguments),
+    /// Suspend or reinstate an account
+    Suspend(maintenance::SuspendArguments),
+    /// Inject a fault into an emulated cluster
+    Fault(fault::Arguments),
+}
+
+fn main() -> ExitCode {
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    logging::install_subscriber(match &command {
+        Command::Node(arguments) => Some(arguments.get_satellite()),
+        _ => None,
+    })?;
+    match command {
+        Command::Up(arguments) => run_async(arguments.run())?,
+        Command::Init(arguments) => arguments.run()?,
+        Command::Node(arguments) => match arguments.run()? {},
+        Command::Terminal(arguments) => run_async(arguments.run())?,
+        Command::Status(arguments) => {
+            let is_healthy = run_async(arguments.run())?;
+            if !is_healthy {
+                return Ok(UNHEALTHY_EXIT_CODE.into());
+            }
+        }
+        Command::Drain(arguments) => run_async(arguments.run())?,
+        Command::Replace(arguments) => run_async(arguments.run())?,
+        Command::Recover(arguments) => run_async(arguments.run())?,
+        Command::Suspend(arguments) => run_async(arguments.run())?,
+        Command::Fault(arguments) => run_async(arguments.run())?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn run_async<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Runtime::new()?.block_on(command)
+}

@@ -1,0 +1,147 @@
+//! `zimra status`: the health of the cluster, or the lease of one cell.
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+use zimra_admin::{CellState, CellStatus, ClusterStatus, GroupStatus, SatelliteStatus};
+use zimra_protocol::SatelliteId;
+
+use crate::arguments::{CellArguments, ClusterArguments};
+
+/// The text output lists this many problems of each kind; `--json` lists all.
+const MAX_LISTED_PROBLEMS: usize = 10;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    cell: CellArguments,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// First wait until the cluster is healthy, for at most this long [default: 60]
+    #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "60")]
+    wait_healthy: Option<u32>,
+}
+
+impl Arguments {
+    /// Returns whether the cluster or the cell is healthy.
+    pub(crate) async fn run(self) -> Result<bool> {
+        let admin = self.cluster.create_admin_client()?;
+        let timeout = Duration::from_secs(self.wait_healthy.unwrap_or(0).into());
+        let cluster_status = admin.wait_for_status(timeout, |status| status.healthy);
+        let Some(cell) = self.cell.find_cell(admin.get_cluster())? else {
+            let status = cluster_status.await;
+            self.print_status(&status, describe_cluster)?;
+            return Ok(status.healthy);
+        };
+        let is_wait_satisfied = self.wait_healthy.is_none() || cluster_status.await.healthy;
+        let status = admin.get_cell_status(cell).await;
+        self.print_status(&status, describe_cell)?;
+        Ok(is_wait_satisfied && status.state != CellState::Unavailable)
+    }
+
+    fn print_status<T: Serialize>(
+        &self,
+        status: &T,
+        describe: fn(&T) -> Vec<String>,
+    ) -> Result<()> {
+        let text = if self.json {
+            serde_json::to_string_pretty(status)?
+        } else {
+            describe(status).join("\n")
+        };
+        match writeln!(io::stdout(), "{text}") {
+            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
+    let satellite_count = status.satellites.len();
+    let reachable_count = satellite_count - status.unreachable.len();
+    let draining_count = status.satellites.iter().filter(|satellite| satellite.is_draining).count();
+    let health = if status.healthy { "healthy" } else { "UNHEALTHY" };
+    let mut lines = vec![
+        format_row("cluster", format_args!("{} is {health}", status.cluster_id)),
+        format_row(
+            "satellites",
+            format_args!("{reachable_count} of {satellite_count} up, {draining_count} draining"),
+        ),
+        format_row("cells", status.cell_count),
+        format_row("outbox age", format_args!("{} ms", status.outbox_age_ms)),
+        format_row("disk use", format_args!("{} MiB", status.disk_used_bytes.div_ceil(1 << 20))),
+    ];
+    let errors = status
+        .satellites
+        .iter()
+        .filter_map(|satellite| Some(format!("{}, {}", satellite.host, satellite.error.as_ref()?)));
+    let describe_groups = |groups: &[GroupStatus]| groups.iter().map(describe_group).collect();
+    for (label, problems) in [
+        ("unreachable", errors.collect::<Vec<_>>()),
+        ("unavailable", describe_groups(&status.unavailable)),
+        ("under-replicated", describe_groups(&status.under_replicated)),
+        ("late handoffs", describe_groups(&status.late_handoffs)),
+    ] {
+        lines.push(format_row(label, problems.len()));
+        lines.extend(problems.iter().take(MAX_LISTED_PROBLEMS).map(|line| format!("  {line}")));
+        if problems.len() > MAX_LISTED_PROBLEMS {
+            lines.push("  ... (--json lists all)".to_owned());
+        }
+    }
+    lines
+}
+
+fn describe_group(group: &GroupStatus) -> String {
+    format!(
+        "{}: lease {}, holder {}, voters {}, unreachable {}",
+        group.name,
+        group.lease_number,
+        format_ids(group.holder.as_slice()),
+        format_ids(&group.voters),
+        format_ids(&group.unreachable)
+    )
+}
+
+fn describe_cell(status: &CellStatus) -> Vec<String> {
+    let state = match status.state {
+        CellState::Available => "is available",
+        CellState::Unavailable => "is UNAVAILABLE",
+        CellState::Absent => "does not exist yet: the first sign-up in it creates it",
+    };
+    let mut lines = vec![
+        format_row("cell", format_args!("{} {state}", status.cell)),
+        format_row("lease number", status.lease_number),
+    ];
+    lines.extend(status.owner.iter().map(|owner| format_row("owner", describe_satellite(owner))));
+    lines.extend(
+        status.replicas.iter().map(|voter| format_row("replica", describe_satellite(voter))),
+    );
+    lines.extend([
+        format_row("staging", format_ids(&status.learners)),
+        format_row("unreachable", format_ids(&status.unreachable)),
+        format_row("scheduled owner", status.scheduled_owner),
+        format_row("next handoff", format_args!("in {:.1} s", status.next_handoff_ms as f64 / 1e3)),
+    ]);
+    lines
+}
+
+fn describe_satellite(satellite: &SatelliteStatus) -> String {
+    let SatelliteStatus { id, plane, slot, host, pid, .. } = satellite;
+    let process = pid.map_or("unreachable".to_owned(), |pid| format!("pid {pid}"));
+    format!("{id} (plane {plane}, slot {slot}) on {host}, {process}")
+}
+
+fn format_row(label: &str, value: impl Display) -> String {
+    format!("{label:<18}{value}")
+}
+
+fn format_ids(satellites: &[SatelliteId]) -> String {
+    let ids: Vec<_> = satellites.iter().map(SatelliteId::to_string).collect();
+    if ids.is_empty() { "none".to_owned() } else { ids.join(" ") }
+}

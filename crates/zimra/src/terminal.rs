@@ -1,0 +1,88 @@
+//! `zimra terminal`, and the terminal that `zimra up` runs.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+use zimra_admin::Cluster;
+use zimra_client::Client;
+use zimra_orbit::Location;
+use zimra_terminal::{Terminal, TlsFiles};
+
+use crate::arguments::{ClusterArguments, find_covered_cell};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The terminal's position, in degrees north
+    #[arg(long, allow_negative_numbers = true)]
+    latitude: f64,
+    /// The terminal's position, in degrees east
+    #[arg(long, allow_negative_numbers = true)]
+    longitude: f64,
+    #[command(flatten)]
+    http: HttpArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+/// Where and how a terminal serves HTTP.
+#[derive(clap::Args)]
+pub(crate) struct HttpArguments {
+    /// The address of the HTTP API; port 0 selects a free port
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080", value_parser = parse_address)]
+    http: SocketAddr,
+    /// The PEM certificate chain of the HTTP API, required off loopback
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The PEM private key of that certificate
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+}
+
+impl HttpArguments {
+    pub(crate) async fn bind_terminal(
+        &self,
+        cluster: &Cluster,
+        location: Location,
+    ) -> Result<Terminal> {
+        find_covered_cell(cluster, location)?;
+        let client =
+            Client::new(&zimra_client::Cluster::open(cluster.directory.get_root())?, location)?;
+        let tls_paths = self.tls_certificate.clone().zip(self.tls_key.clone());
+        let tls =
+            tls_paths.map(|(certificate_path, key_path)| TlsFiles { certificate_path, key_path });
+        Terminal::bind(client, self.http, tls).await.context(
+            "cannot start the terminal (change --http, or --tls-certificate and --tls-key)",
+        )
+    }
+}
+
+impl Arguments {
+    pub(crate) async fn run(self) -> Result<()> {
+        run_until_signal(async {
+            let location = Location::new(self.latitude, self.longitude)?;
+            let terminal = self.http.bind_terminal(&self.cluster.open_cluster()?, location)?;
+            println!("ready {}", terminal.get_url());
+            Ok(terminal.serve().await?)
+        })
+        .await
+    }
+}
+
+/// Runs `service` until it ends, or drops it at SIGINT or SIGTERM.
+pub(crate) async fn run_until_signal(service: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = service => result,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
+    // IPv4 addresses sort first, so `localhost` means 127.0.0.1.
+    let address = text.trim().to_socket_addrs().ok().and_then(Iterator::min);
+    address.ok_or("expected HOST:PORT, such as 127.0.0.1:8080")
+}

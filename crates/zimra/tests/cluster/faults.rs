@@ -1,0 +1,118 @@
+//! Every kind of fault, aimed at a cell that is in use.
+
+use std::fs;
+use std::path::Path;
+
+use crate::harness::{Environment, LAGOS, Server, wait_until};
+use crate::http::{Conversation, User, get_text};
+
+/// A cluster with one conversation in Lagos. Its orbits are so slow that no planned handoff occurs,
+/// so a change of lease is the effect of a fault.
+pub(crate) struct Fixture {
+    pub(crate) user: User,
+    pub(crate) conversation: Conversation,
+    _server: Server,
+    pub(crate) environment: Environment,
+}
+
+impl Fixture {
+    pub(crate) fn new() -> Self {
+        let environment = Environment::new();
+        let server = environment.start_cluster("--time-scale 0.001");
+        let user = User::sign_up(&server, "ada");
+        let mut conversation = Conversation::create(&user, &User::sign_up(&server, "chidi"));
+        conversation.send_message(&user);
+        Self { user, conversation, _server: server, environment }
+    }
+
+    /// Asserts that writes resume, that the cluster repairs itself, and that nothing is lost.
+    pub(crate) fn check_recovery(&mut self) {
+        self.conversation.send_message_with_retries(&self.user);
+        self.environment.expect_success("status --wait-healthy");
+        self.conversation.send_message_with_retries(&self.user);
+        self.conversation.check_history(&self.user);
+    }
+}
+
+fn check_failover(kind: &str) {
+    let mut fixture = Fixture::new();
+    let lease_number = fixture.environment.get_lagos_status()["lease_number"].as_u64();
+    fixture.environment.expect_success(&format!("fault {kind} --at {LAGOS} --duration-ms 3000"));
+    fixture.check_recovery();
+    assert!(fixture.environment.get_lagos_status()["lease_number"].as_u64() > lease_number);
+}
+
+#[test]
+fn killed_owner_fails_over() {
+    check_failover("kill");
+}
+
+#[test]
+fn paused_owner_fails_over() {
+    check_failover("pause");
+}
+
+#[test]
+fn owner_that_loses_power_fails_over() {
+    check_failover("power-loss");
+}
+
+#[test]
+fn r10_cut_off_owner_fails_over() {
+    check_failover("cutoff");
+}
+
+#[test]
+fn r9_owner_restarts_with_flipped_bits() {
+    check_failover("bit-flip --bit-count 8");
+}
+
+#[test]
+fn owners_restart_on_an_empty_and_an_old_disk() {
+    let mut fixture = Fixture::new();
+    let owner = &fixture.environment.get_lagos_status()["owner"];
+    let marker = Path::new(&get_text(owner, "data_dir")).join("marker");
+    fs::write(&marker, "").unwrap();
+    fixture.environment.expect_success(&format!("fault empty-disk --at {LAGOS} --duration-ms 0"));
+    assert!(!marker.exists());
+    fixture.check_recovery();
+
+    let Fixture { environment, conversation, user, .. } = &mut fixture;
+    std::thread::scope(|scope| {
+        let arguments = format!("fault old-disk --age-ms 1000 --at {LAGOS} --duration-ms 0");
+        let fault = scope.spawn(move || environment.expect_success(&arguments));
+        wait_until("the disk is rolled back", || {
+            conversation.send_message_with_retries(user);
+            fault.is_finished()
+        });
+    });
+    fixture.check_recovery();
+}
+
+#[test]
+fn degraded_links_disks_and_clocks_lose_nothing() {
+    let mut fixture = Fixture::new();
+    for kind in [
+        "slow-disk",
+        "full-disk --successor",
+        "link-cut",
+        "link-throttle --successor",
+        "cutoff --direction inbound",
+        "clock-offset --offset-ms -50",
+    ] {
+        fixture.environment.expect_success(&format!("fault {kind} --at {LAGOS} --duration-ms 500"));
+        fixture.check_recovery();
+    }
+}
+
+#[test]
+fn faults_are_refused_without_emulation() {
+    let environment = Environment::new();
+    environment.edit_file("profile.toml", "base_port", "emulation.enabled = false\nbase_port");
+    let _server = environment.start_cluster("");
+    environment.expect_error("fault kill --satellite 0", "emulation.enabled");
+    // The running processes enforce it too, whatever the operator's copy of the file says.
+    environment.edit_file("zimra-data/cluster.toml", "enabled = false", "enabled = true");
+    environment.expect_error("fault kill --satellite 0", "emulat");
+    environment.expect_error("fault cutoff --satellite 0", "emulat");
+}

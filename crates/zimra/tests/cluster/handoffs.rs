@@ -1,0 +1,105 @@
+//! The main job: conversations and feeds while cells hand off, and across a restart.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+use zimra_config::DataDirectory;
+
+use crate::harness::{Environment, Server, wait_until};
+use crate::http::{Conversation, User, get_text, list_texts};
+
+fn start_dhaka_terminal(environment: &Environment) -> Server {
+    environment.start_server("terminal --latitude 23.81 --longitude 90.41")
+}
+
+/// Reads a feed by repeating `since`, as an application does.
+struct FeedReader {
+    cursor: String,
+    texts: Vec<String>,
+}
+
+impl FeedReader {
+    fn new(user: &User) -> Self {
+        Self { cursor: get_text(&user.get("/v1/feed"), "since_cursor"), texts: Vec::new() }
+    }
+
+    fn read_page(&mut self, user: &User) {
+        let page = user.get(&format!("/v1/feed?since={}", self.cursor));
+        self.cursor = get_text(&page, "since_cursor");
+        self.texts.extend(list_texts(&page).into_iter().rev());
+    }
+
+    fn check_posts(&mut self, user: &User, expected: &[String]) {
+        wait_until("the feed has every post", || {
+            self.read_page(user);
+            self.texts.len() >= expected.len()
+        });
+        assert_eq!(self.texts, expected);
+    }
+}
+
+#[test]
+fn conversation_and_feed_survive_five_handoffs_a_plane_change_and_a_cluster_kill() {
+    let environment = Environment::new();
+    let lagos = environment.start_cluster("--time-scale 4");
+    let dhaka = start_dhaka_terminal(&environment);
+    let (mut ada, bilal) = (User::sign_up(&lagos, "ada"), User::sign_up(&dhaka, "bilal"));
+    bilal.expect_success("PUT", &format!("/v1/following/{}", ada.account_id), "", json!(null));
+    let mut conversation = Conversation::create(&ada, &bilal);
+    let (mut live_feed, mut restored_feed) = (FeedReader::new(&bilal), FeedReader::new(&bilal));
+
+    let (mut owners, mut planes, mut lease_numbers) =
+        (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let mut posts = Vec::new();
+    wait_until("the cell has had six owners in two planes", || {
+        for sender in [&ada, &bilal] {
+            lease_numbers
+                .extend(conversation.send_message(sender)["receipt"]["lease_number"].as_u64());
+        }
+        let text = format!("post-{}", posts.len());
+        ada.post("/v1/posts", &text, json!({"text": text}));
+        assert_eq!(list_texts(&ada.get("/v1/feed"))[0], text);
+        posts.push(text);
+        live_feed.read_page(&bilal);
+        let owner = &environment.get_lagos_status()["owner"];
+        owners.extend(owner["id"].as_u64());
+        planes.extend(owner["plane"].as_u64());
+        owners.len() > 5 && lease_numbers.len() > 5 && planes.len() > 1
+    });
+    live_feed.check_posts(&bilal, &posts);
+    conversation.send_message(&bilal);
+
+    drop(lagos);
+    let lagos = environment.start_server("up");
+    ada.set_terminal(&lagos);
+    conversation.check_history(&ada);
+    conversation.check_history(&bilal);
+    restored_feed.check_posts(&bilal, &posts);
+    conversation.send_message(&ada);
+}
+
+#[test]
+fn r28_cell_returns_to_its_scheduled_owner_after_a_stop_of_half_an_orbit() {
+    let environment = Environment::new();
+    let lagos = environment.start_cluster("");
+    let (mut ada, chidi) = (User::sign_up(&lagos, "ada"), User::sign_up(&lagos, "chidi"));
+    let mut conversation = Conversation::create(&ada, &chidi);
+    conversation.send_message(&chidi);
+    drop(lagos);
+
+    let config = DataDirectory::new(environment.get_path("zimra-data")).load_config().unwrap();
+    let period = config.build_schedule().unwrap().get_orbit_period();
+    let half_orbit_s = period.as_secs_f64() * config.constellation.speed_scale / 2.0;
+    let start_offset = format!("start_offset_s = {half_orbit_s}");
+    environment.edit_file("zimra-data/cluster.toml", "start_offset_s = 0.0", &start_offset);
+
+    let lagos = environment.start_cluster("");
+    User::sign_up(&lagos, "dayo");
+    ada.set_terminal(&lagos);
+    conversation.send_message(&ada);
+    conversation.check_history(&ada);
+    wait_until("the scheduled owner holds the lease", || {
+        let status = environment.get_lagos_status();
+        status["owner"]["id"] == status["scheduled_owner"]
+    });
+}

@@ -1,0 +1,154 @@
+//! Starts `zimra` processes in a temporary directory and on free ports, and ends them on drop.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub(crate) const LAGOS: &str = "6.5244,3.3792";
+pub(crate) const SATELLITE_COUNT: u16 = 32;
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
+/// The `dev` profile with a password hash that costs no time.
+const PROFILE: &str = "[password_hash]\nmemory_kib = 8\niteration_count = 1\n";
+
+/// The working directory of one test's commands, and a reserved range of ports.
+pub(crate) struct Environment {
+    directory: TempDir,
+    pub(crate) base_port: u16,
+    /// Listening on the port below the range keeps concurrent tests out of the range.
+    _reservation: TcpListener,
+}
+
+impl Environment {
+    pub(crate) fn new() -> Self {
+        let bind_port = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        // These ports are below the range from which the kernel assigns outgoing connections.
+        let (reservation, base_port) = (10_001..30_000)
+            .step_by(usize::from(SATELLITE_COUNT) + 1)
+            .filter_map(|base_port| Some((bind_port(base_port - 1)?, base_port)))
+            .find(|(_, base)| (*base..base + SATELLITE_COUNT).all(|port| bind_port(port).is_some()))
+            .expect("no free range of ports");
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(
+            directory.path().join("profile.toml"),
+            format!("base_port = {base_port}\n{PROFILE}"),
+        )
+        .unwrap();
+        Self { directory, base_port, _reservation: reservation }
+    }
+
+    pub(crate) fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.directory.path().join(relative_path)
+    }
+
+    /// Replaces `old` with `new` in the file at `relative_path`.
+    pub(crate) fn edit_file(&self, relative_path: &str, old: &str, new: &str) {
+        let content = fs::read_to_string(self.get_path(relative_path)).unwrap();
+        assert!(content.contains(old), "{relative_path} lacks {old:?}");
+        fs::write(self.get_path(relative_path), content.replace(old, new)).unwrap();
+    }
+
+    /// Starts or resumes the cluster in the default data directory.
+    pub(crate) fn start_cluster(&self, extra_arguments: &str) -> Server {
+        self.start_server(&format!("up --profile profile.toml {extra_arguments}"))
+    }
+
+    /// Starts `up` or `terminal`, and waits for its `ready` line.
+    pub(crate) fn start_server(&self, arguments: &str) -> Server {
+        let mut command = self.build_command(&format!("{arguments} --http 127.0.0.1:0"));
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut line = String::new();
+        BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        let server = Server { child, url: line.split_whitespace().nth(1).unwrap_or("").to_owned() };
+        assert!(line.starts_with("ready http://"), "`zimra {arguments}` printed {line:?}");
+        server
+    }
+
+    pub(crate) fn run_command(&self, arguments: &str) -> Output {
+        self.build_command(arguments).output().unwrap()
+    }
+
+    /// Runs a command that must succeed.
+    pub(crate) fn expect_success(&self, arguments: &str) {
+        let Output { status, stdout, stderr } = self.run_command(arguments);
+        let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+        assert!(status.success(), "`zimra {arguments}` failed:\n{text}");
+    }
+
+    /// Runs a command that must fail with exit code 1 and a message that contains `expected`.
+    pub(crate) fn expect_error(&self, arguments: &str, expected: &str) {
+        let output = self.run_command(arguments);
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(message.contains(expected), "`zimra {arguments}` printed {message:?}");
+        assert_eq!(output.status.code(), Some(1));
+    }
+
+    pub(crate) fn get_status(&self, arguments: &str) -> Value {
+        serde_json::from_slice(&self.run_command(&format!("status --json {arguments}")).stdout)
+            .unwrap()
+    }
+
+    pub(crate) fn get_lagos_status(&self) -> Value {
+        self.get_status(&format!("--at {LAGOS}"))
+    }
+
+    pub(crate) fn list_pids(&self) -> Vec<u64> {
+        let status = self.get_status("");
+        status["satellites"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter_map(|node| node["pid"].as_u64())
+            .collect()
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_zimra"));
+        command.args(arguments.split_whitespace()).current_dir(self.directory.path());
+        command.env_remove("ZIMRA_DATA_DIR");
+        command
+    }
+}
+
+/// A running `zimra up` or `zimra terminal`. Dropping it sends SIGKILL.
+pub(crate) struct Server {
+    child: Child,
+    pub(crate) url: String,
+}
+
+impl Server {
+    pub(crate) fn stop(mut self, signal: Signal) -> ExitStatus {
+        send_signal(self.child.id().into(), signal);
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).unwrap();
+    }
+}
+
+pub(crate) fn send_signal(pid: u64, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Returns whether `pid` is a process that has not exited.
+pub(crate) fn is_running(pid: u64) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+pub(crate) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < TIMEOUT, "timed out waiting until {description}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}

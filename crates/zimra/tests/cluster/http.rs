@@ -1,0 +1,141 @@
+//! Users of the HTTP API, and a conversation that remembers what was acknowledged.
+
+use serde_json::{Value, json};
+use ureq::Agent;
+use ureq::http::Request;
+
+use crate::harness::{Server, TIMEOUT, wait_until};
+
+pub(crate) struct User {
+    pub(crate) account_id: String,
+    token: String,
+    url: String,
+    agent: Agent,
+}
+
+impl User {
+    /// Creates an account whose home is the location of `terminal`.
+    pub(crate) fn sign_up(terminal: &Server, handle: &str) -> Self {
+        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+        let agent = config.timeout_global(Some(TIMEOUT)).build().into();
+        let user = Self {
+            account_id: String::new(),
+            token: String::new(),
+            url: terminal.url.clone(),
+            agent,
+        };
+        let account = user.post(
+            "/v1/accounts",
+            handle,
+            json!({"handle": handle, "password": "correct horse"}),
+        );
+        Self {
+            account_id: get_text(&account, "account_id"),
+            token: get_text(&account, "token"),
+            ..user
+        }
+    }
+
+    pub(crate) fn set_terminal(&mut self, terminal: &Server) {
+        self.url.clone_from(&terminal.url);
+    }
+
+    /// Returns the status code and the JSON body. An empty `key` or a null `body` is omitted.
+    pub(crate) fn send_request(
+        &self,
+        method: &str,
+        path: &str,
+        key: &str,
+        body: Value,
+    ) -> (u16, Value) {
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
+        if !self.token.is_empty() {
+            request = request.header("Authorization", format!("Bearer {}", self.token));
+        }
+        if !key.is_empty() {
+            request = request.header("Idempotency-Key", key);
+        }
+        let result = match body {
+            Value::Null => self.agent.run(request.body(()).unwrap()),
+            _ => self.agent.run(
+                request.header("Content-Type", "application/json").body(body.to_string()).unwrap(),
+            ),
+        };
+        let mut response = result.unwrap();
+        let text = response.body_mut().read_to_string().unwrap();
+        let body = if text.is_empty() { Value::Null } else { serde_json::from_str(&text).unwrap() };
+        (response.status().as_u16(), body)
+    }
+
+    pub(crate) fn expect_success(&self, method: &str, path: &str, key: &str, body: Value) -> Value {
+        let (status, reply) = self.send_request(method, path, key, body);
+        assert!((200..300).contains(&status), "{method} {path} returned {status}: {reply}");
+        reply
+    }
+
+    pub(crate) fn get(&self, path: &str) -> Value {
+        self.expect_success("GET", path, "", Value::Null)
+    }
+
+    pub(crate) fn post(&self, path: &str, key: &str, body: Value) -> Value {
+        self.expect_success("POST", path, key, body)
+    }
+}
+
+pub(crate) fn get_text(object: &Value, field: &str) -> String {
+    object[field].as_str().unwrap_or_else(|| panic!("{object} lacks {field}")).to_owned()
+}
+
+pub(crate) fn list_texts(page: &Value) -> Vec<String> {
+    page["items"].as_array().unwrap().iter().map(|item| get_text(item, "text")).collect()
+}
+
+pub(crate) struct Conversation {
+    path: String,
+    acknowledged_texts: Vec<String>,
+}
+
+impl Conversation {
+    /// Creates a group, which is stored in the home cell of `creator`.
+    pub(crate) fn create(creator: &User, member: &User) -> Self {
+        let body = json!({"member_ids": [member.account_id], "title": "test"});
+        let id = get_text(&creator.post("/v1/conversations", "group", body), "conversation_id");
+        Self { path: format!("/v1/conversations/{id}/messages"), acknowledged_texts: Vec::new() }
+    }
+
+    /// Sends the next message, which must succeed at once, and returns it.
+    pub(crate) fn send_message(&mut self, sender: &User) -> Value {
+        self.try_send_message(sender).unwrap()
+    }
+
+    /// Sends the next message, and repeats it with the same key after a retry signal.
+    pub(crate) fn send_message_with_retries(&mut self, sender: &User) {
+        wait_until("a message is acknowledged", || self.try_send_message(sender).is_ok());
+    }
+
+    /// Asserts that `reader` sees exactly the acknowledged messages, in order.
+    pub(crate) fn check_history(&self, reader: &User) {
+        let mut texts = Vec::new();
+        loop {
+            let page = list_texts(&reader.get(&format!("{}?after={}", self.path, texts.len())));
+            if page.is_empty() {
+                break;
+            }
+            texts.extend(page);
+        }
+        assert_eq!(texts, self.acknowledged_texts);
+    }
+
+    fn try_send_message(&mut self, sender: &User) -> Result<Value, Value> {
+        let sequence = self.acknowledged_texts.len() + 1;
+        let text = format!("message-{sequence}");
+        let (status, reply) = sender.send_request("POST", &self.path, &text, json!({"text": text}));
+        if status == 503 {
+            return Err(reply);
+        }
+        assert_eq!(reply["sequence"], sequence, "{status}: {reply}");
+        assert!(reply["receipt"]["stored_on"].as_array().unwrap().len() >= 2, "{reply}");
+        self.acknowledged_texts.push(text);
+        Ok(reply)
+    }
+}

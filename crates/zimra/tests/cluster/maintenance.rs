@@ -1,0 +1,99 @@
+//! Clusters on several hosts, and the operator's commands.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::faults::Fixture;
+use crate::harness::{Environment, LAGOS, Server, wait_until};
+use crate::http::{Conversation, User, get_text};
+
+/// Starts the host 127.0.0.`number` with a data directory of its own.
+fn start_host(environment: &Environment, number: u8) -> Server {
+    environment.start_server(&format!(
+        "up --profile zimra-data/cluster.toml --host 127.0.0.{number} --data-dir host-{number}"
+    ))
+}
+
+fn list_voter_hosts(environment: &Environment) -> BTreeSet<String> {
+    let status = environment.get_lagos_status();
+    let voters = status["replicas"].as_array().unwrap().iter().chain([&status["owner"]]);
+    voters.map(|voter| get_text(voter, "host")).collect()
+}
+
+#[test]
+fn host_is_drained_and_replaced_without_losing_a_message() {
+    let environment = Environment::new();
+    environment.expect_success(
+        "init --profile profile.toml --hosts 127.0.0.1,127.0.0.2,127.0.0.3 --output zimra-data",
+    );
+    environment.expect_error("up --profile zimra-data/cluster.toml --no-terminal", "pass --host");
+    let [first, second, third] = [1, 2, 3].map(|number| start_host(&environment, number));
+    environment.expect_success("status --wait-healthy");
+    let mut ada = User::sign_up(&first, "ada");
+    let mut conversation = Conversation::create(&ada, &User::sign_up(&second, "chidi"));
+    conversation.send_message(&ada);
+    assert_eq!(list_voter_hosts(&environment).len(), 3);
+
+    environment.expect_error("replace --host 127.0.0.3 --with 127.0.0.4", "still runs satellites");
+    environment.expect_success("drain --host 127.0.0.3 --timeout 60");
+    assert!(!list_voter_hosts(&environment).contains("127.0.0.3"));
+    third.stop(Signal::TERM);
+    conversation.send_message(&ada);
+
+    environment.expect_success("replace --host 127.0.0.3 --with 127.0.0.4");
+    let fourth = start_host(&environment, 4);
+    let _restarted = [(1, first), (2, second)].map(|(number, host)| {
+        host.stop(Signal::TERM);
+        start_host(&environment, number)
+    });
+    environment.expect_success("status --wait-healthy");
+    ada.set_terminal(&fourth);
+    conversation.send_message(&ada);
+    conversation.check_history(&ada);
+    assert_eq!(ada.get("/v1/accounts/lookup?handle=ada")["account_id"], ada.account_id);
+}
+
+#[test]
+fn credential_of_another_cluster_is_refused() {
+    let environment = Environment::new();
+    let _server = environment.start_cluster("");
+    environment.expect_success("init --profile profile.toml --hosts 127.0.0.1 --output other");
+    let status = environment.get_status("--data-dir other");
+    assert!(get_text(&status["satellites"][0], "error").contains("another cluster"), "{status}");
+    fs::remove_file(environment.get_path("zimra-data/credentials/admin.pem")).unwrap();
+    environment.expect_error("fault kill --satellite 0", "admin.pem");
+}
+
+#[test]
+fn cell_that_lost_two_replicas_serves_again_after_an_explicit_override() {
+    let Fixture { environment, user, conversation, .. } = &mut Fixture::new();
+    let recover = format!("recover --at {LAGOS}");
+    environment.expect_error(&format!("{recover} --accept-data-loss"), "needs no recovery");
+    for replica in environment.get_lagos_status()["replicas"].as_array().unwrap() {
+        environment.expect_success(&format!(
+            "fault kill --satellite {} --duration-ms 600000",
+            replica["id"]
+        ));
+    }
+    wait_until("the cell is unavailable", || {
+        environment.get_lagos_status()["state"] == "unavailable"
+    });
+    environment.expect_error(&recover, "--accept-data-loss");
+    environment.expect_success(&format!("{recover} --accept-data-loss"));
+    conversation.send_message_with_retries(user);
+    conversation.check_history(user);
+}
+
+#[test]
+fn suspended_account_cannot_write_until_it_is_reinstated() {
+    let Fixture { environment, user, conversation, .. } = &mut Fixture::new();
+    environment.expect_error("suspend nobody", "not_found");
+    environment.expect_success("suspend @Ada");
+    let (status, problem) = user.send_request("POST", "/v1/posts", "key", json!({"text": "text"}));
+    assert_eq!((status, &problem["code"]), (403, &json!("suspended")));
+    environment.expect_success(&format!("suspend --undo --account-id {}", user.account_id));
+    conversation.send_message(user);
+}
