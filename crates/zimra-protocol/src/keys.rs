@@ -40,7 +40,7 @@ pub enum ConversationKey {
     Group {
         /// The account that created the group.
         creator: AccountKey,
-        /// The group's number among those of its creator, from 0.
+        /// Distinguishes the groups of one creator.
         number: u32,
     },
 }
@@ -49,6 +49,14 @@ impl ConversationKey {
     /// Returns the direct conversation of two accounts, given in either order.
     pub fn from_pair(first: AccountKey, second: AccountKey) -> Self {
         Self::Direct(first.min(second), first.max(second))
+    }
+
+    /// Returns the other member, if this is a direct conversation of `account`.
+    pub fn find_peer(self, account: AccountKey) -> Option<AccountKey> {
+        match self {
+            Self::Direct(own, peer) | Self::Direct(peer, own) if own == account => Some(peer),
+            _ => None,
+        }
     }
 
     /// Returns the cell that orders the conversation's messages.

@@ -20,6 +20,8 @@ pub const MAX_NAME_BYTES: usize = 256;
 pub const MAX_BIO_BYTES: usize = 2048;
 /// The sessions of one account. A further sign-in replaces the oldest.
 pub const MAX_SESSIONS: usize = 128;
+/// The open event streams of one account.
+pub const MAX_EVENT_STREAMS: usize = 1024;
 /// The members of a group.
 pub const MAX_GROUP_MEMBERS: usize = 1024;
 /// The accounts that one account follows, and those that it blocks.

@@ -151,7 +151,8 @@ pub struct Event {
 pub enum EventBody {
     /// The next record of a conversation.
     Message(Message),
-    /// The account's read position rose, on any of its devices.
+    /// The account's read position rose, on any of its devices. Sending a message also raises it
+    /// to that message, which may have no such event.
     Read { conversation_id: ConversationId, sequence: u64 },
     /// The account joined a conversation, or the message `deleted_sequence` was deleted.
     Conversation { conversation_id: ConversationId, deleted_sequence: Option<u64> },

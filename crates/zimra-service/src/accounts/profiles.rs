@@ -52,14 +52,14 @@ pub(super) fn get_local_profile(
     index: u32,
 ) -> Result<Profile, Error> {
     let account = state.accounts.require_account(index)?;
-
+    let counts = state.publishing.get_counts(index);
     Ok(Profile {
         account: service.get_local_summary(state, index)?,
         bio: account.bio.to_string(),
         created_at: account.created_at,
-        follower_count: 0,
-        following_count: 0,
-        post_count: 0,
+        follower_count: counts.follower_count,
+        following_count: counts.following_count,
+        post_count: counts.post_count,
         following: false,
         blocked: false,
     })
@@ -72,7 +72,11 @@ pub(super) async fn get_profile(
 ) -> Result<Profile, Error> {
     let profile = service.call_cell(account.cell, GetProfile(account.index)).await?;
     let state = service.host.read_cell(caller.cell)?;
-    Ok(Profile { following: false, blocked: false, ..*profile })
+    Ok(Profile {
+        following: state.publishing.is_following(caller, account),
+        blocked: state.publishing.is_blocking(caller.index, account),
+        ..*profile
+    })
 }
 
 pub(super) async fn update_profile(

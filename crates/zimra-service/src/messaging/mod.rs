@@ -1,22 +1,58 @@
-//! Placeholder, to be replaced by the module's owner.
-#![allow(unused)]
+//! The handlers of conversation requests and event streams.
+//!
+//! A request runs in the caller's home cell, which calls the conversation's home cell if that is
+//! another. Before the caller learns a newer sequence number or a deletion from there, its own cell
+//! commits it ([`commit_view`]). So a user reads their own writes and never reads backward, on any
+//! device and across any handoff, without a consistency token.
 
-use serde::{Deserialize, Serialize};
-use zimra_protocol::api::*;
-use zimra_protocol::*;
-use zimra_social::{CellState, define_requests};
+mod conversations;
+mod event_batch;
+mod events;
+mod groups;
+mod messages;
+mod pages;
+mod record_cache;
+mod waiters;
+
+use std::cell::{Cell, RefCell};
+
+use zimra_protocol::api::{ConversationRequest, Request, Response};
+use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error, ErrorCode};
+use zimra_social::define_requests;
+use zimra_social::messaging::{
+    ChangeGroup, Effect, GroupChange, MergeView, View, create_not_found_error,
+};
+
+pub(crate) use events::stream_events;
+pub(crate) use record_cache::{Attachment, accept_attachment, build_envelopes};
 
 use crate::Service;
+use crate::accounts::{RateLimiter, admit_request};
+use crate::validation::require_key;
+use event_batch::EventBatch;
+use events::PollEvents;
+use messages::{DeleteMessage, StoreMessage, StoredMessage};
+use pages::{Page, ReadPages};
 
 #[derive(Default)]
-pub(crate) struct WorkerState {}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Example;
+pub(crate) struct WorkerState {
+    waiters: waiters::Waiters,
+    record_cache: RefCell<record_cache::RecordCache>,
+    new_conversations: RateLimiter<AccountKey>,
+    send_count: Cell<u64>,
+    event_count: Cell<u64>,
+    event_fetch_count: Cell<u64>,
+    remote_poll_count: Cell<u64>,
+}
 
 define_requests! {
     Messaging: CellCall -> CellReply {
-        Example -> u64,
+        StoreMessage -> StoredMessage,
+        MergeView -> (),
+        DeleteMessage -> View,
+        ChangeGroup -> View,
+        ReadPages -> Vec<Page>,
+        PollEvents -> EventBatch,
     }
 }
 
@@ -25,7 +61,27 @@ pub(crate) async fn handle_cell_call(
     cell: CellId,
     call: &CellCall,
 ) -> Result<CellReply, Error> {
-    todo!()
+    // The other calls are boxed, so that they do not enlarge the future of a send.
+    match call {
+        CellCall::StoreMessage(call) => {
+            messages::store_message(service, call).await.map(CellReply::StoreMessage)
+        }
+        CellCall::MergeView(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::MergeView)
+        }
+        CellCall::DeleteMessage(call) => {
+            Box::pin(messages::erase_message(service, call)).await.map(CellReply::DeleteMessage)
+        }
+        CellCall::ChangeGroup(call) => {
+            Box::pin(groups::commit_change(service, call)).await.map(CellReply::ChangeGroup)
+        }
+        CellCall::ReadPages(call) => {
+            Box::pin(pages::read_local_pages(service, cell, call)).await.map(CellReply::ReadPages)
+        }
+        CellCall::PollEvents(call) => {
+            Box::pin(events::answer_poll(service, call)).await.map(CellReply::PollEvents)
+        }
+    }
 }
 
 pub(crate) async fn handle_request(
@@ -33,43 +89,125 @@ pub(crate) async fn handle_request(
     request: &Request,
     operation: &ConversationRequest,
 ) -> Result<Response, Error> {
-    todo!()
+    let caller = admit_request(service, request)?.account;
+    let key = request.idempotency_key.as_ref();
+    let open = |id| Membership::from_id(service, caller, id);
+    // The other requests are boxed, so that they do not enlarge the future of a send.
+    match *operation {
+        ConversationRequest::SendMessage { conversation_id, ref text } => {
+            messages::send_message(open(conversation_id)?, require_key(request)?, text).await
+        }
+        ConversationRequest::ListMessages { conversation_id, range, limit } => {
+            Box::pin(messages::list_messages(open(conversation_id)?, range, limit)).await
+        }
+        ConversationRequest::DeleteMessage { conversation_id, sequence } => {
+            Box::pin(messages::delete_message(open(conversation_id)?, sequence)).await
+        }
+        ConversationRequest::CreateConversation { ref member_ids, ref title } => {
+            let title = title.as_deref();
+            Box::pin(conversations::create_conversation(
+                service, caller, request, member_ids, title,
+            ))
+            .await
+        }
+        ConversationRequest::ListConversations { position, limit } => {
+            Box::pin(conversations::list_conversations(service, caller, position, limit)).await
+        }
+        ConversationRequest::GetConversation { conversation_id } => {
+            Box::pin(conversations::get_conversation(open(conversation_id)?)).await
+        }
+        ConversationRequest::MarkRead { conversation_id, sequence } => {
+            Box::pin(conversations::mark_read(open(conversation_id)?, key, sequence)).await
+        }
+        ConversationRequest::SetTitle { conversation_id, ref title } => {
+            Box::pin(groups::set_title(open(conversation_id)?, key, title)).await
+        }
+        ConversationRequest::AddMember { conversation_id, account_id, role } => {
+            let change = GroupChange::AddMember(service.decrypt_account(account_id)?, role);
+            Box::pin(groups::change_group(open(conversation_id)?, key, change)).await
+        }
+        ConversationRequest::RemoveMember { conversation_id, account_id } => {
+            let change = GroupChange::RemoveMember(service.decrypt_account(account_id)?);
+            Box::pin(groups::change_group(open(conversation_id)?, key, change)).await
+        }
+    }
 }
 
-pub(crate) fn handle_effect(
-    service: &Service,
-    cell: CellId,
-    effect: zimra_social::messaging::Effect,
-) {
+/// An authenticated account and a conversation that it claims to be in, on the holder of the
+/// account's home cell. The conversation's home cell checks the claim.
+#[derive(Clone, Copy)]
+struct Membership<'a> {
+    service: &'a Service,
+    caller: AccountKey,
+    conversation: ConversationKey,
 }
 
-pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {}
+impl<'a> Membership<'a> {
+    fn from_id(
+        service: &'a Service,
+        caller: AccountKey,
+        id: ConversationId,
+    ) -> Result<Self, Error> {
+        let conversation = service.shared.cipher.decrypt_conversation(id);
+        Ok(Self { service, caller, conversation: conversation.ok_or_else(create_not_found_error)? })
+    }
+}
+
+/// Commits `view` to the caller's inbox, unless the inbox already covers it.
+///
+/// If the home cell was handed off during the call that returned `view`, only this step goes to the
+/// next holder. Running the whole request again would repeat a round trip to a far cell.
+async fn commit_view(
+    membership: Membership<'_>,
+    view: &View,
+    is_sender: bool,
+) -> Result<(), Error> {
+    let Membership { service, caller, conversation } = membership;
+    // A row only rises, so a stale replica that covers the view proves that the cell does.
+    let is_covered = service.host.peek_cell(caller.cell).is_some_and(|state| {
+        state.messaging.inboxes.get_row(caller, conversation).is_some_and(|row| {
+            let sequence = if is_sender { row.read_sequence } else { row.progress.last_sequence };
+            sequence >= view.progress.last_sequence
+                && row.progress.deletion_count >= view.progress.deletion_count
+        })
+    });
+    if is_covered {
+        return Ok(());
+    }
+    let (view, now) = (view.clone(), service.host.get_time().wall);
+    let command = MergeView { index: caller.index, conversation, view, is_sender, now };
+    service.call_cell(caller.cell, command).await
+}
+
+/// Corrects an error of a step that follows a committed write: it must not say that nothing was
+/// written.
+fn report_unknown_outcome(error: Error) -> Error {
+    match error.code {
+        ErrorCode::Overloaded | ErrorCode::Unavailable => ErrorCode::OutcomeUnknown.into(),
+        _ => error,
+    }
+}
+
+pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
+    let Effect::InboxChanged(index) = effect;
+    wake_streams(service, AccountKey { cell, index });
+}
+
+pub(crate) fn wake_streams(service: &Service, account: AccountKey) {
+    service.messaging.waiters.wake_account(account);
+}
+
+pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
+    waiters::wake_cell_gradually(service, cell);
+}
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
-    Vec::new()
+    let state = &service.messaging;
+    vec![
+        ("message_sends_total", state.send_count.get()),
+        ("events_sent_total", state.event_count.get()),
+        ("event_fetches_total", state.event_fetch_count.get()),
+        ("event_remote_polls_total", state.remote_poll_count.get()),
+        ("event_waiting_accounts", state.waiters.count_accounts() as u64),
+    ]
 }
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Attachment;
-
-pub(crate) fn build_envelopes(
-    service: &Service,
-    state: &CellState,
-    topic: zimra_social::messaging::Topic,
-    versions: zimra_social::outbox::Versions,
-    envelopes: &mut Vec<crate::outbox::Envelope>,
-) {
-}
-
-pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {}
-
-pub(crate) async fn stream_events(
-    service: &Service,
-    token: Token,
-    since: Option<Cursor>,
-    send: impl Fn(Vec<Event>, Cursor),
-) -> Error {
-    todo!()
-}
-
-pub(crate) fn wake_streams(service: &Service, account: AccountKey) {}

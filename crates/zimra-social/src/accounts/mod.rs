@@ -22,7 +22,7 @@ pub use recent_writes::WriteFingerprint;
 pub use token_bucket::{BucketRate, TokenBucket};
 
 use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, DenseTable, Effects, Shared};
+use crate::{CellState, DenseTable, Effects, Shared, publishing};
 
 /// The newest accounts among which a repeated [`CreateAccount`] is recognized. A later repeat only
 /// adds an unreachable account.
@@ -167,7 +167,7 @@ fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), E
     if let Some(display_name) = command.display_name.filter(|name| **name != *account.display_name)
     {
         account.display_name = display_name.into();
-        // publishing::handle_display_name_changed(state, command.index);
+        publishing::handle_display_name_changed(state, command.index);
     }
     Ok(())
 }

@@ -1,0 +1,211 @@
+//! Creating, describing and listing conversations, and marking them read.
+
+use zimra_protocol::api::{
+    AccountSummary, Conversation, ConversationKind, Member, MessageRange, Request, Response,
+    SyncPage, SyncPosition,
+};
+use zimra_protocol::{
+    AccountId, AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode, IdempotencyKey,
+};
+use zimra_social::accounts::WriteFingerprint;
+use zimra_social::messaging::{
+    CreateGroup, MarkRead, OpenDirect, Row, RowRange, check_member_count,
+};
+
+use super::groups::normalize_title;
+use super::messages::build_message;
+use super::pages::{Page, PageQuery, read_page, read_pages};
+use super::{Membership, report_unknown_outcome};
+use crate::Service;
+use crate::validation::{check_limit, create_field_error, require_key};
+
+pub(super) async fn create_conversation(
+    service: &Service,
+    caller: AccountKey,
+    request: &Request,
+    member_ids: &[AccountId],
+    title: Option<&str>,
+) -> Result<Response, Error> {
+    let title = title.map(normalize_title).transpose()?;
+    let members = normalize_members(service, caller, member_ids)
+        .map_err(|error| error.with_field("member_ids"))?;
+    let AccountKey { cell, index } = caller;
+    let (limit, now) = (service.cluster.limits.account_new_conversations, service.host.get_time());
+    let take_token =
+        || service.messaging.new_conversations.take_token(caller, limit, now.monotonic);
+    let conversation = match (members.as_slice(), title) {
+        ([], None) => {
+            let detail = "member_ids must name another account, unless there is a title";
+            return Err(create_field_error("member_ids", detail));
+        }
+        (&[peer], None) => {
+            let conversation = ConversationKey::from_pair(caller, peer);
+            if get_row(Membership { service, caller, conversation })?.is_none() {
+                take_token()?;
+                service.propose_command(cell, OpenDirect { index, peer, now: now.wall }).await?;
+            }
+            conversation
+        }
+        (_, title) => {
+            let title = title.unwrap_or_default();
+            let write = WriteFingerprint::new(require_key(request)?, &(), &(&members, &title));
+            take_token()?;
+            let command = CreateGroup { index, members, title, write, now: now.wall };
+            service.propose_command(cell, command).await?
+        }
+    };
+    let membership = Membership { service, caller, conversation };
+    get_conversation(membership).await.map_err(report_unknown_outcome)
+}
+
+/// Returns the distinct accounts other than `caller`, in ascending order.
+fn normalize_members(
+    service: &Service,
+    caller: AccountKey,
+    member_ids: &[AccountId],
+) -> Result<Vec<AccountKey>, Error> {
+    let members = member_ids.iter().map(|&id| service.decrypt_account(id));
+    let mut members = members.collect::<Result<Vec<_>, _>>()?;
+    members.retain(|&member| member != caller);
+    members.sort_unstable();
+    members.dedup();
+    check_member_count(members.len() + 1)?;
+    Ok(members)
+}
+
+pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
+    let Membership { service, caller, conversation } = membership;
+    let query = PageQuery::new(conversation, MessageRange::Newest, 1);
+    let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
+    let (accounts, roles): (Vec<_>, Vec<_>) = page.members.take().into_iter().flatten().unzip();
+    let summaries = service.get_summaries(&accounts).await?;
+    let peer = conversation.find_peer(caller);
+    let peer = accounts.iter().zip(&summaries).find(|(account, _)| Some(**account) == peer);
+    let peer = peer.map(|(_, summary)| summary.clone());
+    let members = summaries.into_iter().zip(roles).map(|(account, role)| Member { account, role });
+    let mut members: Vec<_> = members.collect();
+    // The order of account keys would reveal which members share a home cell.
+    members.sort_by(|left, right| left.account.handle.cmp(&right.account.handle));
+    let read_sequence = get_row(membership)?.map_or(0, |row| row.read_sequence);
+    let conversation = build_conversation(membership, &page, peer, read_sequence)?;
+    Ok(Response::Conversation(Box::new(Conversation { members: Some(members), ..conversation })))
+}
+
+/// The numbers of a page are those of one inbox position, so that an event stream from its
+/// `since_cursor` continues it exactly.
+pub(super) async fn list_conversations(
+    service: &Service,
+    caller: AccountKey,
+    position: SyncPosition,
+    limit: u32,
+) -> Result<Response, Error> {
+    let SyncPage { items: rows, next_cursor, since_cursor, has_more } =
+        select_rows(service, caller, position, check_limit(limit)?)?;
+    let queries = Vec::from_iter(rows.iter().map(|(conversation, row)| {
+        PageQuery::new(*conversation, MessageRange::Before(row.progress.last_sequence + 1), 1)
+    }));
+    let peers = Vec::from_iter(rows.iter().filter_map(|(key, _)| key.find_peer(caller)));
+    let (pages, peers) =
+        futures::try_join!(read_pages(service, caller, &queries), service.get_summaries(&peers))?;
+    let mut peers = peers.into_iter();
+    let items = rows.into_iter().zip(&pages).map(|((conversation, row), page)| {
+        let peer = conversation.find_peer(caller).and_then(|_| peers.next());
+        let membership = Membership { service, caller, conversation };
+        build_conversation(membership, page, peer, row.read_sequence)
+    });
+    let items = items.collect::<Result<_, _>>()?;
+    Ok(Response::Conversations(SyncPage { items, next_cursor, since_cursor, has_more }))
+}
+
+fn select_rows(
+    service: &Service,
+    caller: AccountKey,
+    position: SyncPosition,
+    limit: usize,
+) -> Result<SyncPage<(ConversationKey, Row)>, Error> {
+    let state = service.host.read_cell(caller.cell)?;
+    let last_position = state.messaging.inboxes.get_last_position(caller);
+    let decode_position = |field, cursor| match decrypt_cursor(service, caller, field, cursor)? {
+        // Only a cursor from before the restore of a backup is ahead of the inbox.
+        position if position > last_position => {
+            Err(Error::from(ErrorCode::CursorExpired).with_field(field))
+        }
+        position => Ok(position),
+    };
+    let range = match position {
+        SyncPosition::Newest => RowRange::ActiveBefore(u64::MAX),
+        SyncPosition::Before(cursor) => RowRange::ActiveBefore(decode_position("cursor", cursor)?),
+        SyncPosition::Since(cursor) => RowRange::ChangedAfter(decode_position("since", cursor)?),
+    };
+    let (items, has_more) = state.messaging.inboxes.select_rows(caller, range, limit);
+    let rows = items.iter().map(|(_, row)| row).filter(|_| has_more);
+    let (next_position, since_position) = match range {
+        RowRange::ActiveBefore(_) => (rows.map(|row| row.activity_position).min(), None),
+        RowRange::ChangedAfter(_) => (None, rows.map(|row| row.change_position).max()),
+    };
+    let next_cursor = next_position.map(|position| encrypt_cursor(service, caller, position));
+    let since_cursor = encrypt_cursor(service, caller, since_position.unwrap_or(last_position));
+    Ok(SyncPage { items, next_cursor, since_cursor, has_more })
+}
+
+/// `page` holds the last record to report, if there is one.
+fn build_conversation(
+    membership: Membership<'_>,
+    page: &Page,
+    peer: Option<AccountSummary>,
+    read_sequence: u64,
+) -> Result<Conversation, Error> {
+    let last_record = page.records.last();
+    let last_sequence = last_record.map_or(0, |(sequence, _)| *sequence);
+    let read_sequence = read_sequence.min(last_sequence);
+    let cipher = &membership.service.shared.cipher;
+    Ok(Conversation {
+        conversation_id: cipher.encrypt_conversation(membership.conversation),
+        kind: match peer {
+            Some(peer) => ConversationKind::Direct { peer },
+            None => ConversationKind::Group { title: page.title.as_deref().unwrap_or("").into() },
+        },
+        last_message: last_record
+            .map(|(sequence, record)| build_message(membership, *sequence, record))
+            .transpose()?,
+        last_sequence,
+        read_sequence,
+        unread_count: last_sequence - read_sequence,
+        members: None,
+    })
+}
+
+pub(super) async fn mark_read(
+    membership: Membership<'_>,
+    key: Option<&IdempotencyKey>,
+    sequence: u64,
+) -> Result<Response, Error> {
+    let Membership { service, caller, conversation } = membership;
+    if get_row(membership)?.is_none_or(|row| row.progress.last_sequence < sequence) {
+        // The notice of `sequence` may be in flight.
+        read_page(membership, PageQuery::new(conversation, MessageRange::Newest, 0)).await?;
+    }
+    let write = key.map(|key| WriteFingerprint::new(key, &conversation, &sequence));
+    let command = MarkRead { index: caller.index, conversation, sequence, write };
+    service.propose_command(caller.cell, command).await.map(|()| Response::Done)
+}
+
+fn get_row(membership: Membership<'_>) -> Result<Option<Row>, Error> {
+    let Membership { service, caller, conversation } = membership;
+    let state = service.host.read_cell(caller.cell)?;
+    Ok(state.messaging.inboxes.get_row(caller, conversation).copied())
+}
+
+pub(super) fn encrypt_cursor(service: &Service, owner: AccountKey, position: u64) -> Cursor {
+    service.shared.cipher.encrypt_cursor(CursorKind::Inbox, owner, position)
+}
+
+pub(super) fn decrypt_cursor(
+    service: &Service,
+    owner: AccountKey,
+    field: &'static str,
+    cursor: Cursor,
+) -> Result<u64, Error> {
+    let position = service.shared.cipher.decrypt_cursor(CursorKind::Inbox, owner, cursor);
+    position.ok_or_else(|| Error::from(ErrorCode::InvalidCursor).with_field(field))
+}

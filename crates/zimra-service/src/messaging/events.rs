@@ -1,0 +1,115 @@
+//! Event streams.
+//!
+//! A stream runs on the client's access satellite, and its whole state is a position in the
+//! account's replicated change log. So a handoff moves no subscription and loses no event. While
+//! this worker holds the home cell, the stream waits there directly; otherwise it long-polls.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::Event;
+use zimra_protocol::{Cursor, Error, ErrorCode, Priority, Token, codec};
+
+use super::conversations::{decrypt_cursor, encrypt_cursor};
+use super::event_batch::{EventBatch, MAX_BATCH_POSITIONS, Subscription, read_batch};
+use crate::accounts::decrypt_session;
+use crate::{CallOptions, Service};
+
+const POLL_DURATION: Duration = Duration::from_secs(1);
+/// The timeout allows for a handoff, after which the next holder waits for `POLL_DURATION` again.
+const POLL_OPTIONS: CallOptions = CallOptions {
+    timeout: Duration::from_millis(2800),
+    priority: Priority::Interactive,
+    handler_time: POLL_DURATION,
+};
+/// Limits a stream that is catching up to 4 MB/s, so that it does not overflow its connection.
+const CATCH_UP_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
+
+/// Asks an account's home cell for the next events.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollEvents {
+    subscription: Subscription,
+    /// Whether the reply may wait for an event. That of a stream's first poll may not.
+    may_wait: bool,
+}
+
+impl PollEvents {
+    fn should_wait(&self, batch: &EventBatch) -> bool {
+        self.may_wait && self.subscription.position == Some(batch.position)
+    }
+}
+
+pub(crate) async fn stream_events(
+    service: &Service,
+    token: Token,
+    since: Option<Cursor>,
+    send: impl Fn(Vec<Event>, Cursor),
+) -> Error {
+    let Err(error) = run_stream(service, &token, since, &send).await;
+    match error.code {
+        ErrorCode::OutcomeUnknown | ErrorCode::NotHolder => ErrorCode::Unavailable.into(),
+        _ => error,
+    }
+}
+
+async fn run_stream(
+    service: &Service,
+    token: &Token,
+    since: Option<Cursor>,
+    send: &dyn Fn(Vec<Event>, Cursor),
+) -> Result<Infallible, Error> {
+    let session = decrypt_session(service, token)?;
+    let account = session.account;
+    let position =
+        since.map(|cursor| decrypt_cursor(service, account, "since", cursor)).transpose()?;
+    let subscription = Subscription { session, token_hash: token.hash_secret(), position };
+    let mut poll = PollEvents { subscription, may_wait: false };
+    loop {
+        let EventBatch { events, position } = match wait_for_batch(service, &poll).await {
+            Err(error) if error.code == ErrorCode::NotHolder => {
+                service.messaging.remote_poll_count.update(|count| count + 1);
+                service.call_cell_with(account.cell, poll.clone(), POLL_OPTIONS).await?
+            }
+            result => result?,
+        };
+        let is_catching_up = events.len() >= MAX_BATCH_POSITIONS / 2;
+        let pause =
+            is_catching_up.then(|| CATCH_UP_TIME_PER_BYTE * codec::measure_size(&events) as u32);
+        if !events.is_empty() || !poll.may_wait {
+            service.messaging.event_count.update(|count| count + events.len() as u64);
+            send(events, encrypt_cursor(service, account, position));
+        }
+        (poll.subscription.position, poll.may_wait) = (Some(position), true);
+        if let Some(pause) = pause {
+            service.sleep_for(pause).await;
+        }
+    }
+}
+
+/// Fails with `NotHolder` unless this worker holds the account's home cell.
+async fn wait_for_batch(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
+    loop {
+        let batch = read_batch(service, &poll.subscription).await?;
+        if !poll.should_wait(&batch) {
+            return Ok(batch);
+        }
+        service.messaging.waiters.wait_for_change(poll.subscription.session.account).await?;
+    }
+}
+
+/// Only the wait has a deadline, so that an unreachable conversation still closes the stream.
+pub(super) async fn answer_poll(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
+    let batch = read_batch(service, &poll.subscription).await?;
+    if !poll.should_wait(&batch) {
+        return Ok(batch);
+    }
+    let change = pin!(service.messaging.waiters.wait_for_change(poll.subscription.session.account));
+    match select(change, service.sleep_for(POLL_DURATION)).await {
+        Either::Left((result, _)) => result?,
+        Either::Right(_) => return Ok(batch),
+    }
+    read_batch(service, &poll.subscription).await
+}

@@ -1,0 +1,196 @@
+//! Sending, listing and deleting messages.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response};
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp};
+use zimra_social::messaging::{
+    AppendMessage, Content, EraseMessage, View, decode_content, encode_text, get_view,
+};
+use zimra_social::streams::{Body, Record};
+
+use super::pages::{PageQuery, read_page};
+use super::{Membership, commit_view, report_unknown_outcome};
+use crate::Service;
+use crate::records::StoredRecord;
+use crate::validation::{check_limit, check_text};
+
+/// Asks a conversation's home cell to append a message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreMessage {
+    conversation: ConversationKey,
+    sender: AccountKey,
+    key: IdempotencyKey,
+    body: Body,
+}
+
+impl StoreMessage {
+    fn into_record(self, created_at: Timestamp) -> Record {
+        Record { sender: self.sender, idempotency_key: Some(self.key), created_at, body: self.body }
+    }
+}
+
+/// The reply to [`StoreMessage`]. It omits the text, which the caller has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredMessage {
+    /// It ends at the message.
+    view: View,
+    created_at: Timestamp,
+    /// Set for a retry of a deleted message.
+    tombstone: Option<Body>,
+    receipt: Option<Receipt>,
+}
+
+/// Asks a conversation's home cell to delete a message of `caller`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteMessage {
+    conversation: ConversationKey,
+    caller: AccountKey,
+    sequence: u64,
+}
+
+pub(super) async fn send_message(
+    membership: Membership<'_>,
+    key: &IdempotencyKey,
+    text: &str,
+) -> Result<Response, Error> {
+    check_text(text)?;
+    let Membership { service, caller, conversation } = membership;
+    let message =
+        StoreMessage { conversation, sender: caller, key: key.clone(), body: encode_text(text) };
+    let stored = if conversation.get_home_cell() == caller.cell {
+        append_message(service, message).await?
+    } else {
+        Box::pin(send_to_other_cell(membership, message)).await?
+    };
+    service.messaging.send_count.update(|count| count + 1);
+    let message = build_message(membership, stored.sequence, &stored.record)?;
+    Ok(Response::Message(message, stored.receipt))
+}
+
+async fn send_to_other_cell(
+    membership: Membership<'_>,
+    message: StoreMessage,
+) -> Result<StoredRecord, Error> {
+    let Membership { service, conversation, .. } = membership;
+    let StoredMessage { view, created_at, tombstone, receipt } =
+        service.call_cell(conversation.get_home_cell(), message.clone()).await?;
+    let mut record = message.into_record(created_at);
+    if let Some(tombstone) = tombstone {
+        record.body = tombstone;
+    }
+    let (sequence, deletion_count) = (view.progress.last_sequence, view.progress.deletion_count);
+    // The sender's own event streams need the record as soon as the view commits.
+    let cache = &service.messaging.record_cache;
+    cache.borrow_mut().insert_record(conversation, sequence, record.clone(), deletion_count);
+    commit_view(membership, &view, true).await.map_err(report_unknown_outcome)?;
+    Ok(StoredRecord { sequence, record, receipt })
+}
+
+/// Runs on the holder of the conversation's home cell, whose clock dates all of its messages.
+fn append_message(
+    service: &Service,
+    message: StoreMessage,
+) -> impl Future<Output = Result<StoredRecord, Error>> {
+    let stream = message.conversation.into();
+    service.append_record(stream, message.into_record(service.host.get_time().wall), AppendMessage)
+}
+
+pub(super) async fn store_message(
+    service: &Service,
+    message: &StoreMessage,
+) -> Result<StoredMessage, Error> {
+    let (conversation, cell) = (message.conversation, message.conversation.get_home_cell());
+    let deletion_count =
+        service.host.read_cell(cell)?.messaging.conversations.get_deletion_count(conversation);
+    let StoredRecord { sequence, record, receipt } =
+        append_message(service, message.clone()).await?;
+    // The view ends at the committed message, so it needs no read lease, which a handoff would end.
+    let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+    let mut view = get_view(&state, conversation, message.sender)?;
+    view.progress.last_sequence = sequence;
+    let tombstone = record.get_payload().is_none().then_some(record.body);
+    if tombstone.is_none() {
+        // The state may already count the deletion of this very record, which the caller caches.
+        view.progress.deletion_count = deletion_count;
+    }
+    Ok(StoredMessage { view, created_at: record.created_at, tombstone, receipt })
+}
+
+pub(super) async fn list_messages(
+    membership: Membership<'_>,
+    range: MessageRange,
+    limit: u32,
+) -> Result<Response, Error> {
+    let query = PageQuery::new(membership.conversation, range, check_limit(limit)?);
+    let page = read_page(membership, query).await?;
+    let items =
+        page.records.iter().map(|(sequence, record)| build_message(membership, *sequence, record));
+    Ok(Response::Messages { items: items.collect::<Result<_, _>>()?, has_more: page.has_more })
+}
+
+pub(super) async fn delete_message(
+    membership: Membership<'_>,
+    sequence: u64,
+) -> Result<Response, Error> {
+    let Membership { service, caller, conversation } = membership;
+    let call = DeleteMessage { conversation, caller, sequence };
+    let view = service.call_cell(conversation.get_home_cell(), call).await?;
+    commit_view(membership, &view, false).await.map_err(report_unknown_outcome)?;
+    Ok(Response::Done)
+}
+
+pub(super) async fn erase_message(service: &Service, call: &DeleteMessage) -> Result<View, Error> {
+    let DeleteMessage { conversation, caller, sequence } = *call;
+    let cell = conversation.get_home_cell();
+    let read_view = || get_view(&*service.host.read_cell(cell)?, conversation, caller);
+    let create_error = || Error::new(ErrorCode::NotFound, "the message does not exist");
+    if !read_view()?.contains_record(sequence) {
+        return Err(create_error());
+    }
+    let record = service.read_record(conversation.into(), sequence).await?;
+    let record = record.ok_or_else(create_error)?;
+    if record.sender != caller {
+        return Err(Error::new(ErrorCode::Forbidden, "only its sender can delete a message"));
+    }
+    match decode_content(&record)? {
+        Content::Deleted => {}
+        Content::Text(_) => {
+            let now = service.host.get_time().wall;
+            service.propose_command(cell, EraseMessage { conversation, sequence, now }).await?;
+        }
+        _ => return Err(Error::new(ErrorCode::Forbidden, "a change to a group cannot be deleted")),
+    }
+    read_view()
+}
+
+/// Returns a record as the caller sees it.
+pub(super) fn build_message(
+    membership: Membership<'_>,
+    sequence: u64,
+    record: &Record,
+) -> Result<Message, Error> {
+    let cipher = &membership.service.shared.cipher;
+    let content = match decode_content(record)? {
+        Content::Text(text) => MessageContent::Text(text),
+        Content::Deleted => MessageContent::Deleted,
+        Content::TitleChanged(title) => MessageContent::TitleChanged(title),
+        Content::MemberAdded { account, role } => {
+            MessageContent::MemberAdded { account: cipher.encrypt_account(account), role }
+        }
+        Content::MemberRemoved { account } => {
+            MessageContent::MemberRemoved { account: cipher.encrypt_account(account) }
+        }
+        Content::RoleChanged { account, role } => {
+            MessageContent::RoleChanged { account: cipher.encrypt_account(account), role }
+        }
+    };
+    let key = record.idempotency_key.as_ref().filter(|_| record.sender == membership.caller);
+    Ok(Message {
+        conversation_id: cipher.encrypt_conversation(membership.conversation),
+        sequence,
+        sender_id: cipher.encrypt_account(record.sender),
+        content,
+        created_at: record.created_at,
+        idempotency_key: key.cloned(),
+    })
+}

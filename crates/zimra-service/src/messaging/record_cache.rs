@@ -1,0 +1,118 @@
+//! The records that accompany notices, so that live delivery needs no call to their home cell.
+//!
+//! A copy is tagged with its conversation's deletion count at the time it was read. It is valid for
+//! an account whose inbox has no higher count, so a deletion needs no invalidation message.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+use zimra_protocol::ConversationKey;
+use zimra_social::CellState;
+use zimra_social::messaging::{Topic, build_notices};
+use zimra_social::outbox::{Notice, Versions};
+use zimra_social::streams::Record;
+
+use crate::{Service, outbox};
+
+/// The cache holds one to two generations. A record is needed for about one commit.
+const GENERATION_BYTES: usize = 512 * 1024;
+const MAX_ATTACHMENT_BYTES: usize = 64 * 1024;
+
+/// The newest records that a notice announces.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Attachment {
+    conversation: ConversationKey,
+    deletion_count: u64,
+    records: Vec<(u64, Record)>,
+}
+
+/// The record and its deletion count, by conversation and sequence number.
+type Generation = FxHashMap<(ConversationKey, u64), (Record, u64)>;
+
+#[derive(Default)]
+pub(super) struct RecordCache {
+    current: Generation,
+    current_bytes: usize,
+    previous: Generation,
+}
+
+impl RecordCache {
+    pub(super) fn insert_record(
+        &mut self,
+        conversation: ConversationKey,
+        sequence: u64,
+        record: Record,
+        deletion_count: u64,
+    ) {
+        if self.current_bytes >= GENERATION_BYTES {
+            std::mem::swap(&mut self.current, &mut self.previous);
+            self.current.clear();
+            self.current_bytes = 0;
+        }
+        self.current_bytes += estimate_size(&record);
+        self.current.insert((conversation, sequence), (record, deletion_count));
+    }
+
+    /// Returns a copy that reflects at least `min_deletion_count` deletions.
+    pub(super) fn get_record(
+        &self,
+        conversation: ConversationKey,
+        sequence: u64,
+        min_deletion_count: u64,
+    ) -> Option<&Record> {
+        let key = (conversation, sequence);
+        let (record, deletion_count) =
+            self.current.get(&key).or_else(|| self.previous.get(&key))?;
+        (*deletion_count >= min_deletion_count).then_some(record)
+    }
+}
+
+fn estimate_size(record: &Record) -> usize {
+    size_of::<Record>() + record.get_payload().map_or(0, |payload| payload.len())
+}
+
+pub(crate) fn build_envelopes(
+    service: &Service,
+    state: &CellState,
+    topic: Topic,
+    versions: Versions,
+    envelopes: &mut Vec<outbox::Envelope>,
+) {
+    let notices = build_notices(state, topic, versions.last, service.host.get_time().wall);
+    let attachment = build_attachment(state, topic.get_conversation(), versions);
+    let attachments = std::iter::repeat_n(attachment, notices.len());
+    envelopes.extend(notices.into_iter().zip(attachments).map(|((cell, notice), attachment)| {
+        outbox::Envelope {
+            notice: Notice::Messaging(notice),
+            attachment: Some(outbox::Attachment::Messaging(attachment)),
+            destinations: smallvec![cell],
+        }
+    }));
+}
+
+fn build_attachment(
+    state: &CellState,
+    conversation: ConversationKey,
+    versions: Versions,
+) -> Attachment {
+    let records =
+        state.streams.list_tail_records(conversation.into(), versions.first..=versions.last);
+    let mut total_bytes = 0;
+    let newest_records = records.rev().take_while(|(_, record)| {
+        total_bytes += estimate_size(record);
+        total_bytes <= MAX_ATTACHMENT_BYTES
+    });
+    Attachment {
+        conversation,
+        deletion_count: state.messaging.conversations.get_deletion_count(conversation),
+        records: newest_records.map(|(sequence, record)| (sequence, record.clone())).collect(),
+    }
+}
+
+pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {
+    let Attachment { conversation, deletion_count, ref records } = *attachment;
+    let mut cache = service.messaging.record_cache.borrow_mut();
+    for (sequence, record) in records {
+        cache.insert_record(conversation, *sequence, record.clone(), deletion_count);
+    }
+}

@@ -1,0 +1,92 @@
+//! The event streams that wait, without a timer, for a change to an account held by this worker.
+
+use std::cell::RefCell;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use zimra_protocol::limits::MAX_EVENT_STREAMS;
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
+
+use crate::Service;
+
+/// At this pace, the 38,000 streams of the largest cell turn to its next holder within 200 ms.
+const WAKE_BATCH_SIZE: usize = 400;
+const WAKE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// By account index. Dropping a sender wakes its stream.
+type CellWaiters = FxHashMap<u32, SmallVec<[oneshot::Sender<()>; 2]>>;
+
+#[derive(Default)]
+pub(super) struct Waiters {
+    cells: RefCell<FxHashMap<CellId, CellWaiters>>,
+}
+
+impl Waiters {
+    /// Waits until the inbox or the sessions of `account` change, or the lease of its cell ends.
+    /// The caller has just read the cell, with no await since.
+    pub(super) async fn wait_for_change(&self, account: AccountKey) -> Result<(), Error> {
+        let mut registration = self.register_waiter(account)?;
+        let _ = (&mut registration.receiver).await;
+        Ok(())
+    }
+
+    fn register_waiter(&self, account: AccountKey) -> Result<Registration<'_>, Error> {
+        let mut cells = self.cells.borrow_mut();
+        let senders = cells.entry(account.cell).or_default().entry(account.index).or_default();
+        if senders.len() >= MAX_EVENT_STREAMS {
+            let detail = format!("an account has at most {MAX_EVENT_STREAMS} event streams");
+            let error = Error::new(ErrorCode::RateLimited, detail);
+            return Err(error.with_retry_after(Duration::from_secs(5)));
+        }
+        let (sender, receiver) = oneshot::channel();
+        senders.push(sender);
+        Ok(Registration { waiters: self, account, receiver })
+    }
+
+    pub(super) fn wake_account(&self, account: AccountKey) {
+        if let Some(cell_waiters) = self.cells.borrow_mut().get_mut(&account.cell) {
+            cell_waiters.remove(&account.index);
+        }
+    }
+
+    pub(super) fn count_accounts(&self) -> usize {
+        self.cells.borrow().values().map(CellWaiters::len).sum()
+    }
+}
+
+/// Removes the sender of a stream that is closed while it waits.
+struct Registration<'a> {
+    waiters: &'a Waiters,
+    account: AccountKey,
+    receiver: oneshot::Receiver<()>,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        if let Some(cell_waiters) = self.waiters.cells.borrow_mut().get_mut(&self.account.cell)
+            && let Entry::Occupied(mut entry) = cell_waiters.entry(self.account.index)
+        {
+            entry.get_mut().retain(|sender| !sender.is_connected_to(&self.receiver));
+            if entry.get().is_empty() {
+                entry.remove();
+            }
+        }
+    }
+}
+
+/// Wakes all streams of `cell` in batches, so that their polls do not delay the first writes of the
+/// next holder.
+pub(super) fn wake_cell_gradually(service: &Service, cell: CellId) {
+    let Some(cell_waiters) = service.messaging.waiters.cells.borrow_mut().remove(&cell) else {
+        return;
+    };
+    service.spawn_task(async move |service| {
+        let mut senders = cell_waiters.into_values().flatten();
+        while senders.by_ref().take(WAKE_BATCH_SIZE).count() == WAKE_BATCH_SIZE {
+            service.sleep_for(WAKE_INTERVAL).await;
+        }
+    });
+}

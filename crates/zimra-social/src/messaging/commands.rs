@@ -1,0 +1,120 @@
+//! The commands that change conversations and inboxes. Each may be applied twice, or late.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::Role;
+use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
+
+use super::View;
+use crate::accounts::WriteFingerprint;
+use crate::define_requests;
+use crate::streams::{Append, AppendOutcome};
+
+/// Appends a message, in the conversation's home cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendMessage(pub Append);
+
+/// Replaces a message with a tombstone, in the conversation's home cell. The proposer checks the
+/// sender, because the record may be archived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EraseMessage {
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// The message.
+    pub sequence: u64,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
+/// Adds a direct conversation to the inboxes of both members, starting in the caller's home cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenDirect {
+    /// The caller.
+    pub index: u32,
+    /// The other member.
+    pub peer: AccountKey,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
+/// Creates a group in its creator's home cell, and returns its key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateGroup {
+    /// The creator, who becomes the admin.
+    pub index: u32,
+    /// The other members.
+    pub members: Vec<AccountKey>,
+    /// The title, which may be empty.
+    pub title: String,
+    /// Identifies a repeat, at any age.
+    pub write: WriteFingerprint,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
+/// A change that a member requests of a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GroupChange {
+    /// Adds the account, or gives a member the role if there is one.
+    AddMember(AccountKey, Option<Role>),
+    /// Removes the account.
+    RemoveMember(AccountKey),
+    /// Replaces the title.
+    SetTitle(String),
+}
+
+/// Changes a group, in its home cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeGroup {
+    /// The group.
+    pub conversation: ConversationKey,
+    /// The account that requests the change.
+    pub actor: AccountKey,
+    /// The change.
+    pub change: GroupChange,
+    /// Whether the actor's home cell knows of a block between the actor and the account to add.
+    pub is_blocked: bool,
+    /// Identifies a repeat.
+    pub write: Option<WriteFingerprint>,
+    /// The time of the request.
+    pub now: Timestamp,
+}
+
+/// Commits what an account is about to learn from a conversation in another cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MergeView {
+    /// The account.
+    pub index: u32,
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// What the conversation's home cell reported.
+    pub view: View,
+    /// Whether the account sent the last record of `view`.
+    pub is_sender: bool,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
+/// Raises an account's read position, in its home cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MarkRead {
+    /// The account.
+    pub index: u32,
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// The new read position.
+    pub sequence: u64,
+    /// Detects a reused key.
+    pub write: Option<WriteFingerprint>,
+}
+
+define_requests! {
+    Messaging: Command -> Outcome {
+        AppendMessage -> AppendOutcome,
+        EraseMessage -> (),
+        OpenDirect -> (),
+        CreateGroup -> ConversationKey,
+        ChangeGroup -> (),
+        MergeView -> (),
+        MarkRead -> (),
+    }
+}

@@ -1,0 +1,204 @@
+//! [`Conversations`]: who may read each conversation whose home is the cell.
+//!
+//! The records are in the conversation's stream. A direct conversation needs no other state, because
+//! its key names its members.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+use zimra_protocol::api::Role;
+use zimra_protocol::{AccountKey, CellId, ConversationKey};
+
+use super::view::{Span, Spans};
+use crate::accounts::{RecentWrites, WriteFingerprint};
+use crate::checkpoint::checkpoint_fields;
+use crate::{Shared, Table};
+
+/// A member that rejoins more often loses access to its oldest spans.
+const MAX_SPAN_COUNT: usize = 32;
+const FIRST_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: 0 };
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Member {
+    pub(super) account: AccountKey,
+    pub(super) role: Role,
+    /// The last span is open.
+    pub(super) spans: Spans,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct FormerMember {
+    spans: Spans,
+    /// The title at the time of departure.
+    title: Arc<str>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Group {
+    pub(super) title: Arc<str>,
+    /// In account order, so the members of one cell are adjacent.
+    pub(super) members: Vec<Member>,
+    /// `None` for an imported group.
+    pub(super) creation: Option<WriteFingerprint>,
+    pub(super) recent_changes: RecentWrites<1024>,
+}
+
+impl Group {
+    /// Returns a group whose admin is `creator`. `accounts` may repeat and may include `creator`.
+    pub(super) fn new(creator: AccountKey, accounts: &[AccountKey], title: &str) -> Self {
+        let mut accounts = [accounts, &[creator]].concat();
+        accounts.sort_unstable();
+        accounts.dedup();
+        let members = accounts.into_iter().map(|account| Member {
+            account,
+            role: if account == creator { Role::Admin } else { Role::Member },
+            spans: smallvec![Span::ALL],
+        });
+        Self {
+            title: title.into(),
+            members: members.collect(),
+            creation: None,
+            recent_changes: RecentWrites::default(),
+        }
+    }
+
+    pub(super) fn get_member(&self, account: AccountKey) -> Option<&Member> {
+        Some(&self.members[self.find_member(account).ok()?])
+    }
+
+    fn find_member(&self, account: AccountKey) -> Result<usize, usize> {
+        self.members.binary_search_by_key(&account, |member| member.account)
+    }
+}
+
+/// The memberships, titles and deletion counts of one cell's conversations.
+#[derive(Default)]
+pub struct Conversations {
+    pub(super) groups: Table<ConversationKey, Shared<Group>>,
+    former_members: Table<(ConversationKey, AccountKey), FormerMember>,
+    /// Has no entry for a count of 0.
+    deletion_counts: Table<ConversationKey, u64>,
+}
+
+checkpoint_fields!(Conversations { groups, former_members, deletion_counts });
+
+impl Conversations {
+    /// Returns the number of messages deleted from `conversation`.
+    pub fn get_deletion_count(&self, conversation: ConversationKey) -> u64 {
+        self.deletion_counts.get(&conversation).copied().unwrap_or(0)
+    }
+
+    /// Returns a group's title as `reader` last saw it.
+    pub fn get_title(&self, conversation: ConversationKey, reader: AccountKey) -> Option<Arc<str>> {
+        let title = match self.former_members.get(&(conversation, reader)) {
+            Some(former_member) => &former_member.title,
+            None => &self.groups.get(&conversation)?.title,
+        };
+        Some(title.clone())
+    }
+
+    /// Returns the current members, or none if `reader` is not among them.
+    pub fn list_roles(
+        &self,
+        conversation: ConversationKey,
+        reader: AccountKey,
+    ) -> Vec<(AccountKey, Role)> {
+        if let Some(peer) = conversation.find_peer(reader) {
+            return vec![(reader, Role::Member), (peer, Role::Member)];
+        }
+        let group = self.get_group(conversation).filter(|group| group.get_member(reader).is_some());
+        let members = group.into_iter().flat_map(|group| &group.members);
+        members.map(|member| (member.account, member.role)).collect()
+    }
+
+    /// Returns the spans of a member or former member.
+    pub(super) fn get_spans(
+        &self,
+        conversation: ConversationKey,
+        account: AccountKey,
+    ) -> Option<&[Span]> {
+        if conversation.find_peer(account).is_some() {
+            return Some(&[Span::ALL]);
+        }
+        Some(match self.get_group(conversation)?.get_member(account) {
+            Some(member) => &member.spans,
+            None => &self.former_members.get(&(conversation, account))?.spans,
+        })
+    }
+
+    /// Lists the current members in account order.
+    pub(super) fn list_members(
+        &self,
+        conversation: ConversationKey,
+    ) -> impl Iterator<Item = (AccountKey, &[Span])> {
+        let pair = match conversation {
+            ConversationKey::Direct(lower, higher) => Some([lower, higher]),
+            ConversationKey::Group { .. } => None,
+        };
+        let pair = pair.into_iter().flatten().map(|account| (account, [Span::ALL].as_slice()));
+        let members = self.get_group(conversation).into_iter().flat_map(|group| &group.members);
+        pair.chain(members.map(|member| (member.account, member.spans.as_slice())))
+    }
+
+    pub(super) fn list_former_members(
+        &self,
+        conversation: ConversationKey,
+    ) -> impl Iterator<Item = (AccountKey, &[Span])> {
+        self.former_members
+            .range((conversation, FIRST_ACCOUNT)..)
+            .take_while(move |((key, _), _)| *key == conversation)
+            .map(|((_, account), former_member)| (*account, former_member.spans.as_slice()))
+    }
+
+    pub(super) fn get_group(&self, conversation: ConversationKey) -> Option<&Group> {
+        match conversation {
+            ConversationKey::Direct(..) => None,
+            ConversationKey::Group { .. } => self.groups.get(&conversation).map(|group| &**group),
+        }
+    }
+
+    pub(super) fn count_deletion(&mut self, conversation: ConversationKey) {
+        *self.deletion_counts.get_or_default(conversation) += 1;
+    }
+
+    /// Gives `account` the role. If it is not a member, it joins with the record `sequence`.
+    pub(super) fn set_role(
+        &mut self,
+        conversation: ConversationKey,
+        account: AccountKey,
+        role: Role,
+        sequence: u64,
+    ) {
+        let Some(group) = self.groups.get_mut(&conversation) else { return };
+        match group.find_member(account) {
+            Ok(index) => group.members[index].role = role,
+            Err(index) => {
+                let former_member = self.former_members.remove(&(conversation, account));
+                let mut spans = former_member.map(|member| member.spans).unwrap_or_default();
+                if spans.len() >= MAX_SPAN_COUNT {
+                    spans.remove(0);
+                }
+                spans.push(Span { previous_sequence: sequence - 1, last_sequence: None });
+                group.members.insert(index, Member { account, role, spans });
+            }
+        }
+    }
+
+    /// Makes `account` a former member, whose last record is `sequence`.
+    pub(super) fn remove_member(
+        &mut self,
+        conversation: ConversationKey,
+        account: AccountKey,
+        sequence: u64,
+    ) {
+        let Some(group) = self.groups.get_mut(&conversation) else { return };
+        let Ok(index) = group.find_member(account) else { return };
+        let mut spans = group.members.remove(index).spans;
+        if let Some(open_span) = spans.last_mut() {
+            open_span.last_sequence = Some(sequence);
+        }
+        let former_member = FormerMember { spans, title: group.title.clone() };
+        self.former_members.insert((conversation, account), former_member);
+    }
+}

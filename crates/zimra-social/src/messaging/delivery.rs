@@ -1,0 +1,135 @@
+//! Carries a conversation's changes to its members' inboxes: within the same command for members in
+//! this cell, and through the outbox for the others.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
+
+use super::conversations::Conversations;
+use super::inbox::Update;
+use super::view::{Progress, Span, Spans};
+use super::{Effect, Messaging};
+use crate::outbox::{self, DeliveryClass};
+use crate::{CellState, Effects};
+
+/// A change that other cells must learn. Its outbox version is a sequence number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Topic {
+    /// New records, for the current members. Version 0 announces the conversation itself.
+    Records(ConversationKey),
+    /// The records up to the departure of a former member.
+    Departure(ConversationKey, AccountKey),
+    /// The deletion of the message with this sequence number, for all who could read it.
+    Deletion(ConversationKey, u64),
+}
+
+impl Topic {
+    /// Returns the conversation that changed.
+    pub fn get_conversation(self) -> ConversationKey {
+        match self {
+            Self::Records(key) | Self::Departure(key, _) | Self::Deletion(key, _) => key,
+        }
+    }
+
+    pub(crate) fn get_delivery_class(self) -> DeliveryClass {
+        DeliveryClass::Interactive
+    }
+
+    fn visit_recipients(
+        self,
+        conversations: &Conversations,
+        mut visit: impl FnMut((AccountKey, &[Span])),
+    ) {
+        match self {
+            Self::Records(conversation) => conversations.list_members(conversation).for_each(visit),
+            Self::Departure(conversation, account) => {
+                if let Some(spans) = conversations.get_spans(conversation, account) {
+                    visit((account, spans));
+                }
+            }
+            Self::Deletion(conversation, sequence) => conversations
+                .list_members(conversation)
+                .chain(conversations.list_former_members(conversation))
+                .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
+                .for_each(visit),
+        }
+    }
+
+    fn build_update(self, conversations: &Conversations, sequence: u64, now: Timestamp) -> Update {
+        let conversation = self.get_conversation();
+        let deletion_count = conversations.get_deletion_count(conversation);
+        Update {
+            conversation,
+            progress: Progress { last_sequence: sequence, deletion_count },
+            deleted_sequence: matches!(self, Self::Deletion(..)).then_some(sequence),
+            sender: None,
+            now,
+        }
+    }
+}
+
+/// An update for the inboxes of one cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notice {
+    pub(super) update: Update,
+    /// The index and spans of each account.
+    pub(super) recipients: SmallVec<[(u32, Spans); 1]>,
+}
+
+/// Updates the local inboxes up to `sequence`, and publishes `topic` if it has other recipients.
+pub(super) fn deliver_topic(
+    state: &mut CellState,
+    topic: Topic,
+    sequence: u64,
+    sender: Option<AccountKey>,
+    now: Timestamp,
+    effects: &mut Effects,
+) {
+    let Messaging { conversations, inboxes } = &mut state.messaging;
+    let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
+    let account_count = state.accounts.get_account_count();
+    let mut has_remote_recipient = false;
+    topic.visit_recipients(conversations, |(account, spans)| {
+        if account.cell != state.cell {
+            has_remote_recipient = true;
+        } else if account.index < account_count && inboxes.merge_update(account, spans, &update) {
+            effects.push(crate::Effect::Messaging(Effect::InboxChanged(account.index)));
+        }
+    });
+    if has_remote_recipient {
+        state.outbox.publish_topic(outbox::Topic::Messaging(topic), sequence);
+    }
+}
+
+/// Returns the notice of `topic` up to `sequence` for each other cell that has a recipient.
+pub fn build_notices(
+    state: &CellState,
+    topic: Topic,
+    sequence: u64,
+    now: Timestamp,
+) -> BTreeMap<CellId, Notice> {
+    let conversations = &state.messaging.conversations;
+    let update = topic.build_update(conversations, sequence, now);
+    let mut notices = BTreeMap::new();
+    topic.visit_recipients(conversations, |(account, spans)| {
+        if account.cell != state.cell {
+            let create_notice = || Notice { update, recipients: SmallVec::new() };
+            let notice = notices.entry(account.cell).or_insert_with(create_notice);
+            notice.recipients.push((account.index, spans.into()));
+        }
+    });
+    notices
+}
+
+pub(crate) fn apply_notice(state: &mut CellState, notice: Notice, effects: &mut Effects) {
+    for (index, spans) in notice.recipients {
+        let account = AccountKey { cell: state.cell, index };
+        if index < state.accounts.get_account_count()
+            && state.messaging.inboxes.merge_update(account, &spans, &notice.update)
+        {
+            effects.push(crate::Effect::Messaging(Effect::InboxChanged(index)));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The rules for creating and changing groups. Every change is a numbered record, and a group that
+//! has members always has an admin.
+
+use zimra_protocol::api::Role;
+use zimra_protocol::limits::MAX_GROUP_MEMBERS;
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
+
+use super::commands::{ChangeGroup, CreateGroup, GroupChange};
+use super::content::{Content, encode_content};
+use super::conversations::Group;
+use super::create_not_found_error;
+use super::delivery::{Topic, deliver_topic};
+use crate::streams::Record;
+use crate::{CellState, Effects, Shared};
+
+/// The group's number is the first free one from its key's hash on, so a retry finds the group at
+/// any age without an index of keys.
+pub(super) fn create_group(
+    state: &mut CellState,
+    command: &CreateGroup,
+    effects: &mut Effects,
+) -> Result<ConversationKey, Error> {
+    let creator = AccountKey { cell: state.cell, index: command.index };
+    let groups = &mut state.messaging.conversations.groups;
+    let mut number = u64::from_le_bytes(command.write.key_hash) as u32;
+    while let Some(group) = groups.get(&ConversationKey::Group { creator, number }) {
+        if let Some(creation) = &group.creation
+            && command.write.is_repeat_of(creation)?
+        {
+            return Ok(ConversationKey::Group { creator, number });
+        }
+        number = number.wrapping_add(1);
+    }
+    let is_blocked = |&member| state.publishing.is_blocked_between(creator.index, member);
+    if command.members.iter().any(is_blocked) {
+        return Err(Error::from(ErrorCode::Blocked).with_field("member_ids"));
+    }
+    let group = Group::new(creator, &command.members, &command.title);
+    check_member_count(group.members.len())?;
+    let conversation = ConversationKey::Group { creator, number };
+    groups.insert(conversation, Shared::new(Group { creation: Some(command.write), ..group }));
+    deliver_topic(state, Topic::Records(conversation), 0, None, command.now, effects);
+    Ok(conversation)
+}
+
+/// Returns `LimitExceeded` if a group cannot have `member_count` members.
+pub fn check_member_count(member_count: usize) -> Result<(), Error> {
+    if member_count <= MAX_GROUP_MEMBERS {
+        return Ok(());
+    }
+    let detail =
+        format!("a group has at most {MAX_GROUP_MEMBERS} members, but would have {member_count}");
+    Err(Error::new(ErrorCode::LimitExceeded, detail))
+}
+
+pub(super) fn change_group(
+    state: &mut CellState,
+    command: &ChangeGroup,
+    effects: &mut Effects,
+) -> Result<(), Error> {
+    let groups = &mut state.messaging.conversations.groups;
+    let group = groups.get_mut(&command.conversation).ok_or_else(create_not_found_error)?;
+    if group.recent_changes.is_repeat(command.write)? {
+        return Ok(());
+    }
+    let contents = plan_records(group, command)?;
+    group.recent_changes.record_write(command.write);
+    for content in contents {
+        append_change(state, command, content, effects);
+    }
+    Ok(())
+}
+
+/// Checks a change, and returns its records: none if the group is already as requested.
+fn plan_records(group: &Group, command: &ChangeGroup) -> Result<Vec<Content>, Error> {
+    let actor = group.get_member(command.actor).ok_or_else(create_not_found_error)?;
+    let is_leaving =
+        matches!(command.change, GroupChange::RemoveMember(account) if account == command.actor);
+    if actor.role != Role::Admin && !is_leaving {
+        return Err(Error::new(ErrorCode::Forbidden, "only an admin can make this change"));
+    }
+    Ok(match command.change {
+        GroupChange::SetTitle(ref title) if **title == *group.title => Vec::new(),
+        GroupChange::SetTitle(ref title) => vec![Content::TitleChanged(title.clone())],
+        GroupChange::AddMember(account, role) => {
+            Vec::from_iter(plan_addition(group, account, role, command.is_blocked)?)
+        }
+        GroupChange::RemoveMember(account) => plan_removal(group, account),
+    })
+}
+
+fn plan_addition(
+    group: &Group,
+    account: AccountKey,
+    role: Option<Role>,
+    is_blocked: bool,
+) -> Result<Option<Content>, Error> {
+    let Some(member) = group.get_member(account) else {
+        if is_blocked {
+            return Err(ErrorCode::Blocked.into());
+        }
+        check_member_count(group.members.len() + 1)?;
+        return Ok(Some(Content::MemberAdded { account, role: role.unwrap_or(Role::Member) }));
+    };
+    let Some(role) = role.filter(|&role| role != member.role) else { return Ok(None) };
+    if !has_other_admin(group, account) {
+        let detail = "role must stay admin for a group's only admin";
+        return Err(Error::new(ErrorCode::Forbidden, detail).with_field("role"));
+    }
+    Ok(Some(Content::RoleChanged { account, role }))
+}
+
+/// The only admin passes the role to the earliest remaining member before leaving.
+fn plan_removal(group: &Group, account: AccountKey) -> Vec<Content> {
+    if group.get_member(account).is_none() {
+        return Vec::new();
+    }
+    let others = group.members.iter().filter(|member| member.account != account);
+    let promotion = others
+        .min_by_key(|member| member.spans.last().map(|span| span.previous_sequence))
+        .filter(|_| !has_other_admin(group, account))
+        .map(|member| Content::RoleChanged { account: member.account, role: Role::Admin });
+    promotion.into_iter().chain([Content::MemberRemoved { account }]).collect()
+}
+
+fn has_other_admin(group: &Group, account: AccountKey) -> bool {
+    group.members.iter().any(|member| member.role == Role::Admin && member.account != account)
+}
+
+fn append_change(
+    state: &mut CellState,
+    command: &ChangeGroup,
+    content: Content,
+    effects: &mut Effects,
+) {
+    let ChangeGroup { conversation, actor, now, .. } = *command;
+    let body = encode_content(&content);
+    let record = Record { sender: actor, idempotency_key: None, created_at: now, body };
+    let sequence = state.streams.push_record(conversation.into(), record);
+    let conversations = &mut state.messaging.conversations;
+    match content {
+        Content::MemberAdded { account, role } | Content::RoleChanged { account, role } => {
+            conversations.set_role(conversation, account, role, sequence);
+        }
+        Content::MemberRemoved { account } => {
+            conversations.remove_member(conversation, account, sequence);
+            let topic = Topic::Departure(conversation, account);
+            deliver_topic(state, topic, sequence, None, now, effects);
+        }
+        Content::TitleChanged(title) => {
+            if let Some(group) = conversations.groups.get_mut(&conversation) {
+                group.title = title.into();
+            }
+        }
+        Content::Text(_) | Content::Deleted => {}
+    }
+    deliver_topic(state, Topic::Records(conversation), sequence, None, now, effects);
+}

@@ -1,0 +1,302 @@
+//! Inboxes: each account's conversations, as rows of numbers, with the log of their changes.
+//!
+//! A row's `last_sequence` means that every record up to it that the account may read has been
+//! logged exactly once, in order. An update carries all of the account's spans, so it preserves this
+//! whichever updates were lost, repeated or reordered before it.
+
+use std::cmp::Reverse;
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
+
+use super::change_log::{ChangeKind, ChangeLog};
+use super::commands::MarkRead;
+use super::view::{Progress, Span};
+use crate::accounts::RecentWrites;
+use crate::checkpoint::checkpoint_fields;
+use crate::{DenseTable, Shared};
+
+/// A conversation's key without the inbox's owner, which saves about 7 bytes a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum RowKey {
+    Direct { peer: AccountKey },
+    Group { creator: AccountKey, number: u32 },
+}
+
+impl RowKey {
+    /// Returns `None` for a direct conversation of two other accounts.
+    fn new(owner: AccountKey, conversation: ConversationKey) -> Option<Self> {
+        match conversation {
+            ConversationKey::Direct(..) => {
+                Some(Self::Direct { peer: conversation.find_peer(owner)? })
+            }
+            ConversationKey::Group { creator, number } => Some(Self::Group { creator, number }),
+        }
+    }
+
+    fn to_conversation(self, owner: AccountKey) -> ConversationKey {
+        match self {
+            Self::Direct { peer } => ConversationKey::from_pair(owner, peer),
+            Self::Group { creator, number } => ConversationKey::Group { creator, number },
+        }
+    }
+}
+
+/// What an account's home cell has committed about one of its conversations.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Row {
+    key: RowKey,
+    /// The highest version that the account may have seen.
+    pub progress: Progress,
+    /// The read position.
+    pub read_sequence: u64,
+    /// The position of the last record, or of joining. It orders the conversation list.
+    pub activity_position: u64,
+    /// The position of the last change of any kind.
+    pub change_position: u64,
+}
+
+/// A change of a conversation, as each member's inbox merges it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Update {
+    pub(super) conversation: ConversationKey,
+    pub(super) progress: Progress,
+    /// A message whose deletion becomes an event.
+    pub(super) deleted_sequence: Option<u64>,
+    /// The author of the last record, who has thereby read the conversation.
+    pub(super) sender: Option<AccountKey>,
+    pub(super) now: Timestamp,
+}
+
+/// One position of an account's event stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// The position.
+    pub position: u64,
+    /// The conversation that changed.
+    pub conversation: ConversationKey,
+    /// What happened.
+    pub kind: ChangeKind,
+    /// The sequence number that `kind` refers to.
+    pub sequence: u64,
+}
+
+/// Which rows a page of the conversation list holds.
+#[derive(Clone, Copy, Debug)]
+pub enum RowRange {
+    /// The most recently active rows below an `activity_position`.
+    ActiveBefore(u64),
+    /// The least recently changed rows above a `change_position`.
+    ChangedAfter(u64),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Inbox {
+    /// In key order.
+    rows: Vec<Row>,
+    log: ChangeLog,
+    /// A read position only rises, so these serve only to detect a reused key.
+    recent_reads: RecentWrites<4>,
+}
+
+/// The inboxes of one cell's accounts.
+#[derive(Default)]
+pub struct Inboxes {
+    inboxes: DenseTable<Shared<Inbox>>,
+}
+
+checkpoint_fields!(Inboxes { inboxes });
+
+impl Inboxes {
+    /// Returns the position of the last change of the inbox of `owner`, or 0.
+    pub fn get_last_position(&self, owner: AccountKey) -> u64 {
+        self.get_inbox(owner).log.get_last_position()
+    }
+
+    /// Returns the row of a conversation, once this cell knows that `owner` joined it.
+    pub fn get_row(&self, owner: AccountKey, conversation: ConversationKey) -> Option<&Row> {
+        let inbox = self.get_inbox(owner);
+        Some(&inbox.rows[inbox.find_row(RowKey::new(owner, conversation)?).ok()?])
+    }
+
+    /// Returns up to `limit` rows, most recently active first, and whether `range` has more.
+    pub fn select_rows(
+        &self,
+        owner: AccountKey,
+        range: RowRange,
+        limit: usize,
+    ) -> (Vec<(ConversationKey, Row)>, bool) {
+        let measure_distance = |row: &Row| match range {
+            RowRange::ActiveBefore(position) => position.saturating_sub(row.activity_position),
+            RowRange::ChangedAfter(position) => row.change_position.saturating_sub(position),
+        };
+        let rows = self.get_inbox(owner).rows.iter().map(|row| (measure_distance(row), row));
+        let mut rows: Vec<_> = rows.filter(|(distance, _)| *distance > 0).collect();
+        let has_more = rows.len() > limit;
+        if has_more {
+            rows.select_nth_unstable_by_key(limit, |(distance, _)| *distance);
+            rows.truncate(limit);
+        }
+        rows.sort_unstable_by_key(|(_, row)| Reverse(row.activity_position));
+        (rows.iter().map(|(_, row)| (row.key.to_conversation(owner), **row)).collect(), has_more)
+    }
+
+    /// Returns the changes after `position` in order, or `CursorExpired` if it is outside the log.
+    pub fn list_changes(
+        &self,
+        owner: AccountKey,
+        position: u64,
+    ) -> Result<impl Iterator<Item = Change>, Error> {
+        let inbox = self.get_inbox(owner);
+        let changes = inbox.log.list_changes(position).ok_or(ErrorCode::CursorExpired)?;
+        Ok(changes.map(move |change| Change {
+            position: change.position,
+            conversation: inbox.rows[change.row_index as usize].key.to_conversation(owner),
+            kind: change.kind,
+            sequence: change.sequence,
+        }))
+    }
+
+    /// Merges `update` into the inbox of an existing account. Returns whether anything changed.
+    pub(super) fn merge_update(
+        &mut self,
+        owner: AccountKey,
+        spans: &[Span],
+        update: &Update,
+    ) -> bool {
+        // An update from before the account joined must not create its row.
+        let has_joined = spans.first().is_some_and(|span| {
+            span.previous_sequence == 0 || span.previous_sequence < update.progress.last_sequence
+        });
+        let Some(key) = RowKey::new(owner, update.conversation).filter(|_| has_joined) else {
+            return false;
+        };
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
+        inbox.log.remove_expired_entries(update.now);
+        let previous_position = inbox.log.get_last_position();
+        let row_index = inbox.find_row(key).unwrap_or_else(|index| inbox.insert_row(index, key));
+        let last_sequence = update.progress.last_sequence;
+        let is_own_record = update.sender == Some(owner);
+        if is_own_record && last_sequence > inbox.rows[row_index].progress.last_sequence {
+            // The event of the account's own record implies the read position.
+            inbox.rows[row_index].read_sequence = last_sequence;
+        }
+        inbox.merge_records(row_index, spans, last_sequence);
+        inbox.merge_deletions(row_index, update);
+        if is_own_record {
+            inbox.raise_read_sequence(row_index, last_sequence);
+        }
+        inbox.log.get_last_position() > previous_position
+    }
+
+    pub(super) fn mark_read(&mut self, owner: AccountKey, command: &MarkRead) -> Result<(), Error> {
+        let row_index = RowKey::new(owner, command.conversation)
+            .and_then(|key| self.get_inbox(owner).find_row(key).ok())
+            .ok_or_else(super::create_not_found_error)?;
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
+        if inbox.recent_reads.is_repeat(command.write)? {
+            return Ok(());
+        }
+        let (sequence, last) = (command.sequence, inbox.rows[row_index].progress.last_sequence);
+        if sequence > last {
+            let detail = format!("sequence must be at most {last}, but is {sequence}");
+            return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("sequence"));
+        }
+        inbox.recent_reads.record_write(command.write);
+        inbox.raise_read_sequence(row_index, sequence);
+        Ok(())
+    }
+
+    /// Fills an inbox that has never changed with fully read rows, which have no events.
+    pub(super) fn import_rows(&mut self, owner: AccountKey, rows: &[(ConversationKey, u64)]) {
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
+        if inbox.log.get_last_position() > 0 {
+            return;
+        }
+        inbox.log = ChangeLog::from_position(rows.len() as u64);
+        inbox.rows.reserve_exact(rows.len());
+        for (&(conversation, last_sequence), position) in rows.iter().zip(1..) {
+            inbox.rows.extend(RowKey::new(owner, conversation).map(|key| Row {
+                key,
+                progress: Progress { last_sequence, deletion_count: 0 },
+                read_sequence: last_sequence,
+                activity_position: position,
+                change_position: position,
+            }));
+        }
+        inbox.rows.sort_by_key(|row| row.key);
+        inbox.rows.dedup_by_key(|row| row.key);
+    }
+
+    fn get_inbox(&self, owner: AccountKey) -> &Inbox {
+        static EMPTY: LazyLock<Inbox> = LazyLock::new(Inbox::default);
+        self.inboxes.get(owner.index).map_or(&EMPTY, |inbox| inbox)
+    }
+}
+
+impl Inbox {
+    fn find_row(&self, key: RowKey) -> Result<usize, usize> {
+        self.rows.binary_search_by_key(&key, |row| row.key)
+    }
+
+    fn insert_row(&mut self, row_index: usize, key: RowKey) -> usize {
+        self.log.shift_row_indexes(row_index as u32);
+        let position = self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
+        let row = Row {
+            key,
+            progress: Progress::default(),
+            read_sequence: 0,
+            activity_position: position,
+            change_position: position,
+        };
+        self.rows.reserve_exact(1);
+        self.rows.insert(row_index, row);
+        row_index
+    }
+
+    fn merge_records(&mut self, row_index: usize, spans: &[Span], last_sequence: u64) {
+        let row = &mut self.rows[row_index];
+        for span in spans {
+            let known_sequence = row.progress.last_sequence;
+            let sequences = span.select_sequences(known_sequence, last_sequence);
+            if sequences.is_empty() {
+                continue;
+            }
+            let is_rejoining = (1..=span.previous_sequence).contains(&known_sequence);
+            if is_rejoining {
+                self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
+            }
+            row.read_sequence = row.read_sequence.max(span.previous_sequence);
+            row.progress.last_sequence = *sequences.end();
+            row.activity_position = self.log.push_messages(row_index as u32, sequences);
+            row.change_position = row.activity_position;
+        }
+    }
+
+    fn merge_deletions(&mut self, row_index: usize, update: &Update) {
+        let (row, row_index) = (&mut self.rows[row_index], row_index as u32);
+        let is_count_new = update.progress.deletion_count > row.progress.deletion_count;
+        let new_deletion = update.deleted_sequence.filter(|&sequence| {
+            is_count_new || !self.log.contains_change(row_index, ChangeKind::Deleted, sequence)
+        });
+        if let Some(sequence) = new_deletion {
+            self.log.push_change(row_index, ChangeKind::Deleted, sequence);
+        } else if is_count_new {
+            self.log.push_change(row_index, ChangeKind::DeletionRevealed, 0);
+        }
+        if is_count_new {
+            row.progress.deletion_count = update.progress.deletion_count;
+            row.change_position = self.log.get_last_position();
+        }
+    }
+
+    fn raise_read_sequence(&mut self, row_index: usize, sequence: u64) {
+        let row = &mut self.rows[row_index];
+        if sequence > row.read_sequence {
+            row.read_sequence = sequence;
+            row.change_position =
+                self.log.push_change(row_index as u32, ChangeKind::Read, sequence);
+        }
+    }
+}

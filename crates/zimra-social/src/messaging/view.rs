@@ -1,0 +1,88 @@
+//! [`View`]: the part of a conversation that one account may read.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zimra_protocol::api::MessageRange;
+
+/// The records of one period of membership, from joining to leaving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Span {
+    /// The sequence number of the last record before the span, or 0.
+    pub(super) previous_sequence: u64,
+    /// The record of the departure.
+    pub(super) last_sequence: Option<u64>,
+}
+
+impl Span {
+    /// The span of a founding member, and of both members of a direct conversation.
+    pub(super) const ALL: Self = Self { previous_sequence: 0, last_sequence: None };
+
+    pub(super) fn contains_record(self, sequence: u64) -> bool {
+        self.select_sequences(0, sequence).contains(&sequence)
+    }
+
+    /// Returns the span's sequence numbers that are above `after` and at most `last`.
+    pub(super) fn select_sequences(self, after: u64, last: u64) -> RangeInclusive<u64> {
+        after.max(self.previous_sequence).saturating_add(1)
+            ..=last.min(self.last_sequence.unwrap_or(last))
+    }
+}
+
+/// One account's spans, oldest first.
+pub(super) type Spans = SmallVec<[Span; 1]>;
+
+/// The version of a conversation. Both numbers only rise, so copies merge by maximum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The sequence number of the last record.
+    pub last_sequence: u64,
+    /// The number of deleted messages.
+    pub deletion_count: u64,
+}
+
+/// What a conversation's home cell reports to one member or former member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    /// For a former member, it ends at the record of the departure.
+    pub progress: Progress,
+    pub(super) spans: Spans,
+}
+
+impl View {
+    /// Returns whether the account may read the record `sequence`.
+    pub fn contains_record(&self, sequence: u64) -> bool {
+        sequence <= self.progress.last_sequence
+            && self.spans.iter().any(|span| span.contains_record(sequence))
+    }
+
+    /// Returns the sequence numbers of a page in ascending order, and whether more records follow
+    /// in the direction of `range`. A page skips the periods in which the account was absent.
+    pub fn select_page(&self, range: MessageRange, limit: u64) -> (Vec<RangeInclusive<u64>>, bool) {
+        let last_sequence = self.progress.last_sequence;
+        let (after, last) = match range {
+            MessageRange::Newest => (0, last_sequence),
+            MessageRange::After(sequence) => (sequence, last_sequence),
+            MessageRange::Before(sequence) => (0, last_sequence.min(sequence.saturating_sub(1))),
+        };
+        let candidates = self.spans.iter().map(|span| span.select_sequences(after, last));
+        let candidates = candidates
+            .filter(|sequences| !sequences.is_empty())
+            .map(|sequences| (*sequences.start(), sequences.end() - sequences.start() + 1));
+        let excess_count =
+            candidates.clone().map(|(_, length)| length).sum::<u64>().saturating_sub(limit);
+        let mut skip_count = if let MessageRange::After(_) = range { 0 } else { excess_count };
+        let (mut page, mut remaining_count) = (Vec::new(), limit);
+        for (first, length) in candidates {
+            let offset = skip_count.min(length);
+            let taken_count = remaining_count.min(length - offset);
+            skip_count -= offset;
+            remaining_count -= taken_count;
+            if taken_count > 0 {
+                page.push(first + offset..=first + offset + taken_count - 1);
+            }
+        }
+        (page, excess_count > 0)
+    }
+}
