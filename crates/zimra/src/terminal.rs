@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 use zimra_admin::Cluster;
 use zimra_client::Client;
@@ -52,9 +52,7 @@ impl HttpArguments {
         let tls_paths = self.tls_certificate.clone().zip(self.tls_key.clone());
         let tls =
             tls_paths.map(|(certificate_path, key_path)| TlsFiles { certificate_path, key_path });
-        Terminal::bind(client, self.http, tls).await.context(
-            "cannot start the terminal (change --http, or --tls-certificate and --tls-key)",
-        )
+        Ok(Terminal::bind(client, self.http, tls).await?)
     }
 }
 
@@ -62,7 +60,7 @@ impl Arguments {
     pub(crate) async fn run(self) -> Result<()> {
         run_until_signal(async {
             let location = Location::new(self.latitude, self.longitude)?;
-            let terminal = self.http.bind_terminal(&self.cluster.open_cluster()?, location)?;
+            let terminal = self.http.bind_terminal(&self.cluster.open_cluster()?, location).await?;
             println!("ready {}", terminal.get_url());
             Ok(terminal.serve().await?)
         })
