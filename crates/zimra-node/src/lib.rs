@@ -1,16 +1,89 @@
-//! One satellite.
-#![allow(unused, clippy::todo)]
+//! One satellite: the threads that connect its node cores to the network, the disk and the clock.
+//!
+//! [`run`] is the only entry point. A satellite runs these threads, each from its first use:
+//!
+//! | Thread | Job |
+//! |---|---|
+//! | `listener` | accepts sockets, and passes each to the thread that it names |
+//! | `worker-N` | drives one `NodeCore` and its own connections |
+//! | `wal` | commits the log batches of all workers together |
+//! | `admin` | serves operators |
+//! | `password-hash`, `archive`, `cleanup` | run the cores' blocking jobs |
+//!
+//! There is no shutdown procedure. Everything acknowledged is on disk, so the process may be killed
+//! at any time.
+
+mod admin;
+mod clock;
+mod event_loop;
+mod faults;
+mod jobs;
+mod lease_events;
+mod missing_archive;
+mod process;
+mod satellite;
+mod threads;
+mod worker;
 
 use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::sync::Arc;
 
+use anyhow::{Context, Result, anyhow, ensure};
 use zimra_config::DataDirectory;
 use zimra_protocol::SatelliteId;
+use zimra_transport::{Listener, Service};
 
-/// Runs `satellite` on the calling thread until it fails. `on_ready` is called once it listens.
+use crate::satellite::Satellite;
+use crate::threads::Threads;
+
+/// Runs the satellite `id` of the cluster in `directory`, and calls `on_ready` once it has read its
+/// log and listens. It returns only when one of its threads fails, and the process must then exit.
 pub fn run(
     directory: &DataDirectory,
-    satellite: SatelliteId,
+    id: SatelliteId,
     on_ready: impl FnOnce(),
-) -> anyhow::Result<Infallible> {
-    todo!()
+) -> Result<Infallible> {
+    let cluster = directory.load_config()?;
+    let satellite_count = cluster.constellation.get_satellite_count();
+    ensure!(
+        cluster.constellation.contains(id),
+        "the satellite must be below {satellite_count}, but is {id}"
+    );
+    process::raise_descriptor_limit()?;
+    let (threads, failures) = Threads::new();
+    let satellite = Satellite::start(directory, cluster, id, threads)?;
+    let listener = bind_listener(&satellite)?;
+    satellite.threads.spawn_thread("listener", {
+        let satellite = satellite.clone();
+        move || dispatch_sockets(&satellite, listener)
+    });
+    on_ready();
+    Err(failures.recv()?)
+}
+
+fn bind_listener(satellite: &Satellite) -> Result<Listener> {
+    let (host, port) = satellite.cluster.get_address(&satellite.schedule, satellite.id);
+    Listener::bind(satellite.network.clone()).map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => anyhow!(
+            "port {port} is in use; stop the program that uses it, or change `base_port` in \
+             cluster.toml on every host"
+        ),
+        _ => anyhow!("cannot listen on port {port} of {host}: {error}"),
+    })
+}
+
+fn dispatch_sockets(satellite: &Arc<Satellite>, mut listener: Listener) -> Result<Infallible> {
+    loop {
+        for (service, socket) in listener.accept_sockets().context("cannot wait for sockets")? {
+            match service {
+                Service::Worker(index) => {
+                    satellite.offer_to_worker(index, worker::Message::Socket(socket))
+                }
+                Service::Admin => {
+                    satellite.start_admin().offer_message(admin::Message::Socket(socket))
+                }
+            }
+        }
+    }
 }

@@ -1,0 +1,185 @@
+//! The admin thread: serves operators, and asks the workers where it must.
+//!
+//! It is apart from the workers so that a status request starts none of them.
+
+use std::collections::hash_map::Entry;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rustc_hash::FxHashMap;
+use zimra_core::Input;
+use zimra_protocol::admin::{
+    AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, NodeStatus,
+    ReplicaFilter, ReplicaStatus,
+};
+use zimra_protocol::{Error, ErrorCode};
+use zimra_transport::{AcceptedSocket, ConnectionId, Event, Service};
+
+use crate::event_loop::{EventLoop, Mailbox};
+use crate::satellite::Satellite;
+use crate::{faults, process, worker};
+
+const MAX_PENDING_REQUEST_COUNT: usize = 1024;
+
+/// What other threads send to the admin thread. Each `id` is a key of `Admin::pending`.
+pub(crate) enum Message {
+    Socket(AcceptedSocket),
+    CoreReply { id: u64, result: Result<(), Error> },
+    WorkerStatus { id: u64, replicas: Vec<ReplicaStatus>, metrics: Vec<(&'static str, u64)> },
+}
+
+pub(crate) fn run_admin(
+    satellite: Arc<Satellite>,
+    mailbox: Arc<Mailbox<Message>>,
+) -> Result<Infallible> {
+    let event_loop = EventLoop::new(satellite.network.clone(), Service::Admin, mailbox)
+        .context("cannot create the event loop")?;
+    let mut admin = Admin { satellite, event_loop, pending: FxHashMap::default(), last_id: 0 };
+    let mut messages = Vec::new();
+    loop {
+        admin.event_loop.wait_for_input(None, &mut messages).context("cannot wait for input")?;
+        messages.drain(..).for_each(|message| admin.handle_message(message));
+        while let Some(event) = admin.event_loop.endpoint.poll_event() {
+            if let Event::AdminFrame { connection, frame: AdminFrame { id, request } } = event {
+                admin.handle_request(Requester { connection, request_id: id }, request);
+            }
+        }
+        admin.event_loop.endpoint.flush_output();
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Requester {
+    connection: ConnectionId,
+    request_id: u64,
+}
+
+/// A request that waits for workers.
+struct PendingRequest {
+    requester: Requester,
+    missing_reply_count: usize,
+    result: Result<AdminResponse, Error>,
+}
+
+struct Admin {
+    satellite: Arc<Satellite>,
+    event_loop: EventLoop<Message>,
+    pending: FxHashMap<u64, PendingRequest>,
+    last_id: u64,
+}
+
+impl Admin {
+    fn handle_request(&mut self, requester: Requester, request: AdminRequest) {
+        let result = match request {
+            AdminRequest::GetStatus(_) | AdminRequest::Core(_)
+                if self.pending.len() >= MAX_PENDING_REQUEST_COUNT =>
+            {
+                Err(ErrorCode::Overloaded.into())
+            }
+            AdminRequest::GetStatus(filter) => return self.collect_status(requester, filter),
+            AdminRequest::Core(request) => return self.forward_request(requester, request),
+            AdminRequest::ListLeaseEvents { since } => {
+                Ok(AdminResponse::LeaseEvents(self.satellite.lease_events.list_events(since)))
+            }
+            AdminRequest::SetDraining(is_draining) => {
+                self.satellite.set_draining(is_draining);
+                Ok(AdminResponse::Done)
+            }
+            AdminRequest::InjectFault { fault, duration_ms } => {
+                faults::inject_fault(&self.satellite, fault, duration_ms)
+                    .map(|()| AdminResponse::Done)
+            }
+        };
+        self.send_reply(requester, result);
+    }
+
+    fn forward_request(&mut self, requester: Requester, request: CoreRequest) {
+        let worker_count = self.satellite.cluster.worker_count;
+        let index = match &request {
+            CoreRequest::Import { cell, .. } => cell.select_worker(worker_count),
+            CoreRequest::ForceRecovery { group } => group.select_worker(worker_count),
+            CoreRequest::Suspend { .. } => 0,
+        };
+        let id = self.add_pending(requester, 1, AdminResponse::Done);
+        self.satellite.send_to_worker(index, worker::Message::Input(Input::Admin { id, request }));
+    }
+
+    fn collect_status(&mut self, requester: Requester, filter: ReplicaFilter) {
+        let response = AdminResponse::Status(describe_process(&self.satellite));
+        let workers = self.satellite.list_running_workers();
+        if workers.is_empty() {
+            return self.send_reply(requester, Ok(response));
+        }
+        let id = self.add_pending(requester, workers.len(), response);
+        for index in workers {
+            self.satellite.send_to_worker(index, worker::Message::GetStatus { id, filter });
+        }
+    }
+
+    fn add_pending(
+        &mut self,
+        requester: Requester,
+        reply_count: usize,
+        response: AdminResponse,
+    ) -> u64 {
+        self.last_id += 1;
+        let request =
+            PendingRequest { requester, missing_reply_count: reply_count, result: Ok(response) };
+        self.pending.insert(self.last_id, request);
+        self.last_id
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        match message {
+            Message::Socket(socket) => self.event_loop.endpoint.adopt_socket(socket),
+            Message::CoreReply { id, result } => {
+                self.merge_reply(id, |merged| *merged = result.map(|()| AdminResponse::Done));
+            }
+            Message::WorkerStatus { id, replicas, metrics } => self.merge_reply(id, |merged| {
+                if let Ok(AdminResponse::Status(status)) = merged {
+                    status.replicas.extend(replicas);
+                    add_metrics(status, metrics);
+                }
+            }),
+        }
+    }
+
+    /// Applies one worker's reply to the pending request `id`, and answers it after the last.
+    fn merge_reply(&mut self, id: u64, merge: impl FnOnce(&mut Result<AdminResponse, Error>)) {
+        let Entry::Occupied(mut entry) = self.pending.entry(id) else { return };
+        let request = entry.get_mut();
+        merge(&mut request.result);
+        request.missing_reply_count -= 1;
+        if request.missing_reply_count == 0 {
+            let PendingRequest { requester, result, .. } = entry.remove();
+            self.send_reply(requester, result);
+        }
+    }
+
+    fn send_reply(&mut self, requester: Requester, result: Result<AdminResponse, Error>) {
+        let frame = AdminReplyFrame { id: requester.request_id, result };
+        self.event_loop.endpoint.send_to_client(requester.connection, &frame);
+    }
+}
+
+/// Returns the part of the status that no worker knows.
+fn describe_process(satellite: &Satellite) -> NodeStatus {
+    let path = satellite.directory.get_path();
+    let mut status = NodeStatus {
+        satellite: satellite.id,
+        pid: std::process::id(),
+        data_directory: path.display().to_string(),
+        is_draining: satellite.is_draining(),
+        replicas: Vec::new(),
+        metrics: [("full_disks".to_owned(), satellite.is_disk_full().into())].into(),
+    };
+    add_metrics(&mut status, process::list_metrics(path).chain(satellite.wal.list_metrics()));
+    status
+}
+
+fn add_metrics(status: &mut NodeStatus, metrics: impl IntoIterator<Item = (&'static str, u64)>) {
+    for (name, value) in metrics {
+        *status.metrics.entry(name.to_owned()).or_default() += value;
+    }
+}

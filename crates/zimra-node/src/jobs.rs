@@ -1,0 +1,134 @@
+//! [`JobPools`]: background threads for blocking work, started as the work needs them.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::num::NonZero;
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread;
+
+use anyhow::Result;
+use zimra_protocol::JobPool;
+
+use crate::threads::Threads;
+
+/// A thread with this niceness gets about a tenth of a core that a worker also wants.
+const BACKGROUND_NICENESS: i32 = 10;
+const MAX_PASSWORD_HASH_THREAD_COUNT: usize = 4;
+/// More than one, so that reads do not wait for a write's sync.
+const ARCHIVE_THREAD_COUNT: usize = 4;
+const NOT_POISONED: &str = "no thread panics while it holds the lock";
+
+type Task = Box<dyn FnOnce() + Send>;
+
+pub(crate) struct JobPools {
+    password_hash: Arc<Pool>,
+    archive: Arc<Pool>,
+    cleanup: Arc<Pool>,
+    threads: Threads,
+}
+
+impl JobPools {
+    pub(crate) fn new(threads: Threads) -> Self {
+        let core_count = thread::available_parallelism().map_or(1, NonZero::get);
+        let hash_thread_count = core_count.min(MAX_PASSWORD_HASH_THREAD_COUNT);
+        Self {
+            password_hash: Pool::new("password-hash", hash_thread_count, BACKGROUND_NICENESS),
+            archive: Pool::new("archive", ARCHIVE_THREAD_COUNT, 0),
+            cleanup: Pool::new("cleanup", 1, 0),
+            threads,
+        }
+    }
+
+    /// Queues `task`. Each core bounds the number of its unfinished jobs.
+    pub(crate) fn run_task(&self, pool: JobPool, task: impl FnOnce() + Send + 'static) {
+        let pool = match pool {
+            JobPool::PasswordHash => &self.password_hash,
+            JobPool::Archive => &self.archive,
+            JobPool::Cleanup => &self.cleanup,
+        };
+        if pool.push_task(Box::new(task)) {
+            let pool = pool.clone();
+            self.threads.spawn_thread(pool.name, move || pool.run_tasks());
+        }
+    }
+}
+
+#[derive(Default)]
+struct PoolState {
+    tasks: VecDeque<Task>,
+    thread_count: usize,
+    running_task_count: usize,
+}
+
+struct Pool {
+    name: &'static str,
+    max_thread_count: usize,
+    niceness: i32,
+    state: Mutex<PoolState>,
+    has_task: Condvar,
+}
+
+impl Pool {
+    fn new(name: &'static str, max_thread_count: usize, niceness: i32) -> Arc<Self> {
+        Arc::new(Self {
+            name,
+            max_thread_count,
+            niceness,
+            state: Mutex::default(),
+            has_task: Condvar::new(),
+        })
+    }
+
+    /// Returns whether the caller must start one more thread.
+    fn push_task(&self, task: Task) -> bool {
+        let mut state = self.state.lock().expect(NOT_POISONED);
+        state.tasks.push_back(task);
+        let unfinished_count = state.tasks.len() + state.running_task_count;
+        let needs_thread = state.thread_count < unfinished_count.min(self.max_thread_count);
+        state.thread_count += usize::from(needs_thread);
+        drop(state);
+        self.has_task.notify_one();
+        needs_thread
+    }
+
+    fn run_tasks(&self) -> Result<Infallible> {
+        // On Linux, niceness belongs to the calling thread.
+        rustix::process::nice(self.niceness)?;
+        let mut state = self.state.lock().expect(NOT_POISONED);
+        loop {
+            let Some(task) = state.tasks.pop_front() else {
+                state = self.has_task.wait(state).expect(NOT_POISONED);
+                continue;
+            };
+            state.running_task_count += 1;
+            drop(state);
+            task();
+            state = self.state.lock().expect(NOT_POISONED);
+            state.running_task_count -= 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn pool_grows_until_blocked_tasks_run_together() {
+        let pools = JobPools::new(Threads::new().0);
+        let barrier = Arc::new(Barrier::new(ARCHIVE_THREAD_COUNT));
+        let (sender, receiver) = mpsc::channel();
+        for _ in 0..3 * ARCHIVE_THREAD_COUNT {
+            let (barrier, sender) = (barrier.clone(), sender.clone());
+            pools.run_task(JobPool::Archive, move || sender.send(barrier.wait()).unwrap());
+        }
+        for _ in 0..3 * ARCHIVE_THREAD_COUNT {
+            receiver.recv_timeout(Duration::from_secs(30)).unwrap();
+        }
+        assert_eq!(pools.archive.state.lock().unwrap().thread_count, ARCHIVE_THREAD_COUNT);
+        assert_eq!(pools.password_hash.state.lock().unwrap().thread_count, 0);
+    }
+}

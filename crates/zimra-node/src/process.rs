@@ -1,0 +1,58 @@
+//! The process's limits, and its use of CPU, memory and disk.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+const MIN_DESCRIPTOR_LIMIT: u64 = 512;
+
+/// Raises the descriptor limit to the hard limit, because every connection needs a descriptor.
+pub(crate) fn raise_descriptor_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let limit = maximum.unwrap_or(u64::MAX);
+    ensure!(
+        limit >= MIN_DESCRIPTOR_LIMIT,
+        "a satellite needs at least {MIN_DESCRIPTOR_LIMIT} file descriptors, but the hard limit is \
+         {limit}: raise it with `ulimit -n` or systemd's LimitNOFILE"
+    );
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the file descriptor limit")
+}
+
+/// Returns the metrics of the process and of its data `directory`, without any that is unreadable.
+pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static str, u64)> {
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok();
+    let metrics = [
+        ("cpu_time_us_total", cpu_time.map(|time| time.as_micros() as u64)),
+        ("private_memory_bytes", measure_private_memory_bytes()),
+        ("disk_used_bytes", measure_directory_bytes(directory)),
+    ];
+    metrics.into_iter().filter_map(|(name, value)| Some((name, value?)))
+}
+
+/// Returns the resident memory that is not backed by a file.
+fn measure_private_memory_bytes() -> Option<u64> {
+    let statistics = fs::read_to_string("/proc/self/statm").ok()?;
+    let mut page_counts = statistics.split(' ').skip(1).map(|field| field.parse::<u64>().ok());
+    let (resident_count, shared_count) = (page_counts.next()??, page_counts.next()??);
+    Some(resident_count.saturating_sub(shared_count) * rustix::param::page_size() as u64)
+}
+
+/// Returns the space allocated to the files below `directory`, which may change meanwhile.
+fn measure_directory_bytes(directory: &Path) -> Option<u64> {
+    const STAT_BLOCK_BYTES: u64 = 512;
+    let sizes = fs::read_dir(directory).ok()?.flatten().filter_map(|entry| {
+        let metadata = entry.metadata().ok()?;
+        if metadata.is_dir() {
+            measure_directory_bytes(&entry.path())
+        } else {
+            Some(metadata.blocks() * STAT_BLOCK_BYTES)
+        }
+    });
+    Some(sizes.sum())
+}
