@@ -153,9 +153,7 @@ impl PendingRequest {
     pub(super) fn is_final(&self, error: &Error) -> bool {
         match error.code {
             // It says that nothing was written, which another attempt may contradict.
-            ErrorCode::RateLimited => {
-                !self.is_write || self.transmission_count == self.refusal_count + 1
-            }
+            ErrorCode::RateLimited => !self.may_be_saved_by_other_attempt(),
             code => !code.is_retryable(),
         }
     }
@@ -198,6 +196,9 @@ impl PendingRequest {
         for earlier in self.attempts.iter().take_while(|attempt| attempt.satellite != satellite) {
             context.suspect_if_stalled(earlier.satellite);
         }
+        let is_ambiguous = self.may_be_saved_by_other_attempt();
+        let result =
+            result.map_err(|error| if is_ambiguous { qualify_refusal(error) } else { error });
         self.reply.send((result, self.trace)).ok();
     }
 
@@ -220,6 +221,11 @@ impl PendingRequest {
         self.reply.send((Err(error), self.trace)).ok();
     }
 
+    /// Returns whether an attempt other than the one just answered may have saved the write.
+    fn may_be_saved_by_other_attempt(&self) -> bool {
+        self.is_write && self.transmission_count > self.refusal_count + 1
+    }
+
     fn select_satellite<N>(&self, context: &mut Context<N>) -> Option<SatelliteId> {
         context.router.select_satellite(context.now, |id| self.find_attempt(id).is_some())
     }
@@ -231,5 +237,17 @@ impl PendingRequest {
     fn list_active_satellites(&self) -> impl Iterator<Item = SatelliteId> {
         let active = self.attempts.iter().filter(|attempt| attempt.state != AttemptState::Failed);
         active.map(|attempt| attempt.satellite)
+    }
+}
+
+/// Permissions and limits change over time, so such a refusal says nothing about another attempt.
+fn qualify_refusal(error: Error) -> Error {
+    use ErrorCode::{Blocked, Forbidden, LimitExceeded, NotFound, Suspended, Unauthenticated};
+    match error.code {
+        Unauthenticated | Forbidden | Blocked | Suspended | NotFound | LimitExceeded => {
+            let detail = format!("one attempt was not confirmed, and another failed with {error}");
+            Error::new(ErrorCode::OutcomeUnknown, detail)
+        }
+        _ => error,
     }
 }

@@ -1,0 +1,108 @@
+//! The choice of satellite: handoffs, failures and hedges.
+
+use std::collections::BTreeSet;
+
+use zimra_protocol::ErrorCode;
+
+use super::harness::Harness;
+use super::network::{Behaviour, ROUND_TRIP_MS};
+use crate::ChangeCause;
+use crate::dispatcher::requests::MAX_HEDGED_REQUESTS;
+
+const ELECTION_MS: u64 = 800;
+
+#[test]
+fn handoff_delays_no_request_and_closes_old_connection() {
+    let mut lead_times_ms = BTreeSet::new();
+    for seed in 0..8 {
+        let mut harness = Harness::start(seed);
+        let (handoff_ms, next_owner) = (harness.get_handoff_ms(), harness.next_owner);
+        harness.run_until(handoff_ms - 100);
+        assert_eq!(harness.measure_worst_latency_ms(200, 1), ROUND_TRIP_MS);
+        harness.run_for(3000);
+
+        assert_eq!(harness.get_statistics().retry_count, 0);
+        let network = harness.get_network();
+        for received in &network.requests {
+            assert_eq!(received.satellite == next_owner, received.time_ms >= handoff_ms);
+        }
+        assert_eq!(network.connections, BTreeSet::from([next_owner]));
+        lead_times_ms.insert(handoff_ms - network.connect_times_ms[1]);
+    }
+    assert_eq!(lead_times_ms.len(), 8);
+}
+
+#[test]
+fn owner_failure_stalls_writes_for_under_1500_ms_and_client_returns() {
+    let failures = [
+        Behaviour::Dead,
+        Behaviour::Paused,
+        Behaviour::CutOff,
+        Behaviour::Failing(ErrorCode::Unavailable.into()),
+    ];
+    for failure in failures {
+        for seed in 0..60 {
+            let mut harness = Harness::start(seed);
+            let owner = harness.tenure.owner;
+            let interval_ms = [2, 40, 1000][seed as usize % 3];
+            let network = harness.get_network();
+            network.set_behaviour(owner, failure.clone());
+            network.elected_at_ms = network.now_ms + ELECTION_MS;
+            let stall_ms = harness.measure_worst_latency_ms(2000 / interval_ms, interval_ms);
+            assert!(stall_ms < 1500, "{failure:?}, seed {seed}: stalled for {stall_ms} ms");
+            // Probes of the failed owner delay nothing.
+            assert!(harness.measure_worst_latency_ms(50, 100) <= 4 * ROUND_TRIP_MS);
+
+            harness.get_network().set_behaviour(owner, Behaviour::Healthy);
+            harness.measure_worst_latency_ms(60, 100);
+            let last_change = *harness.status.lock().changes.back().unwrap();
+            assert_eq!((last_change.to, last_change.cause), (owner, ChangeCause::Schedule));
+        }
+    }
+}
+
+#[test]
+fn client_leaves_cut_off_owner_that_reports_overload() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(owner, Behaviour::Failing(ErrorCode::Overloaded.into()));
+    assert!(harness.measure_worst_latency_ms(1, 1) < 1500);
+    assert_eq!(harness.get_statistics().failover_count, 1);
+}
+
+#[test]
+fn dead_next_owner_is_skipped() {
+    let mut harness = Harness::start(0);
+    let next_owner = harness.next_owner;
+    harness.get_network().set_behaviour(next_owner, Behaviour::Dead);
+    harness.run_until(harness.get_handoff_ms() - 100);
+    assert!(harness.measure_worst_latency_ms(100, 10) <= 4 * ROUND_TRIP_MS);
+    assert_eq!(harness.get_statistics().retry_count, 0);
+}
+
+#[test]
+fn slow_satellite_is_hedged_only_until_it_answers() {
+    let mut harness = Harness::start(0);
+    harness.get_network().processing_ms = 1200;
+    harness.measure_worst_latency_ms(1000, 10);
+    let statistics = harness.get_statistics();
+    assert_eq!(
+        (statistics.retry_count, statistics.failover_count),
+        (MAX_HEDGED_REQUESTS as u64, 0)
+    );
+}
+
+#[test]
+fn client_reconnects_at_bounded_rate_after_whole_cluster_stops() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().default_behaviour = Behaviour::Dead;
+    harness.get_network().set_behaviour(owner, Behaviour::Dead);
+    harness.run_for(10_000);
+    assert!(!harness.status.lock().is_connected);
+    assert!(harness.get_network().connect_times_ms.len() < 200);
+
+    harness.get_network().default_behaviour = Behaviour::Healthy;
+    harness.run_for(1000);
+    assert!(harness.status.lock().is_connected);
+}

@@ -1,0 +1,7 @@
+//! The dispatcher against mock satellites, on a simulated clock and the real constellation.
+
+mod failover;
+mod harness;
+mod network;
+mod retries;
+mod streams;

@@ -1,0 +1,172 @@
+//! Mock satellites that share one cell and one event log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use zimra_protocol::api::{ClientFrame, Event, EventBody, Request, Response, ServerFrame};
+use zimra_protocol::{ConversationId, Cursor, Error, ErrorCode, SatelliteId};
+
+use crate::dispatcher::Network;
+
+pub(super) const ROUND_TRIP_MS: u64 = 10;
+const HANDSHAKE_MS: u64 = 3 * ROUND_TRIP_MS;
+const SERVER_TIMEOUT_MS: u64 = 1900;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) enum Behaviour {
+    #[default]
+    Healthy,
+    /// Closes and refuses connections.
+    Dead,
+    /// Sends nothing.
+    Paused,
+    /// Answers pings, and requests with a timeout.
+    CutOff,
+    /// Answers every request at once with the error.
+    Failing(Error),
+}
+
+pub(super) enum Input {
+    Connected,
+    Disconnected,
+    Frame(ServerFrame),
+}
+
+pub(super) struct ReceivedRequest {
+    pub(super) time_ms: u64,
+    pub(super) satellite: SatelliteId,
+    pub(super) request: Request,
+}
+
+#[derive(Default)]
+pub(super) struct MockNetwork {
+    pub(super) now_ms: u64,
+    /// Healthy satellites hold requests until this time, as they do during an election.
+    pub(super) elected_at_ms: u64,
+    pub(super) processing_ms: u64,
+    pub(super) event_count: u64,
+    pub(super) default_behaviour: Behaviour,
+    pub(super) connections: BTreeSet<SatelliteId>,
+    pub(super) connect_times_ms: Vec<u64>,
+    pub(super) subscribe_times_ms: Vec<u64>,
+    pub(super) requests: Vec<ReceivedRequest>,
+    /// The number of events sent, by satellite and frame id.
+    pub(super) subscriptions: BTreeMap<(SatelliteId, u64), u64>,
+    behaviours: BTreeMap<SatelliteId, Behaviour>,
+    inputs: Vec<(u64, SatelliteId, Input)>,
+}
+
+impl MockNetwork {
+    pub(super) fn set_behaviour(&mut self, satellite: SatelliteId, behaviour: Behaviour) {
+        if behaviour == Behaviour::Dead && self.connections.contains(&satellite) {
+            self.queue_input(0, satellite, Input::Disconnected);
+        }
+        self.behaviours.insert(satellite, behaviour);
+    }
+
+    /// Sends each subscription the events that it lacks.
+    pub(super) fn publish_events(&mut self) {
+        for ((satellite, id), sent_count) in self.subscriptions.clone() {
+            match self.get_behaviour(satellite) {
+                Behaviour::Healthy if sent_count < self.event_count => {
+                    self.send_events(satellite, id, sent_count);
+                }
+                Behaviour::CutOff => {
+                    self.close_stream(
+                        SERVER_TIMEOUT_MS,
+                        satellite,
+                        id,
+                        ErrorCode::Unavailable.into(),
+                    );
+                }
+                Behaviour::Failing(error) => self.close_stream(ROUND_TRIP_MS, satellite, id, error),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn take_input(&mut self) -> Option<(SatelliteId, Input)> {
+        let index = self.inputs.iter().position(|(time_ms, ..)| *time_ms <= self.now_ms)?;
+        let (_, satellite, input) = self.inputs.remove(index);
+        Some((satellite, input))
+    }
+
+    fn get_behaviour(&self, satellite: SatelliteId) -> Behaviour {
+        self.behaviours.get(&satellite).unwrap_or(&self.default_behaviour).clone()
+    }
+
+    fn queue_input(&mut self, delay_ms: u64, satellite: SatelliteId, input: Input) {
+        if self.get_behaviour(satellite) != Behaviour::Paused {
+            self.inputs.push((self.now_ms + delay_ms, satellite, input));
+        }
+    }
+
+    fn close_stream(&mut self, delay_ms: u64, satellite: SatelliteId, id: u64, error: Error) {
+        self.subscriptions.remove(&(satellite, id));
+        self.queue_input(
+            delay_ms,
+            satellite,
+            Input::Frame(ServerFrame::StreamClosed { id, error }),
+        );
+    }
+
+    fn send_events(&mut self, satellite: SatelliteId, id: u64, sent_count: u64) {
+        let encode_cursor = |count: u64| Cursor(u128::from(count).to_le_bytes());
+        let events = (sent_count + 1..=self.event_count).map(|sequence| Event {
+            cursor: encode_cursor(sequence),
+            body: EventBody::Read { conversation_id: ConversationId([0; 16]), sequence },
+        });
+        let (events, cursor) = (events.collect(), encode_cursor(self.event_count));
+        self.subscriptions.insert((satellite, id), self.event_count);
+        let frame = ServerFrame::Events { id, events, cursor };
+        self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(frame));
+    }
+
+    fn answer_request(&mut self, satellite: SatelliteId, id: u64, request: Request) {
+        self.requests.push(ReceivedRequest { time_ms: self.now_ms, satellite, request });
+        let election_ms = self.elected_at_ms.saturating_sub(self.now_ms);
+        let (delay_ms, result) = match self.get_behaviour(satellite) {
+            Behaviour::Healthy => (election_ms + self.processing_ms, Ok(Response::Done)),
+            Behaviour::CutOff => (SERVER_TIMEOUT_MS, Err(ErrorCode::OutcomeUnknown.into())),
+            Behaviour::Failing(error) => (0, Err(error)),
+            Behaviour::Dead | Behaviour::Paused => return,
+        };
+        let frame = ServerFrame::Response { id, result };
+        self.queue_input(ROUND_TRIP_MS + delay_ms, satellite, Input::Frame(frame));
+    }
+}
+
+impl Network for MockNetwork {
+    fn open_connection(&mut self, satellite: SatelliteId) {
+        assert!(self.connections.insert(satellite), "second connection to satellite {satellite}");
+        self.connect_times_ms.push(self.now_ms);
+        let is_dead = self.get_behaviour(satellite) == Behaviour::Dead;
+        let input = if is_dead { Input::Disconnected } else { Input::Connected };
+        self.queue_input(HANDSHAKE_MS, satellite, input);
+    }
+
+    fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame) {
+        assert!(self.connections.contains(&satellite), "no connection to satellite {satellite}");
+        match frame.clone() {
+            ClientFrame::Request { id, request } => self.answer_request(satellite, id, request),
+            ClientFrame::Subscribe { id, since, .. } => {
+                self.subscribe_times_ms.push(self.now_ms);
+                let sent_count =
+                    since.map_or(self.event_count, |cursor| u128::from_le_bytes(cursor.0) as u64);
+                self.subscriptions.insert((satellite, id), sent_count);
+                if self.get_behaviour(satellite) == Behaviour::Healthy {
+                    self.send_events(satellite, id, sent_count);
+                }
+            }
+            ClientFrame::Unsubscribe { id } => drop(self.subscriptions.remove(&(satellite, id))),
+            ClientFrame::Ping => {
+                self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(ServerFrame::Pong));
+            }
+        }
+    }
+
+    fn close_connection(&mut self, satellite: SatelliteId) {
+        self.connections.remove(&satellite);
+        self.inputs.retain(|(_, source, _)| *source != satellite);
+        self.subscriptions.retain(|(source, _), _| *source != satellite);
+    }
+}

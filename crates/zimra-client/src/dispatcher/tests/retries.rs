@@ -1,0 +1,79 @@
+//! Retries, and the errors that end them.
+
+use std::time::Duration;
+
+use zimra_protocol::{Error, ErrorCode};
+
+use super::harness::Harness;
+use super::network::Behaviour;
+
+fn start_with(behaviour: Behaviour) -> Harness {
+    let mut harness = Harness::start(0);
+    harness.get_network().default_behaviour = behaviour;
+    harness
+}
+
+#[test]
+fn retries_keep_key_and_honour_retry_delay() {
+    let error = Error::from(ErrorCode::Overloaded).with_retry_after(Duration::from_millis(300));
+    let mut harness = start_with(Behaviour::Failing(error.clone()));
+    let (result, trace) = harness.execute_write();
+    assert_eq!(result, Err(error));
+
+    let requests = &harness.get_network().requests;
+    assert!((3..8).contains(&requests.len()));
+    assert_eq!(trace.signal_count as usize, requests.len());
+    for pair in requests.windows(2) {
+        assert_eq!(pair[0].request, pair[1].request);
+        assert!(pair[1].time_ms - pair[0].time_ms >= 300);
+    }
+}
+
+#[test]
+fn rate_limit_and_permanent_errors_are_not_retried() {
+    for code in [ErrorCode::RateLimited, ErrorCode::Forbidden] {
+        let mut harness = start_with(Behaviour::Failing(code.into()));
+        assert_eq!(harness.execute_write().0, Err(code.into()));
+        assert_eq!(harness.get_network().requests.len(), 1);
+    }
+}
+
+#[test]
+fn unanswered_write_has_unknown_outcome() {
+    let mut harness = start_with(Behaviour::Paused);
+    assert_eq!(harness.execute_write().0.unwrap_err().code, ErrorCode::OutcomeUnknown);
+}
+
+#[test]
+fn later_refusal_does_not_hide_unknown_outcome() {
+    let lost_reply = Behaviour::Failing(ErrorCode::OutcomeUnknown.into());
+    for first_attempt in [Behaviour::Dead, Behaviour::Paused, lost_reply] {
+        for code in [ErrorCode::RateLimited, ErrorCode::Overloaded, ErrorCode::Blocked] {
+            let mut harness = start_with(Behaviour::Failing(code.into()));
+            let owner = harness.tenure.owner;
+            harness.get_network().set_behaviour(owner, first_attempt.clone());
+            assert_eq!(harness.execute_write().0.unwrap_err().code, ErrorCode::OutcomeUnknown);
+        }
+    }
+}
+
+#[test]
+fn write_that_was_never_transmitted_is_refused() {
+    let mut harness = start_with(Behaviour::Dead);
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(owner, Behaviour::Dead);
+    harness.run_for(10);
+    assert_eq!(harness.execute_write().0.unwrap_err().code, ErrorCode::Unavailable);
+
+    harness.get_network().default_behaviour = Behaviour::Healthy;
+    harness.run_for(2000);
+    assert!(harness.get_network().requests.is_empty());
+}
+
+#[test]
+fn cancelled_request_is_not_retried() {
+    let mut harness = start_with(Behaviour::Failing(ErrorCode::Unavailable.into()));
+    drop(harness.submit_write());
+    harness.run_for(2000);
+    assert_eq!(harness.get_network().requests.len(), 1);
+}

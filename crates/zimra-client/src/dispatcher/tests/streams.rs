@@ -1,0 +1,123 @@
+//! Event streams.
+
+use futures::channel::mpsc::{self, Receiver};
+use zimra_protocol::api::EventBody;
+use zimra_protocol::{Error, ErrorCode};
+
+use super::harness::{Harness, TIMEOUT, TOKEN};
+use super::network::Behaviour;
+use crate::dispatcher::{Command, EventBatch};
+
+const BUFFER_CAPACITY: usize = 8;
+
+struct Reader {
+    batches: Receiver<Result<EventBatch, Error>>,
+    event_count: u64,
+}
+
+impl Reader {
+    fn open(harness: &mut Harness, key: u64) -> Self {
+        let (batches, receiver) = mpsc::channel(BUFFER_CAPACITY);
+        let (token, timeout) = (TOKEN, TIMEOUT);
+        harness.send_command(Command::OpenStream { key, token, since: None, timeout, batches });
+        harness.run_for(20);
+        Self { batches: receiver, event_count: 0 }
+    }
+
+    /// Checks that the buffered events are consecutive, and returns the number read in total.
+    fn read_events(&mut self) -> Result<u64, ErrorCode> {
+        while let Ok(batch) = self.batches.try_recv() {
+            for event in batch.map_err(|error| error.code)?.events {
+                let EventBody::Read { sequence, .. } = event.body else { unreachable!() };
+                self.event_count += 1;
+                assert_eq!(sequence, self.event_count);
+            }
+        }
+        Ok(self.event_count)
+    }
+}
+
+/// Publishes an event every 5 ms, so that some are always in flight.
+fn publish_events(harness: &mut Harness, event_count: u64, readers: &mut [Reader]) {
+    for _ in 0..event_count {
+        harness.get_network().event_count += 1;
+        harness.run_for(5);
+        for reader in &mut *readers {
+            reader.read_events().unwrap();
+        }
+    }
+    harness.run_for(100);
+}
+
+#[test]
+fn r15_streams_move_gradually_without_gap_or_duplicate() {
+    let mut harness = Harness::start(0);
+    let (handoff_ms, next_owner) = (harness.get_handoff_ms(), harness.next_owner);
+    harness.run_until(handoff_ms - 1100);
+    let mut readers: Vec<_> = (0..50).map(|key| Reader::open(&mut harness, key)).collect();
+    publish_events(&mut harness, 1000, &mut readers);
+
+    assert!(readers.iter_mut().all(|reader| reader.read_events() == Ok(1000)));
+    let network = harness.get_network();
+    assert!(network.subscriptions.keys().all(|(satellite, _)| *satellite == next_owner));
+    let move_times_ms = &network.subscribe_times_ms[50..];
+    assert_eq!(move_times_ms.len(), 50);
+    assert!(move_times_ms[0] >= handoff_ms && move_times_ms[49] - move_times_ms[0] > 2000);
+}
+
+#[test]
+fn stream_leaves_failed_satellite_without_any_request() {
+    for failure in [Behaviour::Dead, Behaviour::Paused, Behaviour::CutOff] {
+        let mut harness = Harness::start(0);
+        let mut readers = [Reader::open(&mut harness, 0)];
+        publish_events(&mut harness, 10, &mut readers);
+        let owner = harness.tenure.owner;
+        harness.get_network().set_behaviour(owner, failure.clone());
+        publish_events(&mut harness, 800, &mut readers);
+        assert_eq!(readers[0].read_events(), Ok(810), "{failure:?}");
+    }
+}
+
+#[test]
+fn slow_reader_pauses_stream_and_misses_nothing() {
+    let mut harness = Harness::start(0);
+    let mut reader = Reader::open(&mut harness, 0);
+    publish_events(&mut harness, 500, &mut []);
+    assert!(harness.get_network().subscriptions.is_empty());
+    assert!(reader.read_events().unwrap() <= BUFFER_CAPACITY as u64);
+    harness.run_for(100);
+    assert_eq!(reader.read_events(), Ok(500));
+}
+
+#[test]
+fn permanent_error_ends_stream() {
+    let mut harness = Harness::start(0);
+    let mut reader = Reader::open(&mut harness, 0);
+    harness.get_network().default_behaviour = Behaviour::Failing(ErrorCode::Unauthenticated.into());
+    harness.run_for(3000);
+    assert_eq!(reader.read_events(), Err(ErrorCode::Unauthenticated));
+    assert_eq!(harness.get_network().subscribe_times_ms.len(), 1);
+}
+
+#[test]
+fn outage_fails_opening_stream_but_not_open_one() {
+    let mut harness = Harness::start(0);
+    let mut readers = [Reader::open(&mut harness, 0)];
+    harness.get_network().default_behaviour = Behaviour::CutOff;
+    let mut opening_reader = Reader::open(&mut harness, 1);
+    harness.run_for(20_000);
+    assert_eq!(opening_reader.read_events(), Err(ErrorCode::Unavailable));
+
+    harness.get_network().default_behaviour = Behaviour::Healthy;
+    publish_events(&mut harness, 600, &mut readers);
+    assert_eq!(readers[0].read_events(), Ok(600));
+}
+
+#[test]
+fn closing_stream_unsubscribes() {
+    let mut harness = Harness::start(0);
+    let _reader = Reader::open(&mut harness, 7);
+    assert_eq!(harness.get_network().subscriptions.len(), 1);
+    harness.send_command(Command::CloseStream { key: 7 });
+    assert!(harness.get_network().subscriptions.is_empty());
+}
