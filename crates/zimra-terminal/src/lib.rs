@@ -11,6 +11,8 @@ mod openapi;
 mod problem;
 mod routes;
 mod server;
+mod web;
 
 pub use problem::Problem;
 pub use server::{BindError, Terminal, TlsFiles};
+pub use web::serve_static_file;

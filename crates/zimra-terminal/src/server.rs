@@ -19,7 +19,7 @@ use zimra_client::Client;
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
 
 use crate::monitoring::{self, Monitor};
-use crate::{problem, routes};
+use crate::{problem, routes, web};
 
 /// The longest wait for a request's headers, and for each part of its body.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
@@ -83,7 +83,7 @@ impl Terminal {
         let (address, listener) = TcpListener::bind(address)
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|error| BindError::Listen(address, error))?;
-        let router = routes::build_router(client.clone());
+        let router = routes::build_router(client.clone()).merge(web::build_router());
         Ok(Self { client, listener, address, tls, router })
     }
 

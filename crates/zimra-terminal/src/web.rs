@@ -1,0 +1,87 @@
+//! The web client, whose files are embedded in the binary as they are in `web/`.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use axum::Router;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
+
+/// Nothing comes from another host, and no script can turn a string into markup.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+
+macro_rules! embed_files {
+    ($($path:literal),* $(,)?) => {
+        &[$(($path, include_str!(concat!("../web", $path)))),*]
+    };
+}
+
+/// Each file's URL path and content.
+const FILES: &[(&str, &str)] = embed_files![
+    "/index.html",
+    "/icon.svg",
+    "/style.css",
+    "/api.js",
+    "/dom.js",
+    "/event-stream.js",
+    "/inbox.js",
+    "/main.js",
+    "/outbox.js",
+    "/session.js",
+    "/views/chat.js",
+    "/views/chats.js",
+    "/views/components.js",
+    "/views/feed.js",
+    "/views/group.js",
+    "/views/people.js",
+    "/views/profile.js",
+    "/views/sign-in.js",
+];
+
+pub(crate) fn build_router() -> Router {
+    FILES.iter().fold(Router::new(), |router, (path, content)| {
+        router.route(path.trim_end_matches("index.html"), serve_static_file(path, content))
+    })
+}
+
+/// Returns a route that serves `content` under a strict content security policy, with an entity tag
+/// and the media type that the extension of `file_name` implies.
+pub fn serve_static_file(file_name: &str, content: &'static str) -> MethodRouter {
+    let content_type = match file_name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("json") => "application/json",
+        Some("svg") => "image/svg+xml",
+        _ => "text/plain; charset=utf-8",
+    };
+    // The tag is weak because compression changes the bytes.
+    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(content);
+    let entity_tag = format!("W/\"{hash:x}\"");
+    get(async move |request_headers: HeaderMap| -> Response {
+        let is_cached =
+            request_headers.get(header::IF_NONE_MATCH).is_some_and(|tag| *tag == entity_tag);
+        let headers = [
+            (header::CONTENT_TYPE, content_type),
+            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
+            (header::ETAG, &entity_tag),
+        ];
+        if is_cached {
+            (StatusCode::NOT_MODIFIED, headers).into_response()
+        } else {
+            (headers, content).into_response()
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn web_client_is_under_100_kb() {
+        let size_bytes: usize = super::FILES.iter().map(|(_, content)| content.len()).sum();
+        assert!(size_bytes < 100_000, "the web client is {size_bytes} bytes");
+    }
+}

@@ -1,0 +1,116 @@
+// Calls of the HTTP API, and their retry rule.
+
+import { credentials, replaceCredentials } from "./session.js";
+
+const REQUEST_TIMEOUT_MS = 30_000;
+const MIN_BACKOFF_MS = 250;
+const MAX_BACKOFF_MS = 8000;
+
+/** A problem document, or a request that got no complete answer. */
+export class ApiError extends Error {
+  /** @param {Problem} problem */
+  constructor(problem) {
+    super(problem.detail);
+    this.code = problem.code;
+    this.isRetryable = problem.status === 429 || problem.status >= 500;
+    this.retryAfterMs = problem.retry_after_ms ?? 0;
+  }
+}
+
+/** @returns {never} */
+export function throwNetworkError() {
+  throw new ApiError({ status: 503, code: "network", detail: "The terminal is not reachable." });
+}
+
+/**
+ * Returns the response if it is successful, and otherwise throws an `ApiError`.
+ * @param {string} method
+ * @param {string} path
+ * @param {{body?: object, key?: string, signal?: AbortSignal}} options
+ */
+export async function sendRequest(method, path, { body, key, signal }) {
+  const headers = new Headers();
+  if (credentials) headers.set("Authorization", `Bearer ${credentials.token}`);
+  if (body) headers.set("Content-Type", "application/json");
+  if (method !== "GET") headers.set("Idempotency-Key", key ?? generateKey());
+  const response = await fetch(`/v1${path}`, {
+    method,
+    headers,
+    body: JSON.stringify(body),
+    signal: signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch(throwNetworkError);
+  if (response.ok) return response;
+  const error = new ApiError(await response.json().catch(throwNetworkError));
+  if (error.code === "unauthenticated") replaceCredentials(null);
+  throw error;
+}
+
+/**
+ * Returns the JSON result of one attempt.
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ * @param {string} [key]
+ */
+export async function callApi(method, path, body, key) {
+  const response = await sendRequest(method, path, { body, key });
+  return response.status === 204 ? null : response.json().catch(throwNetworkError);
+}
+
+/**
+ * Reads `path`, with retries until `signal` aborts.
+ * @param {string} path
+ * @param {AbortSignal} [signal]
+ */
+export function loadResource(path, signal) {
+  return retryCall(() => callApi("GET", path), signal);
+}
+
+/**
+ * @param {string} handle As the user typed it.
+ * @returns {Promise<Profile>}
+ */
+export function lookUpHandle(handle) {
+  const query = new URLSearchParams({ handle: handle.trim().replace(/^@/, "") });
+  return callApi("GET", `/accounts/lookup?${query}`);
+}
+
+/**
+ * Repeats `call` until it succeeds, fails for good, or `signal` aborts.
+ * @template T
+ * @param {() => Promise<T>} call
+ * @param {AbortSignal} [signal]
+ */
+export async function retryCall(call, signal) {
+  for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
+    signal?.throwIfAborted();
+    try {
+      const result = await call();
+ signal?.throwIfAborted();
+ return result;
+    } catch (error) {
+      if (!(error instanceof ApiError && error.isRetryable)) throw error;
+      await waitForRetry(error.retryAfterMs + backoffMs * (0.5 + Math.random() / 2));
+    }
+  }
+}
+
+/**
+ * Waits for `delayMs`, or until the device comes back online.
+ * @param {number} delayMs
+ */
+export function waitForRetry(delayMs) {
+  return new Promise((resolve) => {
+    setTimeout(resolve, delayMs);
+    addEventListener("online", resolve, { signal: AbortSignal.timeout(delayMs) });
+  });
+}
+
+let lastKeyTimeMs = 0;
+
+/** Returns a UUIDv7 that is greater than all that this page generated before. */
+export function generateKey() {
+  lastKeyTimeMs = Math.max(Date.now(), lastKeyTimeMs + 1);
+  const time = lastKeyTimeMs.toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+}

@@ -1,0 +1,56 @@
+// Element construction and notifications. Strings always become text nodes, never markup.
+
+const TOAST_DURATION_MS = 5000;
+
+/**
+ * Children that are false, null, undefined or empty are left out.
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {...(Node | string | false | null | undefined)} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  for (const child of children) {
+    if (child) element.append(child);
+  }
+  return element;
+}
+
+/** @param {string} id The id of an element in index.html. */
+export function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+let toastTimer = 0;
+
+/** @param {string} text */
+export function showToast(text) {
+  const toast = Object.assign(getElement("toast"), { textContent: text, hidden: false });
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => toast.toggleAttribute("hidden", true), TOAST_DURATION_MS);
+}
+
+/**
+ * A typed source of notifications.
+ * @template [T=void]
+ */
+export class Emitter {
+  /** @type {Set<(value: T) => void>} */
+  #listeners = new Set();
+
+  /**
+   * @param {(value: T) => void} listener
+   * @param {AbortSignal} [signal] Removes the listener.
+   */
+  addListener(listener, signal) {
+    this.#listeners.add(listener);
+    signal?.addEventListener("abort", () => this.#listeners.delete(listener));
+  }
+
+  /** @param {T} value */
+  emit(value) {
+    this.#listeners.forEach((listener) => listener(value));
+  }
+}

@@ -1,0 +1,47 @@
+// Reads the terminal's server-sent events. `EventSource` cannot send an Authorization header.
+
+import { sendRequest, throwNetworkError } from "./api.js";
+
+/** The terminal sends a keep-alive every 10 s. */
+const IDLE_TIMEOUT_MS = 25_000;
+
+/**
+ * Yields the events after `since`, until the stream ends.
+ * @param {string} since
+ * @param {() => void} handleOpen
+ */
+export async function* readEvents(since, handleOpen) {
+  const controller = new AbortController();
+  const { signal } = controller;
+  const abortStream = () => controller.abort();
+  addEventListener("offline", abortStream, { signal });
+  let idleTimer = setTimeout(abortStream, IDLE_TIMEOUT_MS);
+  try {
+    const response = await sendRequest("GET", `/events?since=${since}`, { signal });
+    const reader = (response.body ?? throwNetworkError()).pipeThrough(new TextDecoderStream()).getReader();
+    handleOpen();
+    let remainder = "";
+    for (;;) {
+      const { done, value } = await reader.read().catch(throwNetworkError);
+      if (done) return;
+      clearTimeout(idleTimer);
+      idleTimer = setTimeout(abortStream, IDLE_TIMEOUT_MS);
+      const blocks = (remainder + value).split("\n\n");
+      remainder = blocks.pop() ?? "";
+      for (const { id, event, data } of blocks.map(parseFields)) {
+        if (data) yield { id, name: event, data: JSON.parse(data) };
+      }
+    }
+  } finally {
+    clearTimeout(idleTimer);
+    abortStream();
+  }
+}
+
+/**
+ * @param {string} block
+ * @returns {Record<string, string>}
+ */
+function parseFields(block) {
+  return Object.fromEntries(block.split("\n").map((line) => line.split(/: ?(.*)/s, 2)));
+}

@@ -1,0 +1,64 @@
+// Starts the web client, and shows the screen that the URL's fragment names.
+
+import { getElement, showToast } from "./dom.js";
+import { connectivityChanged, conversations, countUnread, followEvents, inboxChanged } from "./inbox.js";
+import { resumeOutbox } from "./outbox.js";
+import { credentials } from "./session.js";
+import { renderChat } from "./views/chat.js";
+import { renderChats } from "./views/chats.js";
+import { renderFeed, renderThread } from "./views/feed.js";
+import { renderMembers, renderNewChat } from "./views/group.js";
+import { renderPeople } from "./views/people.js";
+import { renderProfile } from "./views/profile.js";
+import { renderSignIn } from "./views/sign-in.js";
+
+/** @type {Map<string, View>} */
+const VIEWS = new Map([
+  ["feed", renderFeed],
+  ["post", renderThread],
+  ["chats", renderChats],
+  ["chat", renderChat],
+  ["new-chat", renderNewChat],
+  ["members", renderMembers],
+  ["people", renderPeople],
+  ["profile", renderProfile],
+]);
+
+let screenController = new AbortController();
+
+function showScreen() {
+  screenController.abort();
+  screenController = new AbortController();
+  // The pattern keeps a crafted link from steering an API call to another path.
+  const [, name = "feed", id = ""] = location.hash.match(/^#\/([\w-]+)(?:\/([\w-]+))?$/) ?? [];
+  const renderView = VIEWS.get(name) ?? renderFeed;
+  getElement("screen").replaceChildren(...renderView(screenController.signal, id));
+  const navigation = getElement("navigation");
+  navigation.hidden = name === "chat";
+  for (const link of navigation.querySelectorAll("a")) {
+    link.ariaCurrent = link.hash === (location.hash || "#/feed") ? "page" : null;
+  }
+}
+
+function showUnreadCount() {
+  const count = [...conversations.values()].filter(countUnread).length;
+  getElement("unread-count").textContent = count ? String(count) : "";
+  document.title = count ? `(${count}) Zimra` : "Zimra";
+}
+
+// Every failed action ends here, so no screen needs its own error display.
+addEventListener("unhandledrejection", (event) => {
+  if (event.reason.name === "AbortError") event.preventDefault();
+  else showToast(event.reason.message);
+});
+
+if (credentials) {
+  addEventListener("hashchange", showScreen);
+  inboxChanged.addListener(showUnreadCount);
+  connectivityChanged.addListener((isOnline) => (getElement("offline-banner").hidden = isOnline));
+  showScreen();
+  resumeOutbox();
+  followEvents();
+} else {
+  getElement("screen").replaceChildren(renderSignIn());
+}

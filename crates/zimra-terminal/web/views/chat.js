@@ -1,0 +1,153 @@
+// One conversation. Messages are shown in sequence order, whichever way and however often they arrive.
+
+import { callApi, loadResource, retryCall } from "../api.js";
+import { createElement } from "../dom.js";
+import { conversations, countUnread, inboxChanged, loadConversation, loadInbox, messageDeleted, messageReceived } from "../inbox.js";
+import { enqueueWrite, entryAcknowledged, listEntries, outboxChanged } from "../outbox.js";
+import { isOwnAccount } from "../session.js";
+import { describeMessage, getMemberName, getTitle } from "./chats.js";
+import { renderButton, renderComposer, renderEntryStatus, renderHeader, renderText, renderTime } from "./components.js";
+
+/** The read position is sent at most this often. */
+const MARK_READ_INTERVAL_MS = 1000;
+
+/** @type {View} */
+export function renderChat(signal, conversationId) {
+  const transcript = new Transcript(conversationId, signal);
+  const title = createElement("bdi");
+  const updateTitle = () => {
+    const conversation = conversations.get(conversationId);
+    title.textContent = conversation ? getTitle(conversation) : "";
+  };
+  inboxChanged.addListener(updateTitle, signal);
+  updateTitle();
+  trackReadPosition(conversationId, () => transcript.getLastSequence(), signal);
+  // After the inbox, so that a message is either in the page or in a later event.
+  loadInbox().then(() => Promise.all([loadConversation(conversationId, signal), transcript.loadOlderMessages()]));
+  const composer = renderComposer("Message", "Send", (text) => {
+    enqueueWrite(transcript.path, { text });
+    transcript.element.scrollTop = 0;
+  });
+  const action = createElement("a", { className: "link", href: `#/members/${conversationId}` }, "Members");
+  return [renderHeader(title, { backUrl: "#/chats", action }), transcript.element, composer];
+}
+
+/** The stored messages of a conversation, followed by those in the outbox. */
+class Transcript {
+  /**
+   * Sorted by sequence number. Index `i` is child `i` of `#log`.
+   * @type {Message[]}
+   */
+  #messages = [];
+  #log = createElement("div", { className: "messages", role: "log" });
+  #pending = createElement("div", { className: "messages" });
+  #olderButton = renderButton("Show earlier messages", "link more", () => this.loadOlderMessages());
+  #olderQuery = "";
+  /** @type {Member[] | undefined} */
+  #members;
+  #conversationId;
+  #signal;
+
+  /**
+   * @param {string} conversationId
+   * @param {AbortSignal} signal
+   */
+  constructor(conversationId, signal) {
+    this.#conversationId = conversationId;
+    this.#signal = signal;
+    this.#olderButton.hidden = true;
+    this.path = `/conversations/${conversationId}/messages`;
+    const content = createElement("div", {}, this.#olderButton, this.#log, this.#pending);
+    this.element = createElement("div", { className: "scroll-area transcript" }, content);
+    messageReceived.addListener((message) => this.#insertMessage(message), signal);
+    entryAcknowledged.addListener((result) => {
+      if ("sequence" in result) this.#insertMessage(result);
+    }, signal);
+    messageDeleted.addListener(({ conversation_id, deleted_sequence }) => {
+      const message = this.#messages.find(({ sequence }) => sequence === deleted_sequence);
+      if (message) this.#insertMessage({ ...message, conversation_id, kind: "deleted", text: null });
+    }, signal);
+    outboxChanged.addListener(() => this.#updatePending(), signal);
+    inboxChanged.addListener(() => this.#updateNames(), signal);
+    this.#updatePending();
+  }
+
+  getLastSequence() {
+    return this.#messages.at(-1)?.sequence ?? 0;
+  }
+
+  async loadOlderMessages() {
+    /** @type {List<Message>} */
+    const page = await loadResource(this.path + this.#olderQuery, this.#signal);
+    page.items.forEach((message) => this.#insertMessage(message));
+    this.#olderQuery = `?cursor=${page.next_cursor}`;
+    this.#olderButton.hidden = !page.next_cursor;
+  }
+
+  /** @param {Message} message */
+  #insertMessage(message) {
+    if (message.conversation_id !== this.#conversationId) return;
+    const index = this.#messages.findLastIndex(({ sequence }) => sequence < message.sequence) + 1;
+    if (this.#messages[index]?.sequence !== message.sequence) {
+      this.#messages.splice(index, 0, message);
+      this.#log.insertBefore(renderMessage(message), this.#log.children.item(index));
+    } else if (message.kind === "deleted") {
+      this.#messages[index] = message;
+      this.#log.children[index].replaceWith(renderMessage(message));
+    }
+    if (message.idempotency_key) this.#updatePending();
+  }
+
+  #updatePending() {
+    // A message's event may arrive before its acknowledgement.
+    const bubbles = listEntries(this.path)
+      .filter(({ key }) => !this.#messages.some((message) => message.idempotency_key === key))
+      .map((entry) => createElement("div", { className: "bubble own pending" }, renderText(entry.body.text), renderEntryStatus(entry)));
+    this.#pending.replaceChildren(...bubbles);
+  }
+
+  #updateNames() {
+    const members = conversations.get(this.#conversationId)?.members;
+    if (members === this.#members) return;
+    this.#members = members;
+    this.#log.replaceChildren(...this.#messages.map(renderMessage));
+  }
+}
+
+/** @param {Message} message */
+function renderMessage(message) {
+  const { conversation_id, sender_id } = message;
+  const text = renderText(describeMessage(message));
+  if (message.kind !== "text") return createElement("div", { className: "notice" }, text);
+  const isOwn = isOwnAccount(sender_id);
+  const needsName = !isOwn && conversations.get(conversation_id)?.kind === "group";
+  return createElement(
+    "div",
+    { className: isOwn ? "bubble own" : "bubble" },
+    needsName && createElement("bdi", { className: "name" }, getMemberName(conversation_id, sender_id)),
+    text,
+    renderTime(message.created_at),
+  );
+}
+
+/**
+ * Marks the displayed messages as read, periodically and when the user leaves the screen.
+ * @param {string} conversationId
+ * @param {() => number} getLastSequence
+ * @param {AbortSignal} signal
+ */
+function trackReadPosition(conversationId, getLastSequence, signal) {
+  let sentSequence = 0;
+  const markRead = () => {
+    const conversation = conversations.get(conversationId);
+    const sequence = getLastSequence();
+    if (document.hidden || !conversation || !countUnread(conversation) || sequence <= sentSequence) return;
+    sentSequence = sequence;
+    retryCall(() => callApi("PUT", `/conversations/${conversationId}/read`, { sequence }));
+  };
+  const timer = setInterval(markRead, MARK_READ_INTERVAL_MS);
+  signal.addEventListener("abort", () => {
+    clearInterval(timer);
+    markRead();
+  });
+}

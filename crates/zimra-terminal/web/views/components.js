@@ -1,0 +1,182 @@
+// The elements that several screens share.
+
+import { loadResource } from "../api.js";
+import { createElement } from "../dom.js";
+import { removeEntry } from "../outbox.js";
+
+const MAX_TEXT_BYTES = 16 * 1024;
+
+/**
+ * @param {Node | string} title
+ * @param {{backUrl?: string, action?: Node}} options
+ */
+export function renderHeader(title, { backUrl, action } = {}) {
+  const back = backUrl && createElement("a", { className: "back", href: backUrl, ariaLabel: "Back" });
+  return createElement("header", {}, back, createElement("h1", {}, title), action);
+}
+
+/** @param {...Node} children */
+export function renderScrollArea(...children) {
+  return createElement("div", { className: "scroll-area" }, ...children);
+}
+
+/**
+ * Returns a list that shows `emptyText` while it has no items.
+ * @param {string} emptyText
+ */
+export function renderList(emptyText) {
+  const list = createElement("div", { className: "list" });
+  list.dataset.emptyText = emptyText;
+  return list;
+}
+
+/**
+ * @param {string} name
+ * @param {string} colourSeed
+ */
+export function renderAvatar(name, colourSeed) {
+  const [initial] = new Intl.Segmenter().segment(name.trim());
+  const avatar = createElement("span", { className: "avatar", ariaHidden: "true" }, initial?.segment);
+  const hue = [...colourSeed].reduce((hash, letter) => (hash * 31 + letter.charCodeAt(0)) % 360, 0);
+  avatar.style.setProperty("--hue", String(hue));
+  return avatar;
+}
+
+/**
+ * @param {Account} account
+ * @param {...(Node | false)} trailing
+ */
+export function renderAccountRow(account, ...trailing) {
+  const names = createElement(
+    "a",
+    { className: "row-text", href: `#/profile/${account.account_id}` },
+    createElement("bdi", { className: "name" }, account.display_name),
+    createElement("small", {}, `@${account.handle}`),
+  );
+  const avatar = renderAvatar(account.display_name, account.handle);
+  return createElement("div", { className: "row" }, avatar, names, ...trailing);
+}
+
+/** @param {string} text A user's text, in any script. */
+export function renderText(text) {
+  return createElement("p", { className: "text", dir: "auto" }, text);
+}
+
+/** @param {string} dateTime */
+export function renderTime(dateTime) {
+  const time = new Date(dateTime);
+  const isToday = time.toDateString() === new Date().toDateString();
+  const text = time.toLocaleString([], isToday ? { timeStyle: "short" } : { dateStyle: "medium" });
+  return createElement("time", { dateTime, title: time.toLocaleString() }, text);
+}
+
+/** @param {OutboxEntry} entry */
+export function renderEntryStatus({ key, refusal }) {
+  if (!refusal) return createElement("small", {}, "Sending…");
+  const discard = renderButton("Discard", "link", () => removeEntry(key));
+  return createElement("small", {}, `Not sent: ${refusal} `, discard);
+}
+
+/**
+ * Returns a button that is disabled while `handleClick` runs.
+ * @param {string} label
+ * @param {string} className
+ * @param {() => unknown} handleClick
+ */
+export function renderButton(label, className, handleClick) {
+  const button = createElement("button", { type: "button", className }, label);
+  button.onclick = () => runDisabled(button, handleClick);
+  return button;
+}
+
+/**
+ * Returns a form whose submit button is disabled while `handleSubmit` runs.
+ * @param {string} className
+ * @param {(fields: Record<string, string>) => unknown} handleSubmit
+ * @param {...Node} children
+ */
+export function renderForm(className, handleSubmit, ...children) {
+  const form = createElement("form", { className }, ...children);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const button = /** @type {HTMLButtonElement} */ (event.submitter);
+    const fields = [...new FormData(form, button)].map(([name, value]) => [name, String(value)]);
+    runDisabled(button, () => handleSubmit(Object.fromEntries(fields)));
+  };
+  return form;
+}
+
+/**
+ * @param {string} label
+ * @param {Partial<HTMLInputElement>} properties
+ */
+export function renderField(label, properties) {
+  return createElement("label", {}, label, createElement("input", properties));
+}
+
+/** @param {string} label */
+export function renderSubmitButton(label) {
+  return createElement("button", { className: "primary" }, label);
+}
+
+/**
+ * Returns a text box with a button. Enter submits, and Shift+Enter starts a new line.
+ * @param {string} placeholder
+ * @param {string} buttonLabel
+ * @param {(text: string) => void} handleText
+ */
+export function renderComposer(placeholder, buttonLabel, handleText) {
+  const input = createElement("textarea", { placeholder, ariaLabel: placeholder, dir: "auto", rows: 1 });
+  const button = renderSubmitButton(buttonLabel);
+  input.onkeydown = (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    button.click();
+  };
+  const submitText = () => {
+    if (new Blob([input.value]).size > MAX_TEXT_BYTES) {
+      throw new RangeError(`The text is longer than ${MAX_TEXT_BYTES} bytes.`);
+    }
+    if (input.value.trim()) handleText(input.value);
+    input.value = "";
+    input.focus();
+  };
+  return renderForm("composer", submitText, input, button);
+}
+
+/**
+ * Appends the page at `path` to `list`, followed by a button that appends the next page.
+ * @template T
+ * @param {HTMLElement} list
+ * @param {string} path
+ * @param {(item: T) => Node} renderItem
+ * @param {AbortSignal} signal
+ */
+export async function appendPage(list, path, renderItem, signal) {
+  list.ariaBusy = "true";
+  /** @type {List<T> & {since_cursor?: string}} */
+  const page = await loadResource(path, signal).finally(() => (list.ariaBusy = null));
+  list.append(...page.items.map((item) => renderItem(item)));
+  if (page.next_cursor) {
+    const nextPath = `${path.split("?")[0]}?cursor=${page.next_cursor}`;
+    const button = renderButton("Show more", "link more", async () => {
+      await appendPage(list, nextPath, renderItem, signal);
+      button.remove();
+    });
+    list.append(button);
+  }
+  return page;
+}
+
+/**
+ * @param {HTMLButtonElement} button
+ * @param {() => unknown} action
+ */
+async function runDisabled(button, action) {
+  button.disabled = true;
+  try {
+    await action();
+  } finally {
+    button.disabled = false;
+  }
+}
