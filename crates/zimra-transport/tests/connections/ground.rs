@@ -1,0 +1,98 @@
+//! Connections from terminals.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use zimra_orbit::Location;
+use zimra_protocol::api::{ClientFrame, ServerFrame};
+use zimra_protocol::{Error, ErrorCode, Timestamp};
+use zimra_transport::{Endpoint, Event, Refusal, Role, TransportError};
+
+use crate::harness::{FIRST, TestCluster};
+
+/// Returns a frame with `id` whose size is about `id` bytes.
+fn create_reply(id: u64) -> ServerFrame {
+    ServerFrame::StreamClosed {
+        id,
+        error: Error::new(ErrorCode::NotFound, "x".repeat(id as usize)),
+    }
+}
+
+fn answer_frame(endpoint: &mut Endpoint, event: Event) {
+    if let Event::TerminalFrame { connection, frame: ClientFrame::Unsubscribe { id } } = event {
+        endpoint.send_to_client(connection, &create_reply(id));
+    }
+}
+
+/// Sends a frame for each of `ids` at once, checks the replies, and returns the time that took.
+fn exchange_frames(mut cluster: TestCluster, ids: Vec<u64>) -> Duration {
+    let (connector, location) =
+        (cluster.create_connector(Role::Terminal), cluster.locate_first_satellite());
+    let client = async move {
+        let (sender, mut receiver) = connector.connect_terminal(FIRST, location).await.unwrap();
+        let start = Instant::now();
+        ids.iter().for_each(|&id| sender.send(&ClientFrame::Unsubscribe { id }).unwrap());
+        for id in ids {
+            assert!(receiver.receive().await.unwrap() == create_reply(id), "reply {id}");
+        }
+        start.elapsed()
+    };
+    cluster.start_worker(FIRST).serve_client(client, answer_frame)
+}
+
+#[test]
+fn many_small_and_some_large_frames_arrive_in_order() {
+    let small_ids = (0..15_000).map(|index| index % 300);
+    let ids = small_ids.chain([8_000_000, 1, 3_000_000, 2]).collect();
+    exchange_frames(TestCluster::without_emulation(), ids);
+}
+
+#[test]
+fn ground_link_delays_both_directions_and_keeps_order_despite_jitter() {
+    let cluster = TestCluster::new(|config| {
+        (config.emulation.ground_delay_ms, config.emulation.ground_jitter_ms) = (40.0, 10.0);
+    });
+    assert!(exchange_frames(cluster, (0..200).collect()) >= Duration::from_millis(80));
+}
+
+#[test]
+fn lost_packet_waits_for_a_retransmission() {
+    let cluster = TestCluster::new(|config| config.emulation.ground_loss_percent = 100.0);
+    assert!(exchange_frames(cluster, vec![1]) >= Duration::from_millis(400));
+}
+
+#[test]
+fn ground_link_closes_when_the_satellite_sets_and_is_refused_afterwards() {
+    // The satellite is in view for about three seconds after it is overhead.
+    let mut cluster = TestCluster::new(|config| config.time_scale = 45.0);
+    let mut satellite = cluster.start_worker(FIRST);
+    let (connector, location) =
+        (cluster.create_connector(Role::Terminal), cluster.locate_first_satellite());
+    let set_time =
+        cluster.schedule.get_set_time(location, FIRST.satellite, SystemTime::now().into());
+    let client = async move {
+        let (_sender, mut receiver) = connector.connect_terminal(FIRST, location).await.unwrap();
+        assert!(matches!(receiver.receive().await, Err(TransportError::Closed)));
+        assert!(Timestamp::from(SystemTime::now()) >= set_time);
+        connector.connect_terminal(FIRST, location).await.map(drop)
+    };
+    let mut events = Vec::new();
+    let result = satellite.serve_client(client, |_, event| events.push(event));
+    assert!(matches!(result, Err(TransportError::Refused(Refusal::NotVisible))));
+    assert!(matches!(events[..], [Event::TerminalConnected { .. }, Event::TerminalClosed { .. }]));
+}
+
+#[test]
+fn client_that_does_not_read_is_disconnected() {
+    let mut cluster = TestCluster::without_emulation();
+    let mut satellite = cluster.start_worker(FIRST);
+    let connector = cluster.create_connector(Role::Terminal);
+    let client = async move {
+        let (sender, _receiver) = connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap();
+        while sender.send(&ClientFrame::Unsubscribe { id: 2_000_000 }).is_ok() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    satellite.serve_client(client, answer_frame);
+    assert_eq!(satellite.get_metric("slow_client_disconnects_total"), 1);
+    assert_eq!(satellite.get_metric("terminal_connections"), 0);
+}
