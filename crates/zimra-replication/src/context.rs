@@ -80,6 +80,10 @@ impl<M: StateMachine> Context<M> {
         self.disk.is_stalled(self.now, self.config.disk_stall_timeout)
     }
 
+    pub(crate) fn probe_idle_disk(&mut self) {
+        self.disk.probe_if_idle(self.now, self.config.disk_stall_timeout);
+    }
+
     pub(crate) fn emit(&mut self, event: Event<M>) {
         self.events.push_back(event);
     }

@@ -18,24 +18,24 @@ pub enum Defect {
     VoteFromOldDisk,
 }
 
-#[cfg(feature = "defects")]
+#[cfg(any(test, feature = "defects"))]
 thread_local! {
     static ENABLED_DEFECT: std::cell::Cell<Option<Defect>> = const { std::cell::Cell::new(None) };
 }
 
 /// Selects the defect of every engine that runs on the calling thread.
-#[cfg(feature = "defects")]
+#[cfg(any(test, feature = "defects"))]
 pub fn set_defect(defect: Option<Defect>) {
     ENABLED_DEFECT.set(defect);
 }
 
 impl Defect {
-    #[cfg(feature = "defects")]
+    #[cfg(any(test, feature = "defects"))]
     pub(crate) fn is_enabled(self) -> bool {
         ENABLED_DEFECT.get() == Some(self)
     }
 
-    #[cfg(not(feature = "defects"))]
+    #[cfg(not(any(test, feature = "defects")))]
     pub(crate) const fn is_enabled(self) -> bool {
         false
     }

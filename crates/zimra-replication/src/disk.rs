@@ -35,7 +35,7 @@ struct UnsyncedBatch {
 #[derive(Default)]
 pub(crate) struct Disk {
     /// The operations of the newest batch, until it is polled.
-    operations: Vec<LogOperation>,
+    operations: Option<Vec<LogOperation>>,
     unsynced: VecDeque<UnsyncedBatch>,
     synced_number: u64,
     completion_count: usize,
@@ -44,11 +44,15 @@ pub(crate) struct Disk {
 
 impl Disk {
     pub(crate) fn push(&mut self, now: MonotonicTime, operation: LogOperation) {
-        if self.operations.is_empty() {
+        self.open_batch(now).push(operation);
+    }
+
+    fn open_batch(&mut self, now: MonotonicTime) -> &mut Vec<LogOperation> {
+        self.operations.get_or_insert_with(|| {
             self.unsynced.push_back(UnsyncedBatch { opened_at: now, completions: Vec::new() });
             self.last_opened_at = now;
-        }
-        self.operations.push(operation);
+            Vec::new()
+        })
     }
 
     /// Appends `record` and returns its encoded size.
@@ -80,8 +84,7 @@ impl Disk {
     }
 
     pub(crate) fn pop_batch(&mut self) -> Option<(u64, Vec<LogOperation>)> {
-        let operations = std::mem::take(&mut self.operations);
-        (!operations.is_empty()).then(|| (self.get_newest_number(), operations))
+        self.operations.take().map(|operations| (self.get_newest_number(), operations))
     }
 
     /// Marks the oldest unsynced batch as synced, unless it is newer than `batch_number`.
@@ -99,7 +102,10 @@ impl Disk {
         self.unsynced.front().is_some_and(|batch| now - batch.opened_at >= timeout)
     }
 
-    pub(crate) fn is_idle(&self, now: MonotonicTime, duration: Duration) -> bool {
-        self.unsynced.is_empty() && now - self.last_opened_at >= duration
+    /// Opens an empty batch after `interval` without one, so that a stall shows without traffic.
+    pub(crate) fn probe_if_idle(&mut self, now: MonotonicTime, interval: Duration) {
+        if self.unsynced.is_empty() && now - self.last_opened_at >= interval {
+            self.open_batch(now);
+        }
     }
 }

@@ -30,11 +30,13 @@ mod peers;
 mod promises;
 mod record;
 mod replica;
+#[cfg(test)]
+mod tests;
 mod tombstones;
 
 pub use api::{Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError, Role};
 pub use config::Config;
 pub use defects::Defect;
-#[cfg(feature = "defects")]
+#[cfg(any(test, feature = "defects"))]
 pub use defects::set_defect;
 pub use engine::Engine;

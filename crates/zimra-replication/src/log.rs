@@ -16,7 +16,7 @@ pub(crate) type Term = zimra_protocol::LeaseNumber;
 const MAX_BATCH_BYTES: u64 = 256 << 10;
 
 /// The capacity, in entries, that an empty log may keep allocated.
-const IDLE_CAPACITY: usize = 64;
+const IDLE_CAPACITY: usize = 16;
 
 /// Identifies an entry. The order is Raft's "at least as up to date".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -80,7 +80,12 @@ pub(crate) enum GroupMessage {
         term: Term,
     },
     VoteRequest(VoteRequest),
-    VoteResponse(VoteResponse),
+    /// It names the `candidate`, because after a restart on an old disk that satellite may run in
+    /// the same term again, with a shorter log.
+    VoteResponse {
+        candidate: ReplicaId,
+        response: VoteResponse,
+    },
     Transfer(Transfer),
     Stream(StreamMessage),
     StreamResponse {
@@ -143,6 +148,7 @@ pub(crate) enum VoteKind {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct VoteRequest {
     pub(crate) kind: VoteKind,
+    pub(crate) candidate: ReplicaId,
     pub(crate) last: Position,
     /// Whether the candidate is a voter, and so can win without unanimity.
     pub(crate) is_voter: bool,
@@ -236,7 +242,7 @@ impl GroupMessage {
                 VoteKind::Vote(term) => term.max(request.resigned_term),
                 VoteKind::PreVote | VoteKind::Forced => request.resigned_term,
             },
-            Self::VoteResponse(response) => {
+            Self::VoteResponse { response, .. } => {
                 response.min_term.max(response.history.get_position().term)
             }
             Self::Stream(StreamMessage { part: Some(StreamPart::Begin(header)), .. }) => {

@@ -37,8 +37,6 @@ pub(crate) enum Record {
         term: Term,
         history: History,
     },
-    /// Written only to test that the disk works.
-    Probe,
 }
 
 impl Record {
@@ -92,7 +90,7 @@ pub(crate) fn replay<M: StateMachine>(group: GroupId, payloads: Vec<Bytes>) -> (
                 highest_term = highest_term.max(*term);
                 base_index = Some(index);
             }
-            Record::Entries { .. } | Record::CheckpointChunk(_) | Record::Probe => {}
+            Record::Entries { .. } | Record::CheckpointChunk(_) => {}
         }
     }
 

@@ -31,8 +31,9 @@ impl Pacer {
         self.turn_bytes = 0;
     }
 
-    pub(super) fn get_ready_time(&self) -> MonotonicTime {
-        self.ready_at
+    /// Returns when enough time has accumulated to be worth a wake-up.
+    pub(super) fn get_wake_time(&self) -> MonotonicTime {
+        self.ready_at + MAX_BURST / 4
     }
 
     pub(super) fn is_ready(&self, now: MonotonicTime) -> bool {

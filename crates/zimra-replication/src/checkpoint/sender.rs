@@ -208,7 +208,7 @@ impl CheckpointSender {
 
     pub(crate) fn get_deadline(&self) -> Option<MonotonicTime> {
         let get_stream_deadline = |stream: &Stream| {
-            if stream.can_send() { self.pacer.get_ready_time() } else { stream.query_at }
+            if stream.can_send() { self.pacer.get_wake_time() } else { stream.query_at }
         };
         self.streams.iter().map(get_stream_deadline).min()
     }

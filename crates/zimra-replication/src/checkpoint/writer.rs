@@ -32,7 +32,7 @@ impl CheckpointWriter {
 
     pub(crate) fn get_deadline(&self, disk: &Disk) -> Option<MonotonicTime> {
         (!self.queue.is_empty() && disk.is_synced(self.last_batch_number))
-            .then(|| self.pacer.get_ready_time())
+            .then(|| self.pacer.get_wake_time())
     }
 
     /// Returns whether anything may be written in this turn.

@@ -81,7 +81,7 @@ impl<M: StateMachine> Engine<M> {
                 replica.handle_notice(context, sender, notice);
             });
         }
-        self.probe_idle_disk();
+        self.context.probe_idle_disk();
     }
 
     fn handle_heartbeat_response(&mut self, from: SatelliteId, response: HeartbeatResponse) {
@@ -128,8 +128,8 @@ impl<M: StateMachine> Engine<M> {
             GroupMessage::VoteRequest(request) => {
                 replica.handle_vote_request(context, from, request);
             }
-            GroupMessage::VoteResponse(response) => {
-                replica.handle_vote_response(context, from, response);
+            GroupMessage::VoteResponse { candidate, response } => {
+                replica.handle_vote_response(context, from, candidate, response);
             }
             GroupMessage::Transfer(transfer) => replica.handle_transfer(context, from, transfer),
             GroupMessage::Stream(message) => replica.handle_stream_message(context, from, message),
@@ -189,13 +189,14 @@ impl<M: StateMachine> Engine<M> {
             VoteKind::Forced => true,
             VoteKind::Vote(term) => is_covered && term > tombstone.term,
         };
-        let message = GroupMessage::VoteResponse(VoteResponse {
+        let response = VoteResponse {
             kind: request.kind,
             is_granted,
             replica: None,
             min_term: tombstone.term + 1,
             history: tombstone.history.clone(),
-        });
+        };
+        let message = GroupMessage::VoteResponse { candidate: request.candidate, response };
         let context = &mut self.context;
         if let (VoteKind::Vote(term), true) = (request.kind, is_granted) {
             let created_at = context.now;

@@ -194,7 +194,7 @@ impl<M: StateMachine> Engine<M> {
     }
 
     /// Returns the next operations for the write-ahead log, with their batch number for
-    /// [`Self::handle_synced`].
+    /// [`Self::handle_synced`]. An empty batch probes the disk, and must be synced too.
     pub fn poll_log_batch(&mut self) -> Option<(u64, Vec<LogOperation>)> {
         self.context.disk.pop_batch()
     }

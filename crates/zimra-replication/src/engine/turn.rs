@@ -6,7 +6,6 @@ use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use super::Engine;
 use crate::Event;
-use crate::record::Record;
 use crate::replica::Replica;
 
 /// The interval between scans for peers that no group uses any more.
@@ -103,7 +102,7 @@ impl<M: StateMachine> Engine<M> {
         if self.context.is_disk_stalled() {
             self.wake_replicas(Replica::is_leader);
         }
-        self.probe_idle_disk();
+        self.context.probe_idle_disk();
 
         let now = self.context.now;
         if self.next_peer_sweep_at <= now {
@@ -114,18 +113,6 @@ impl<M: StateMachine> Engine<M> {
             {
                 self.context.emit(Event::SuspicionChanged { satellite });
             }
-        }
-    }
-
-    /// Writes a record if nothing else has, so that a stalled disk is noticed without traffic.
-    pub(super) fn probe_idle_disk(&mut self) {
-        let context = &self.context;
-        if context.disk.is_idle(context.now, context.config.disk_stall_timeout)
-            && let Some(&group) = self.replicas.keys().next()
-        {
-            self.update_replica(group, |replica, context| {
-                replica.write_record(context, &Record::Probe);
-            });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use zimra_protocol::SatelliteId;
 
-use crate::log::Term;
+use crate::log::{Log, Term};
 use crate::membership::{Member, Membership};
 use crate::message::VoteResponse;
 use crate::tombstones::History;
@@ -42,7 +42,8 @@ impl Ballot {
         self.responses.iter().map(|(_, response)| response.min_term).max().unwrap_or(0)
     }
 
-    pub(super) fn count(&self, membership: &Membership, candidate: Member) -> Option<Victory> {
+    pub(super) fn count(&self, log: &Log, candidate: Member) -> Option<Victory> {
+        let membership = log.get_membership();
         // A single voter cannot tell whether its disk was rolled back to before the group grew.
         if membership.has_single_voter() || !membership.contains_satellite(candidate.satellite) {
             return None;
@@ -58,24 +59,26 @@ impl Ballot {
         for voter in recovered.voters.iter_mut().chain(&mut recovered.outgoing) {
             voter.replica = self.find_grant(voter.satellite)?.replica.unwrap_or(voter.replica);
         }
-        // Two satellites without a history may have held the only copies of an entry.
-        (self.list_unsupportive(membership).len() <= 1)
-            .then(|| Victory::Recovery(Box::new(recovered)))
+        // Two satellites with bad disks may have held the only copies of an entry.
+        (self.list_unsupportive(log).len() <= 1).then(|| Victory::Recovery(Box::new(recovered)))
     }
 
-    /// Returns the satellites that have not granted, or know nothing of the group.
-    fn list_unsupportive(&self, membership: &Membership) -> Vec<SatelliteId> {
-        let mut satellites = membership.list_satellites().to_vec();
-        satellites.retain(|&satellite| {
-            self.find_grant(satellite).is_none_or(|grant| grant.history == History::Unknown)
-        });
+    /// Returns the satellites that have not granted, or whose grant suggests a bad disk: they know
+    /// nothing of the group, or have a tombstone from a term before the one that made them voters.
+    fn list_unsupportive(&self, log: &Log) -> Vec<SatelliteId> {
+        let suggests_bad_disk = |grant: &VoteResponse| {
+            grant.history == History::Unknown
+                || (grant.replica.is_none() && grant.min_term <= log.get_membership_position().term)
+        };
+        let mut satellites = log.get_membership().list_satellites().to_vec();
+        satellites.retain(|&satellite| self.find_grant(satellite).is_none_or(suggests_bad_disk));
         satellites
     }
 
     /// Returns the satellites that have not responded or, if all have, those that prevent recovery.
-    pub(super) fn list_awaited(&self, membership: &Membership) -> Vec<SatelliteId> {
-        let mut silent = membership.list_satellites().to_vec();
+    pub(super) fn list_awaited(&self, log: &Log) -> Vec<SatelliteId> {
+        let mut silent = log.get_membership().list_satellites().to_vec();
         silent.retain(|&satellite| self.find_response(satellite).is_none());
-        if silent.is_empty() { self.list_unsupportive(membership) } else { silent }
+        if silent.is_empty() { self.list_unsupportive(log) } else { silent }
     }
 }

@@ -21,7 +21,7 @@ use super::ballot::{Ballot, Victory};
 use super::{Replica, RoleState};
 use crate::context::Context;
 use crate::log::{Payload, Position, Term};
-use crate::membership::Membership;
+use crate::membership::{Membership, ReplicaId};
 use crate::message::{GroupMessage, VoteKind, VoteRequest, VoteResponse};
 use crate::tombstones::History;
 
@@ -37,6 +37,8 @@ pub(super) struct Election {
     attempt_count: u32,
     /// Whether enough pre-votes start a vote. It is false while another candidate has priority.
     is_campaigning: bool,
+    /// Whether this replica has deferred to another candidate since it last requested votes.
+    has_yielded: bool,
     pre_votes: Ballot,
     /// The votes for this replica in the current term, if it is a candidate in that term.
     votes: Option<Ballot>,
@@ -53,11 +55,18 @@ impl Election {
             next_attempt_at: first_attempt_at,
             attempt_count: 0,
             is_campaigning: false,
+            has_yielded: false,
             pre_votes: Ballot::default(),
             votes: None,
             newest_history: History::Unknown,
             force_at: None,
         })
+    }
+
+    /// Waits long enough for a vote in progress to finish over the longest route.
+    fn pause_campaign<M: StateMachine>(&mut self, context: &mut Context<M>) {
+        self.is_campaigning = false;
+        self.next_attempt_at = context.draw_deadline(context.config.election_timeout / 2);
     }
 }
 
@@ -95,7 +104,7 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn list_awaited_satellites(&self) -> Vec<SatelliteId> {
         match &self.role {
             RoleState::Leaderless(election) if election.attempt_count > 0 => {
-                election.pre_votes.list_awaited(self.log.get_membership())
+                election.pre_votes.list_awaited(&self.log)
             }
             _ => Vec::new(),
         }
@@ -146,6 +155,7 @@ impl<M: StateMachine> Replica<M> {
     fn send_vote_requests(&self, context: &mut Context<M>, kind: VoteKind, to: &[SatelliteId]) {
         let request = VoteRequest {
             kind,
+            candidate: self.member.replica,
             last: self.log.get_last(),
             is_voter: self.is_voter(),
             resigned_term: self.resigned_term,
@@ -169,7 +179,8 @@ impl<M: StateMachine> Replica<M> {
                 VoteKind::Vote(term) => self.decide_vote(context, term, &request),
             };
         let response = self.build_vote_response(request.kind, is_granted);
-        self.send_after_sync(context, from, GroupMessage::VoteResponse(response));
+        let message = GroupMessage::VoteResponse { candidate: request.candidate, response };
+        self.send_after_sync(context, from, message);
     }
 
     fn decide_pre_vote(
@@ -184,14 +195,14 @@ impl<M: StateMachine> Replica<M> {
         if !is_granted && election.is_campaigning {
             // The requester is free to vote now, even if it was not when this replica asked.
             self.send_vote_requests(context, VoteKind::PreVote, &[from]);
-        } else if election.attempt_count <= 1
+        } else if is_granted
+            && !election.has_yielded
             && (request.is_voter, request.last, from) > own_priority
         {
-            // Followers lose their leader at the same moment. One of them yields, but only in the
-            // first attempt, in case the other cannot win.
-            election.is_campaigning = false;
-            election.next_attempt_at = context.draw_deadline(2 * RETRY_DELAY);
-            election.attempt_count = 2;
+            // Followers lose their leader at the same moment. One of them yields, but only once,
+            // in case the other cannot win.
+            election.pause_campaign(context);
+            election.has_yielded = true;
         }
         is_granted
     }
@@ -202,9 +213,8 @@ impl<M: StateMachine> Replica<M> {
         }
         self.raise_term(context, term);
         if let RoleState::Leaderless(election) = &mut self.role {
-            election.is_campaigning = false;
+            election.pause_campaign(context);
             election.votes = None;
-            election.next_attempt_at = context.draw_deadline(context.config.election_timeout / 2);
         }
         true
     }
@@ -213,9 +223,10 @@ impl<M: StateMachine> Replica<M> {
         &mut self,
         context: &mut Context<M>,
         from: SatelliteId,
+        candidate: ReplicaId,
         response: VoteResponse,
     ) {
-        if !matches!(self.role, RoleState::Leaderless(_)) {
+        if candidate != self.member.replica || !matches!(self.role, RoleState::Leaderless(_)) {
             return;
         }
         if self.is_on_voter_satellite() {
@@ -231,11 +242,10 @@ impl<M: StateMachine> Replica<M> {
             election.force_at = None;
         }
 
-        let membership = self.log.get_membership();
         if !matches!(response.kind, VoteKind::Vote(_)) {
             let may_proceed = election.is_campaigning && response.is_granted;
             election.pre_votes.record(from, response);
-            if may_proceed && election.pre_votes.count(membership, self.member).is_some() {
+            if may_proceed && election.pre_votes.count(&self.log, self.member).is_some() {
                 let min_term = election.pre_votes.get_min_term();
                 self.request_votes(context, min_term);
             }
@@ -244,7 +254,7 @@ impl<M: StateMachine> Replica<M> {
             && let Some(votes) = &mut election.votes
         {
             votes.record(from, response);
-            let payload = match votes.count(membership, self.member) {
+            let payload = match votes.count(&self.log, self.member) {
                 None => return,
                 Some(Victory::Quorum) => Payload::Empty,
                 Some(Victory::Recovery(membership)) => Payload::Membership(membership),
@@ -264,7 +274,8 @@ impl<M: StateMachine> Replica<M> {
             ballot
         });
         if let RoleState::Leaderless(election) = &mut self.role {
-            election.is_campaigning = false;
+            election.pause_campaign(context);
+            election.has_yielded = false;
             election.pre_votes = pre_votes;
             election.votes = Some(votes);
         }
@@ -309,5 +320,6 @@ impl<M: StateMachine> Replica<M> {
         self.commit_through(context, index);
         self.stored_on.clear();
         self.become_leader(context, None);
+        self.announce_if_readable(context);
     }
 }

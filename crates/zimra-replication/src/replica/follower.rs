@@ -86,6 +86,10 @@ impl<M: StateMachine> Replica<M> {
     ) {
         let index = commit.position.index.min(matched_index);
         if index >= self.commit.index {
+            // A leader that read its commit index from disk cannot supply a receipt.
+            if commit.stored_on.is_empty() {
+                self.abandon_proposals(context, 0);
+            }
             self.stored_on = commit.stored_on;
             self.commit_through(context, index);
         }

@@ -42,7 +42,10 @@ impl<M: StateMachine> Replica<M> {
         }
         let current = self.log.get_membership();
         let next = if current.is_joint() {
-            Membership::from_voters(current.voters.clone())
+            // A leader elected from among the outgoing voters reverts the change, to remain a voter.
+            let is_staying = current.voters.contains(&self.member);
+            let voters = if is_staying { &current.voters } else { &current.outgoing };
+            Membership::from_voters(voters.clone())
         } else if let Some(successor) = self.select_successor(context, leader) {
             return Some(successor);
         } else if let Some(voters) = self.select_voters(context, leader) {
@@ -68,15 +71,15 @@ impl<M: StateMachine> Replica<M> {
     fn select_successor(&self, context: &Context<M>, leader: &Leader) -> Option<Member> {
         let find_eligible = |satellite| {
             let member = self.find_caught_up(context, leader, satellite)?;
-            self.log.get_membership().contains(member).then_some(member)
+            let is_voter = self.log.get_membership().contains(member);
+            (is_voter && !context.peers.is_suspected(satellite)).then_some(member)
         };
         match (&leader.placement, self.fixed_satellites) {
             (Some(placement), _) => find_eligible(placement.leader),
             // A fixed group cannot leave a draining satellite, but its lease can.
-            (None, Some(satellites)) if !context.is_accepting_replicas => satellites
-                .into_iter()
-                .filter(|&satellite| !context.peers.is_suspected(satellite))
-                .find_map(find_eligible),
+            (None, Some(satellites)) if !context.is_accepting_replicas => {
+                satellites.into_iter().find_map(find_eligible)
+            }
             (None, _) => None,
         }
     }

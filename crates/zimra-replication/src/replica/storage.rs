@@ -45,7 +45,7 @@ impl Storage {
 }
 
 impl<M: StateMachine> Replica<M> {
-    pub(crate) fn write_record(&mut self, context: &mut Context<M>, record: &Record) {
+    pub(super) fn write_record(&mut self, context: &mut Context<M>, record: &Record) {
         let size_bytes = context.disk.append(context.now, self.group, record);
         self.storage.last_batch_number = context.disk.get_newest_number();
         match record {

@@ -1,0 +1,125 @@
+//! Failures of the holder, and read leases.
+
+use super::harness::{Cluster, from_ms};
+use crate::{Config, Role};
+
+fn has_failed_over(cluster: &Cluster) -> bool {
+    cluster.is_readable(1) || cluster.is_readable(2)
+}
+
+#[test]
+fn r10_idle_holder_that_is_cut_off_is_replaced_after_the_election_timeout() {
+    for seed in 0..50 {
+        let mut cluster = Cluster::start_with(3, Config::default(), seed);
+        cluster.run_for(from_ms(2 * seed));
+        cluster.isolate(0);
+        cluster.wait_until(from_ms(750), has_failed_over);
+        cluster.wait_until(from_ms(750), |cluster| cluster.get_role(0) != Some(Role::Holder));
+    }
+}
+
+#[test]
+fn r10_idle_holder_with_a_stalled_disk_is_replaced() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].disk.latency = from_ms(60_000);
+    cluster.wait_until(from_ms(2300), has_failed_over);
+    cluster.run_for(from_ms(5000));
+    assert!(has_failed_over(&cluster));
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn holder_that_sends_but_does_not_receive_resigns() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.extend([(1, 0), (2, 0)]);
+    cluster.wait_until(from_ms(1200), has_failed_over);
+}
+
+#[test]
+fn follower_with_the_longer_log_wins_without_a_retry() {
+    for lagging in [1, 2] {
+        let mut cluster = Cluster::start();
+        cluster.cut_links.insert((0, lagging));
+        cluster.write(0, 0);
+        cluster.crash(0);
+        cluster.wait_until(from_ms(750), |cluster| cluster.is_readable(3 - lagging));
+    }
+}
+
+#[test]
+fn distant_voters_keep_the_lease_and_fail_over() {
+    let mut cluster = Cluster::start();
+    cluster.latency = from_ms(150);
+    assert!(!cluster.run_until(from_ms(10_000), |cluster| !cluster.is_readable(0)));
+    cluster.crash(0);
+    cluster.wait_until(from_ms(2500), has_failed_over);
+}
+
+#[test]
+fn pause_of_all_nodes_causes_no_election() {
+    for offset_ms in 0..100 {
+        let mut cluster = Cluster::start_with(3, Config::default(), 1);
+        cluster.run_for(from_ms(offset_ms));
+        for (node, pause_ms) in cluster.nodes.iter_mut().zip([3100, 3000, 3020]) {
+            node.paused_until = cluster.now + from_ms(pause_ms);
+        }
+        cluster.run_for(from_ms(4000));
+        assert!(cluster.is_readable(0));
+        assert_eq!(
+            cluster.statistics.election_count + cluster.statistics.suspicion_change_count,
+            0
+        );
+    }
+}
+
+#[test]
+fn follower_that_returns_from_a_cutoff_causes_no_election() {
+    let mut cluster = Cluster::start();
+    cluster.isolate(2);
+    cluster.run_for(from_ms(5000));
+    cluster.heal();
+    cluster.run_for(from_ms(300));
+    cluster.isolate(1);
+    assert!(!cluster.run_until(from_ms(3000), |cluster| !cluster.is_readable(0)));
+}
+
+#[test]
+fn r3_restarted_follower_does_not_vote_against_its_old_promise() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.extend([(0, 2), (2, 0)]);
+    cluster.run_for(from_ms(2000));
+    cluster.isolate(0);
+    cluster.restart(1);
+    assert!(cluster.is_readable(0));
+    assert!(!cluster.run_until(from_ms(5000), has_failed_over));
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn r4_paused_holder_loses_its_read_lease_a_margin_before_the_election() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].paused_until = cluster.now + from_ms(3000);
+    while cluster.is_readable(0) {
+        cluster.run_for(from_ms(1));
+    }
+    let expired_at = cluster.now;
+    cluster.wait_until(from_ms(1000), |cluster| cluster.statistics.election_count == 1);
+    assert!(cluster.now - expired_at >= cluster.config.lease_margin);
+    assert_eq!(cluster.get_role(0), Some(Role::Holder));
+    cluster.propose_everywhere(0);
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn r21_healed_link_does_not_revive_a_deposed_lease() {
+    let mut cluster = Cluster::start();
+    cluster.isolate(0);
+    cluster.wait_until(from_ms(750), has_failed_over);
+    let holder = cluster.find_readable().unwrap();
+    cluster.write(holder, 0);
+    // Only heartbeats pass, so node 0 cannot learn of the new term.
+    cluster.intercept = |frame| frame.to == 0 && frame.contains(|_| true);
+    cluster.cut_links.retain(|&(from, to)| from == holder || to == holder);
+    assert!(!cluster.run_until(from_ms(3000), |cluster| cluster.is_readable(0)));
+    assert_eq!(cluster.get_role(0), Some(Role::Holder));
+}

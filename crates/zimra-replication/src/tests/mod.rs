@@ -1,0 +1,11 @@
+//! Tests of whole engines on a simulated clock, network and disk. They are inside the crate so that
+//! they can aim faults at particular messages.
+
+mod checkpoints;
+mod failover;
+mod handoff;
+mod harness;
+mod model;
+mod random;
+mod restart;
+mod steady_state;

@@ -1,0 +1,238 @@
+//! Restarts on good, old and empty disks; recovery elections; the operator's override.
+
+use zimra_protocol::{LogOperation, SatelliteId};
+
+use super::harness::{Checker, Cluster, GROUP, build_placement, from_ms};
+use crate::message::GroupMessage;
+use crate::{Config, Role};
+
+fn has_holder(cluster: &Cluster) -> bool {
+    (0..cluster.nodes.len()).any(|node| cluster.get_role(node) == Some(Role::Holder))
+}
+
+/// Returns a cluster in which only nodes 0 and 1 have the second command, and the length of node
+/// 1's disk before that command.
+fn start_with_lagging_replica() -> (Cluster, usize) {
+    let mut cluster = Cluster::start();
+    let operation_count = cluster.count_operations(1);
+    cluster.isolate(2);
+    cluster.write(0, 0);
+    cluster.cut_links.clear();
+    (cluster, operation_count)
+}
+
+#[test]
+fn restarted_follower_rejoins_from_its_disk_without_a_checkpoint() {
+    let mut cluster = Cluster::start();
+    cluster.crash(2);
+    cluster.run_under_load(from_ms(2000), from_ms(100), 0);
+    cluster.heal_and_check().unwrap();
+    assert_eq!((cluster.statistics.installation_count, cluster.statistics.election_count), (0, 0));
+}
+
+#[test]
+fn r9_replica_without_its_tail_cannot_elect_a_lagging_replica() {
+    let (mut cluster, operation_count) = start_with_lagging_replica();
+    cluster.crash(0);
+    cluster.restart_with_old_disk(1, operation_count);
+    assert!(!cluster.run_until(from_ms(30_000), has_holder));
+    assert_eq!(cluster.get_status(1).unwrap().waiting_for, [SatelliteId(0)]);
+    cluster.heal_and_check().unwrap();
+    assert_eq!(cluster.count_commands(2), Some(3));
+}
+
+#[test]
+fn r9_recovery_tolerates_damage_to_any_record_of_one_disk() {
+    for index in 0..start_with_lagging_replica().0.count_operations(0) {
+        let (mut cluster, _) = start_with_lagging_replica();
+        if let LogOperation::Append(record) = &mut cluster.nodes[0].disk.operations[index] {
+            record.payload.truncate(1);
+        }
+        cluster.restart_all();
+        cluster.wait_for_convergence();
+        assert_eq!(cluster.count_commands(0), Some(3));
+    }
+}
+
+#[test]
+fn two_empty_disks_block_recovery() {
+    let (mut cluster, _) = start_with_lagging_replica();
+    cluster.restart_with_old_disk(0, 0);
+    cluster.restart_with_old_disk(1, 0);
+    assert!(!cluster.run_until(from_ms(30_000), has_holder));
+    assert_eq!(cluster.get_status(2).unwrap().waiting_for, [0, 1].map(SatelliteId));
+}
+
+#[test]
+fn old_disk_and_lagging_replica_do_not_recover_a_superseded_membership() {
+    let mut cluster = Cluster::start();
+    let operation_count = cluster.count_operations(0);
+    cluster.crash(1);
+    cluster.set_placement(build_placement(0, [0, 1, 3], &[]));
+    cluster.run_for(from_ms(500));
+    cluster.write(0, 0);
+    cluster.crash(3);
+    cluster.restart_with_old_disk(0, operation_count);
+    cluster.restart(1);
+    cluster.restart(2);
+    assert!(!cluster.run_until(from_ms(30_000), has_holder), "node 2's tombstone refuses");
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn tombstones_from_an_earlier_orbit_do_not_support_a_recovery() {
+    let mut cluster = Cluster::start();
+    let mut operation_counts = Vec::new();
+    for voters in [[3, 4, 5], [0, 1, 2], [3, 4, 5]] {
+        cluster.set_placement(build_placement(voters[0], voters, &[]));
+        cluster.wait_for_convergence();
+        operation_counts.push([0, 1, 2].map(|node| cluster.count_operations(node)));
+    }
+    cluster.restart_with_old_disk(0, operation_counts[0][0]);
+    cluster.restart_with_old_disk(1, operation_counts[0][1]);
+    cluster.restart_with_old_disk(2, operation_counts[1][2]);
+    cluster.run_for(from_ms(30_000));
+    assert_eq!(cluster.statistics.election_count, 0);
+    assert_eq!(cluster.get_status(2).unwrap().waiting_for, [0, 1].map(SatelliteId));
+}
+
+#[test]
+fn votes_for_an_earlier_incarnation_do_not_elect_an_empty_disk() {
+    let mut cluster = Cluster::start_fixed(Config::default(), 1);
+    cluster.restart_all();
+    cluster.intercept =
+        |frame| frame.contains(|it| matches!(it, GroupMessage::VoteResponse { .. }));
+    cluster.run_for(from_ms(4));
+    let mut responses = cluster.intercepted.clone();
+    cluster.deliver_intercepted();
+    cluster.run_for(from_ms(10));
+    responses.append(&mut cluster.intercepted);
+
+    cluster.restart_with_old_disk(2, 0);
+    cluster.intercepted = responses;
+    cluster.deliver_intercepted();
+    assert!(!cluster.run_until(from_ms(1), has_holder));
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn creator_rolled_back_to_its_first_record_does_not_recover_alone() {
+    let mut cluster = Cluster::new(3, Config::default(), 1);
+    cluster.create_group();
+    cluster.run_for(from_ms(1));
+    let operation_count = cluster.count_operations(0);
+    cluster.wait_for_convergence();
+    cluster.isolate(0);
+    cluster.restart_with_old_disk(0, operation_count);
+    assert_eq!(cluster.get_role(0), None);
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn removed_voter_with_the_longest_log_does_not_block_recovery() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 3], &[]));
+    let has_final_membership = |cluster: &Cluster, node| {
+        cluster.get_status(node).unwrap().voters == [0, 1, 3].map(SatelliteId)
+    };
+    cluster.wait_until(from_ms(100), |cluster| has_final_membership(cluster, 0));
+    for node in [0, 1, 3] {
+        cluster.nodes[node].disk.latency = from_ms(100);
+    }
+    cluster.run_for(from_ms(10));
+    cluster.restart_all();
+    assert!(has_final_membership(&cluster, 2) && !has_final_membership(&cluster, 0));
+    cluster.wait_until(from_ms(1000), has_holder);
+}
+
+#[test]
+fn r28_creator_dies_at_each_step() {
+    for step_count in 0..60 {
+        let mut cluster = Cluster::new(3, Config::default(), 1);
+        cluster.create_group();
+        cluster.propose(0, 0).unwrap();
+        for _ in 0..step_count {
+            cluster.step(cluster.now + from_ms(1000));
+        }
+        let is_acknowledged = cluster.statistics.applied_count == 1;
+        cluster.restart(0);
+        cluster.run_for(from_ms(15_000));
+        if is_acknowledged || (0..3).any(|node| cluster.get_role(node).is_some()) {
+            cluster.wait_for_convergence();
+        }
+    }
+}
+
+#[test]
+fn r28_cluster_stops_at_each_step_of_a_handoff_and_restarts_half_an_orbit_later() {
+    for step_count in 0..90 {
+        let mut cluster = Cluster::start();
+        cluster.set_placement(build_placement(1, [1, 2, 3], &[]));
+        cluster.propose(0, 0).unwrap();
+        for _ in 0..step_count {
+            cluster.step(cluster.now + from_ms(1000));
+        }
+        cluster.latency = from_ms(150);
+        cluster.restart_all();
+        cluster.set_placement(build_placement(4, [4, 5, 6], &[]));
+        cluster.wait_for_convergence();
+    }
+}
+
+#[test]
+fn fixed_group_survives_an_empty_disk_on_each_satellite_in_turn() {
+    let mut cluster = Cluster::start_fixed(Config::default(), 1);
+    for node in 0..3 {
+        cluster.restart_with_old_disk(node, 0);
+        cluster.wait_for_convergence();
+        cluster.nodes[node].disk.operations.clear();
+        cluster.restart_all();
+        cluster.wait_for_convergence();
+    }
+    assert_eq!(cluster.count_commands(0), Some(7));
+}
+
+#[test]
+fn forced_recovery_takes_the_newest_reachable_log() {
+    let (mut cluster, _) = start_with_lagging_replica();
+    cluster.crash(0);
+    cluster.restart(1);
+    cluster.set_placement(build_placement(2, [1, 2, 3], &[]));
+    assert!(!cluster.run_until(from_ms(5000), has_holder));
+    cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
+    cluster.wait_for_convergence();
+    assert_eq!((cluster.count_commands(2), cluster.statistics.election_count), (Some(3), 1));
+}
+
+#[test]
+fn forced_recovery_overwrites_a_replica_that_returns_with_lost_writes() {
+    let (mut cluster, _) = start_with_lagging_replica();
+    cluster.isolate(2);
+    cluster.write(0, 0);
+    cluster.crash(0);
+    cluster.crash(1);
+    cluster.cut_links.clear();
+    cluster.run_for(from_ms(2000));
+    // The operator accepts the loss of what the checker has seen.
+    cluster.checker = Checker::default();
+    cluster.set_placement(build_placement(2, [2, 3, 0], &[]));
+    cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
+    cluster.run_for(from_ms(2000));
+    cluster.write(2, 0);
+
+    cluster.panics_on_violation = false;
+    cluster.heal();
+    cluster.wait_for_convergence();
+    let get_commands = |node| &cluster.get_engine(node).get_state(GROUP).unwrap().commands;
+    assert_eq!(get_commands(0), get_commands(2));
+}
+
+#[test]
+fn forced_recovery_yields_to_a_reachable_holder() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.insert((0, 2));
+    cluster.run_for(from_ms(1000));
+    cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
+    cluster.run_for(from_ms(5000));
+    assert_eq!(cluster.statistics.election_count, 0);
+}

@@ -1,0 +1,126 @@
+//! Creation, writes, idleness, suspicion and invalid input.
+
+use bytes::Bytes;
+use rand::Rng;
+use zimra_protocol::SatelliteId;
+
+use super::harness::{Cluster, GROUP, build_placement, from_ms};
+use crate::{Config, ProposeError, Role};
+
+#[test]
+fn single_voter_commits_no_command() {
+    let mut cluster = Cluster::new(3, Config::default(), 1);
+    cluster.heal();
+    cluster.call_engine(0, |engine, now| engine.create_group(now, GROUP));
+    cluster.propose(0, 0).unwrap();
+    cluster.run_for(from_ms(1000));
+    assert_eq!(cluster.count_commands(0), Some(0));
+
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[]));
+    cluster.wait_until(from_ms(100), |cluster| cluster.statistics.applied_count == 1);
+}
+
+#[test]
+fn write_takes_one_round_trip_and_one_sync() {
+    let mut cluster = Cluster::start();
+    let started_at = cluster.now;
+    cluster.write(0, 0);
+    assert_eq!(cluster.now - started_at, 2 * cluster.latency + cluster.nodes[1].disk.latency);
+    assert_eq!(cluster.propose(1, 0), Err(ProposeError::NotHolder));
+}
+
+#[test]
+fn idle_group_needs_only_heartbeats() {
+    let mut cluster = Cluster::start();
+    cluster.write(0, 0);
+    cluster.intercept = |frame| frame.contains(|_| true);
+    cluster.run_for(from_ms(30_000));
+    assert!(cluster.intercepted.is_empty());
+    assert!(cluster.is_converged(), "heartbeats announce the commit index");
+}
+
+#[test]
+fn engine_without_groups_has_no_timers() {
+    let mut cluster = Cluster::start();
+    assert_eq!(cluster.get_engine(3).poll_timeout(), None);
+    cluster.set_placement(build_placement(1, [1, 2, 3], &[]));
+    cluster.run_for(from_ms(10_000));
+    assert_eq!(cluster.get_engine(0).poll_timeout(), None);
+    assert_eq!(cluster.get_engine(0).get_lease(GROUP).unwrap().holder, Some(SatelliteId(1)));
+    assert_eq!(cluster.nodes[0].disk.read_records().len(), 1, "only the tombstone remains");
+}
+
+#[test]
+fn uncommitted_bytes_are_bounded_and_proposals_time_out() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[1].disk.latency = from_ms(60_000);
+    cluster.nodes[2].disk.latency = from_ms(60_000);
+    for _ in 0..4 {
+        cluster.propose(0, 1 << 20).unwrap();
+    }
+    assert_eq!(cluster.propose(0, 0), Err(ProposeError::Overloaded));
+    cluster.run_for(cluster.config.proposal_timeout);
+    assert_eq!(cluster.statistics.abandoned_count, 4);
+    cluster.heal();
+    cluster.wait_until(from_ms(100), |cluster| cluster.count_commands(0) == Some(5));
+    cluster.write(0, 0);
+}
+
+#[test]
+fn suspicion_outlasts_the_placement_and_clears_on_return() {
+    let is_suspected = |it: &Cluster| it.get_engine(0).is_suspected(it.now, SatelliteId(2));
+    let mut cluster = Cluster::start();
+    cluster.crash(2);
+    cluster.wait_until(from_ms(900), is_suspected);
+    cluster.set_placement(build_placement(0, [0, 1, 3], &[]));
+    cluster.wait_for_convergence();
+    cluster.run_for(from_ms(240_000));
+    assert_eq!(cluster.statistics.suspicion_change_count, 1);
+
+    cluster.restart(2);
+    cluster.wait_until(from_ms(200), |cluster| !is_suspected(cluster));
+    assert_eq!(cluster.statistics.suspicion_change_count, 2);
+}
+
+#[test]
+fn draining_satellite_is_suspected_and_transfers_its_fixed_group() {
+    let mut cluster = Cluster::start_fixed(Config::default(), 1);
+    let draining = cluster.find_readable().unwrap();
+    cluster.call_engine(draining, |engine, _| engine.set_accepting_replicas(false));
+    cluster.run_for(from_ms(200));
+    let holder = cluster.find_readable().unwrap();
+    assert_eq!(cluster.get_role(draining), Some(Role::Follower));
+    assert!(cluster.get_engine(holder).is_suspected(cluster.now, SatelliteId(draining as u16)));
+    assert_eq!(cluster.statistics.election_count, 0);
+}
+
+#[test]
+fn mutated_frames_cause_no_panic() {
+    let mut rejected_count = 0;
+    for seed in 0..300 {
+        let mut cluster = Cluster::start_with(4, Config::default(), seed);
+        cluster.set_placement(build_placement(1, [1, 2, 3], &[]));
+        cluster.propose(0, 0).unwrap();
+        if seed % 3 == 0 {
+            cluster.restart_all();
+        }
+        cluster.run_for(from_ms(seed % 25));
+        let Some(frame) = cluster.pop_frame() else { continue };
+        let mut engine = cluster.nodes[frame.to].engine.take().unwrap();
+        for _ in 0..200 {
+            let mut bytes = frame.bytes.to_vec();
+            let index = cluster.random.random_range(0..bytes.len());
+            match cluster.random.random_range(0..3) {
+                0 => bytes[index] = cluster.random.random_range(0..8),
+                1 => bytes[index] = cluster.random.random(),
+                _ => drop(bytes.splice(index..=index, zimra_protocol::codec::encode(&u64::MAX))),
+            }
+            let from = SatelliteId(frame.from as u16);
+            let result = engine.handle_message(cluster.now, from, Bytes::from(bytes));
+            rejected_count += usize::from(result.is_err());
+            cluster.now = cluster.now + from_ms(10);
+            engine.advance(cluster.now);
+        }
+    }
+    assert!(rejected_count > 0);
+}
