@@ -21,8 +21,11 @@ mod outbox;
 mod publishing;
 mod records;
 mod service;
+#[cfg(test)]
+mod testing;
 mod validation;
 
+pub use archive::MemoryStore;
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput};
 pub use service::{Service, SharedState};

@@ -2,14 +2,16 @@
 //!
 //! These functions run on the holder of the stream's home cell.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{CellId, Error};
-use zimra_social::streams::{Append, AppendOutcome, Record, StreamKey};
-use zimra_social::{Command, Outcome, TypedRequest};
+use zimra_protocol::{CellId, Error, ErrorCode};
+use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, RecordRange, StreamKey};
+use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use crate::Service;
+use crate::archive::{self, ArchiveRead};
 
 /// The result of a write, or of the first write with the same idempotency key.
 #[derive(Clone, Debug)]
@@ -19,6 +21,12 @@ pub(crate) struct StoredRecord {
     pub(crate) record: Record,
     /// `None` outside emulated clusters, and for a retry of an archived record.
     pub(crate) receipt: Option<Receipt>,
+}
+
+enum KeyLookup {
+    Found(StoredRecord),
+    /// No record up to this sequence number has the key.
+    AbsentThrough(u64),
 }
 
 impl Service {
@@ -33,16 +41,51 @@ impl Service {
     where
         C: TypedRequest<Command, Outcome, Output = AppendOutcome>,
     {
-        let command = build_command(Append { stream, record: record.clone(), checked_sequence: 0 });
-        match self.propose_with_receipt(stream.get_home_cell(), command).await? {
-            (AppendOutcome::Appended(sequence), receipt) => {
-                Ok(StoredRecord { sequence, record, receipt })
+        let mut checked_sequence = 0;
+        loop {
+            let command =
+                build_command(Append { stream, record: record.clone(), checked_sequence });
+            let (outcome, receipt) =
+                self.propose_with_receipt(stream.get_home_cell(), command).await?;
+            match outcome {
+                AppendOutcome::Appended(sequence) => {
+                    return Ok(StoredRecord { sequence, record, receipt });
+                }
+                AppendOutcome::Duplicate(sequence, record) => {
+                    return Ok(StoredRecord { sequence, record, receipt });
+                }
+                // Boxing the rare path keeps the future of every send small.
+                AppendOutcome::NeedsArchiveCheck => {
+                    match Box::pin(self.look_up_key(stream, &record)).await? {
+                        KeyLookup::Found(original) => return Ok(original),
+                        KeyLookup::AbsentThrough(sequence) => checked_sequence = sequence,
+                    }
+                }
             }
-            (AppendOutcome::Duplicate(sequence, record), receipt) => {
-                Ok(StoredRecord { sequence, record, receipt })
-            }
-            (AppendOutcome::NeedsArchiveCheck, _) => todo!(),
         }
+    }
+
+    /// Searches the whole stream for the sender and key of `retry`. Including the tail means that
+    /// trimming during the lookup does not invalidate it, so a hot stream cannot starve an append.
+    async fn look_up_key(&self, stream: StreamKey, retry: &Record) -> Result<KeyLookup, Error> {
+        let (last_sequence, tail_match, lookup) = {
+            let state = self.host.read_cell(stream.get_home_cell())?;
+            let lookup = archive::find_key(self, &state, stream.to_id(), retry);
+            (
+                state.streams.get_last_sequence(stream),
+                state.streams.find_tail_key(stream, retry),
+                lookup,
+            )
+        };
+        let candidate = if tail_match.is_some() { tail_match } else { lookup.await? };
+        if let Some(sequence) = candidate
+            && let Some(record) = self.read_record(stream, sequence).await?
+            && record.has_same_key(retry)
+        {
+            record.check_retry(retry)?;
+            return Ok(KeyLookup::Found(StoredRecord { sequence, record, receipt: None }));
+        }
+        Ok(KeyLookup::AbsentThrough(last_sequence))
     }
 
     /// Returns one record, or `None` if the stream has no such sequence number.
@@ -71,16 +114,65 @@ impl Service {
         cell: CellId,
         ranges: &[(StreamKey, RangeInclusive<u64>)],
     ) -> Result<Vec<Vec<(u64, Record)>>, Error> {
-        let state = self.host.read_cell(cell)?;
-        Ok(ranges
-            .iter()
-            .map(|(stream, sequences)| {
-                state
-                    .streams
-                    .list_tail_records(*stream, sequences.clone())
-                    .map(|(sequence, record)| (sequence, record.clone()))
-                    .collect()
-            })
-            .collect())
+        loop {
+            let (read, parts) = plan_read(&*self.host.read_cell(cell)?, ranges);
+            if read.is_empty() {
+                return Ok(parts.into_iter().map(|part| part.tail_records).collect());
+            }
+            let archived_records = Box::pin(read.fetch_records(self)).await?;
+            let state = self.host.read_cell(cell)?;
+            if !read.may_miss_erasures(&state) {
+                return parts
+                    .into_iter()
+                    .map(|part| part.join_records(&state, &archived_records))
+                    .collect();
+            }
+        }
+    }
+}
+
+/// One requested range, divided at the archive boundary of the moment at which the read began.
+struct DividedRange {
+    stream: StreamKey,
+    archived: RecordRange,
+    tail_records: Vec<(u64, Record)>,
+}
+
+fn plan_read(
+    state: &CellState,
+    ranges: &[(StreamKey, RangeInclusive<u64>)],
+) -> (ArchiveRead, Vec<DividedRange>) {
+    let mut read = ArchiveRead::default();
+    let parts = ranges.iter().cloned().map(|(stream, sequences)| {
+        let archived = RecordRange {
+            stream: stream.to_id(),
+            first: 1.max(*sequences.start()),
+            last: state.streams.get_archived_sequence(stream).min(*sequences.end()),
+        };
+        read.add_range(state, archived);
+        let tail_records = state.streams.list_tail_records(stream, sequences);
+        let tail_records = tail_records.map(|(sequence, record)| (sequence, record.clone()));
+        DividedRange { stream, archived, tail_records: tail_records.collect() }
+    });
+    let parts = parts.collect();
+    (read, parts)
+}
+
+impl DividedRange {
+    fn join_records(
+        self,
+        state: &CellState,
+        archived_records: &BTreeMap<RecordId, Record>,
+    ) -> Result<Vec<(u64, Record)>, Error> {
+        let archived_records = self.archived.list_ids().map(|id @ (_, sequence)| {
+            let mut record = archived_records.get(&id).cloned().ok_or_else(|| {
+                Error::new(ErrorCode::Internal, format!("the archive omitted record {sequence}"))
+            })?;
+            if state.streams.is_erasure_pending(self.stream, sequence) {
+                record.erase_payload();
+            }
+            Ok((sequence, record))
+        });
+        archived_records.chain(self.tail_records.into_iter().map(Ok)).collect()
     }
 }

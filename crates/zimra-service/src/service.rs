@@ -99,6 +99,7 @@ impl Service {
         cell: CellId,
         command: C,
     ) -> impl Future<Output = Result<(C::Output, Option<Receipt>), Error>> + use<C> {
+        outbox::handle_proposal(self, cell);
         let is_emulated = self.cluster.get_emulation().is_some();
         self.host.propose(cell, &command.into()).map(move |result| match result? {
             (Outcome::Refused(error), _) => Err(error),

@@ -1,44 +1,53 @@
-//! Placeholder, to be replaced by the module's owner.
-#![allow(unused)]
+//! The archive: old records, on three fixed satellites for each partition of a cell.
+//!
+//! On the cell's holder, the `archiver` writes batches and the `reader` fetches records. On an
+//! archive satellite, the [`Holder`] stores them, and `repair` copies missing batches from its peers.
+//!
+//! A holder applies a batch only on top of the batch's base version, so a holder at version N has
+//! every batch up to N. The cell trims a batch only after two holders have synced it, and sends the
+//! trimmed version with every read. A holder with a lower version, whether it missed a batch, was
+//! rolled back or was wiped, refuses to answer and repairs itself.
 
-use serde::{Deserialize, Serialize};
-use zimra_protocol::api::*;
-use zimra_protocol::*;
-use zimra_social::{CellState, define_requests};
+mod archiver;
+mod calls;
+mod holder;
+mod layout;
+mod memory_store;
+mod placement;
+mod reader;
+mod repair;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+pub(crate) use archiver::{handle_lease_acquired, handle_lease_released};
+pub(crate) use calls::handle_worker_call;
+pub use calls::{WorkerCall, WorkerReply};
+pub(crate) use holder::Holder;
+pub use memory_store::MemoryStore;
+pub(crate) use reader::{ArchiveRead, find_key};
 
 use crate::Service;
+use archiver::Archiver;
+use placement::PartitionId;
 
 #[derive(Default)]
-pub(crate) struct WorkerState {}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Example;
-
-define_requests! {
-    Archive: WorkerCall -> WorkerReply {
-        Example -> u64,
-    }
+pub(crate) struct WorkerState {
+    archiver: Archiver,
+    repairing_partitions: RefCell<BTreeSet<PartitionId>>,
+    batch_count: Cell<u64>,
+    record_count: Cell<u64>,
+    query_count: Cell<u64>,
+    repaired_batch_count: Cell<u64>,
 }
-
-pub(crate) async fn handle_worker_call(
-    service: &Service,
-    call: &WorkerCall,
-) -> Result<WorkerReply, Error> {
-    todo!()
-}
-
-pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {}
-
-pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {}
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
-    Vec::new()
-}
-
-pub(crate) struct Holder {}
-
-impl Holder {
-    pub(crate) fn new(store: std::sync::Arc<dyn KeyValueStore>) -> Self {
-        Self {}
-    }
+    let state = &service.archive;
+    vec![
+        ("archive_batches_total", state.batch_count.get()),
+        ("archive_records_total", state.record_count.get()),
+        ("archive_queries_total", state.query_count.get()),
+        ("archive_repaired_batches_total", state.repaired_batch_count.get()),
+        ("archive_under_replicated_partitions", archiver::count_under_replicated(service)),
+    ]
 }

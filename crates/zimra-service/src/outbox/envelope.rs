@@ -10,6 +10,7 @@ use crate::{Service, messaging, publishing};
 
 /// One notice with its destinations. It crosses once to each satellite that holds any of them.
 /// A module keeps its encoding under about 256 KiB.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
     /// What each destination commits.
     pub(crate) notice: Notice,
@@ -19,8 +20,7 @@ pub(crate) struct Envelope {
 
 /// Bodies that accompany a notice to fill a cache. They are not committed and may be lost.
 ///
-/// They are accepted before the notice is proposed, on the probable holder of the destinations: on
-/// the worker of those cells for the interactive class, and on any one worker for the bulk class.
+/// They are accepted before the notice is proposed, on each worker that probably holds a destination.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Attachment {
     Messaging(messaging::Attachment),

@@ -1,66 +1,89 @@
-//! Placeholder, to be replaced by the module's owner.
-#![allow(unused)]
+//! Delivers the notices of the cells' outboxes. `zimra_social::outbox` has the safety argument.
+//!
+//! On each tick, a worker's `pump` turns the new entries of all its cells into one round of
+//! envelopes, batched by destination. The `receiver` commits them and reports the cells that
+//! failed. Each `source` cell tracks its rounds in memory, and settles them lazily.
 
-use serde::{Deserialize, Serialize};
-use zimra_protocol::api::*;
-use zimra_protocol::*;
-use zimra_social::{CellState, define_requests};
+mod batches;
+mod envelope;
+mod pump;
+mod receiver;
+mod source;
+mod ticker;
+
+use std::time::Duration;
+
+use zimra_protocol::CellId;
+use zimra_social::outbox::DeliveryClass;
+
+pub(crate) use envelope::{Attachment, Envelope};
+pub(crate) use pump::handle_new_entries;
+pub use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
+pub(crate) use receiver::{handle_cell_call, handle_worker_call};
 
 use crate::Service;
+use pump::Pump;
+use receiver::Receiver;
+use source::SettleTrigger;
 
-#[derive(Default)]
-pub(crate) struct WorkerState {}
+pub(crate) struct WorkerState {
+    pumps: [Pump; 2],
+    receiver: Receiver,
+}
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Example;
-
-define_requests! {
-    Outbox: CellCall -> CellReply {
-        Example -> u64,
+impl Default for WorkerState {
+    fn default() -> Self {
+        Self { pumps: DeliveryClass::ALL.map(Pump::new), receiver: Receiver::default() }
     }
 }
 
-pub(crate) async fn handle_cell_call(
-    service: &Service,
-    cell: CellId,
-    call: &CellCall,
-) -> Result<CellReply, Error> {
-    todo!()
-}
-
-define_requests! {
-    Outbox: WorkerCall -> WorkerReply {
-        Example -> u64,
+impl WorkerState {
+    fn get_pump(&self, class: DeliveryClass) -> &Pump {
+        &self.pumps[class as usize]
     }
 }
 
-pub(crate) async fn handle_worker_call(
-    service: &Service,
-    call: &WorkerCall,
-) -> Result<WorkerReply, Error> {
-    todo!()
+pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
+    for class in DeliveryClass::ALL {
+        service.outbox.get_pump(class).add_source(cell);
+        handle_new_entries(service, cell, class);
+    }
 }
 
-pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {}
+pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
+    for pump in &service.outbox.pumps {
+        pump.remove_source(cell);
+    }
+}
 
-pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {}
+/// Settles what is delivered, so that the successor does not send it again.
+pub(crate) fn prepare_handoff(service: &Service, cell: CellId) {
+    for pump in &service.outbox.pumps {
+        pump.settle_if_due(service, cell, SettleTrigger::Handoff);
+    }
+}
+
+/// Lets a settlement share the log sync of a proposal that is made anyway.
+pub(crate) fn handle_proposal(service: &Service, cell: CellId) {
+    for pump in &service.outbox.pumps {
+        pump.settle_if_due(service, cell, SettleTrigger::Proposal);
+    }
+}
+
+pub(crate) fn get_backlog_age(service: &Service, cell: CellId) -> Duration {
+    let Some(state) = service.host.peek_cell(cell) else { return Duration::ZERO };
+    let queues = DeliveryClass::ALL.map(|class| state.outbox.get_queue(class));
+    let oldest_time = queues.iter().filter_map(|queue| queue.find_oldest_deferral()).min();
+    oldest_time.map_or(Duration::ZERO, |time| service.host.get_time().wall - time)
+}
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
-    Vec::new()
+    let [interactive, bulk] = service.outbox.pumps.each_ref().map(Pump::get_counters);
+    vec![
+        ("outbox_interactive_notices_total", interactive.notice_count),
+        ("outbox_interactive_calls_total", interactive.call_count),
+        ("outbox_bulk_notices_total", bulk.notice_count),
+        ("outbox_bulk_calls_total", bulk.call_count),
+        ("outbox_failed_notices_total", interactive.failure_count + bulk.failure_count),
+    ]
 }
-
-pub(crate) fn prepare_handoff(service: &Service, cell: CellId) {}
-
-pub(crate) fn handle_new_entries(
-    service: &Service,
-    cell: CellId,
-    class: zimra_social::outbox::DeliveryClass,
-) {
-}
-
-pub(crate) fn get_backlog_age(service: &Service, cell: CellId) -> std::time::Duration {
-    Default::default()
-}
-
-mod envelope;
-pub(crate) use envelope::{Attachment, Envelope};

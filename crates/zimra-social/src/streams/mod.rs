@@ -9,6 +9,8 @@ mod key;
 mod partition;
 mod record;
 mod tail;
+#[cfg(test)]
+mod tests;
 mod watermarks;
 
 use std::ops::RangeInclusive;
@@ -115,6 +117,11 @@ impl Streams {
         records.map(|((_, sequence), record)| (sequence, record))
     }
 
+    /// Returns the sequence number of the record of the tail that has the sender and key of `retry`.
+    pub fn find_tail_key(&self, stream: StreamKey, retry: &Record) -> Option<u64> {
+        self.tail.find_original(self.resolve_key(stream), retry).map(|(sequence, _)| sequence)
+    }
+
     /// Returns whether a record is deleted although the archive may still return its payload.
     pub fn is_erasure_pending(&self, stream: StreamKey, sequence: u64) -> bool {
         self.erasures.contains_key(&(self.resolve_key(stream), sequence))
@@ -149,10 +156,9 @@ impl Streams {
     pub fn push_record(&mut self, stream: StreamKey, record: Record) -> u64 {
         debug_assert_eq!(stream.get_home_cell(), self.cell, "the stream belongs to another cell");
         let id = self.resolve_key(stream);
-        let header = self.headers.get_or_insert_with(id, || {
-            self.partitions.get_or_default(id.get_partition());
-            Header::default()
-        });
+        let partition = self.partitions.get_or_default(id.get_partition());
+        partition.tail_payload_bytes += record.get_payload_length();
+        let header = self.headers.get_or_default(id);
         header.tail_length += 1;
         let sequence = header.get_last_sequence();
         self.tail.insert_record((id, sequence), record);
@@ -193,11 +199,12 @@ impl Streams {
         if (1..=self.get_archived_sequence(stream)).contains(&sequence) {
             return self.erasures.insert(id, ()).is_none();
         }
-        let had_payload = self.tail.erase_payload(id);
-        if had_payload && self.is_sealed(id) {
+        let Some(payload_length) = self.tail.erase_payload(id) else { return false };
+        self.partitions.get_or_default(id.0.get_partition()).tail_payload_bytes -= payload_length;
+        if self.is_sealed(id) {
             self.erasures.insert(id, ());
         }
-        had_payload
+        true
     }
 
     fn resolve_key(&self, stream: StreamKey) -> StreamId {

@@ -46,6 +46,13 @@ pub struct Manifest {
     pub erasures: Vec<RecordId>,
 }
 
+impl Manifest {
+    /// Lists the ids of the new records.
+    pub fn list_ids(&self) -> impl Iterator<Item = RecordId> {
+        self.ranges.iter().flat_map(|range| range.list_ids())
+    }
+}
+
 /// The part of a cell's history that one archive shard holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partition {
@@ -55,6 +62,8 @@ pub struct Partition {
     pub erasure_version: u64,
     /// Whether one of the three archive holders has not confirmed `version`.
     pub is_under_replicated: bool,
+    /// The size of the payloads that are still in the tail.
+    pub tail_payload_bytes: usize,
     /// The batch that is sealed but not trimmed.
     pub sealed_batch: Option<Shared<Manifest>>,
 }
@@ -66,8 +75,6 @@ pub struct BatchPlan {
     pub manifest: Manifest,
     /// The encoded size of the records.
     pub size_bytes: usize,
-    /// The creation time of the oldest record.
-    pub oldest_time: Option<Timestamp>,
     /// Whether the batch reached a size limit.
     pub is_full: bool,
 }
@@ -123,7 +130,6 @@ impl Streams {
             is_full: erasures.len() == MAX_BATCH_RECORDS,
             manifest: Manifest { base_version, version, ranges: Vec::new(), erasures },
             size_bytes: 0,
-            oldest_time: None,
         };
         // Holders' clocks differ, so an old record can follow a recent one. Only a prefix leaves.
         let mut recent_stream = None;
@@ -193,6 +199,7 @@ impl Streams {
             // Removal in descending order moves the fewest entries of a page.
             for record in range.list_ids().rev().map_while(|id| self.tail.remove_record(id)) {
                 header.watermarks.add_key(range.stream, &record);
+                partition.tail_payload_bytes -= record.get_payload_length();
                 header.archived_sequence += 1;
                 header.tail_length -= 1;
             }
@@ -207,7 +214,5 @@ impl BatchPlan {
             _ => self.manifest.ranges.push(RecordRange { stream, first: sequence, last: sequence }),
         }
         self.size_bytes += codec::measure_size(record);
-        let oldest_time = self.oldest_time.get_or_insert(record.created_at);
-        *oldest_time = record.created_at.min(*oldest_time);
     }
 }

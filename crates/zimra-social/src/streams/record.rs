@@ -38,11 +38,14 @@ impl Record {
         }
     }
 
-    /// Replaces the payload with its hash. Returns whether there was a payload.
-    pub fn erase_payload(&mut self) -> bool {
-        let had_payload = self.get_payload().is_some();
+    /// Replaces the payload with its hash.
+    pub fn erase_payload(&mut self) {
         self.body = Body::Tombstone(self.hash_payload());
-        had_payload
+    }
+
+    /// Returns whether `retry` has this record's sender and idempotency key.
+    pub fn has_same_key(&self, retry: &Self) -> bool {
+        self.sender == retry.sender && self.idempotency_key == retry.idempotency_key
     }
 
     /// Returns `IdempotencyConflict` unless `retry` has the payload that this record was given.
@@ -51,6 +54,10 @@ impl Record {
             return Ok(());
         }
         Err(Error::from(ErrorCode::IdempotencyConflict).with_field("Idempotency-Key"))
+    }
+
+    pub(super) fn get_payload_length(&self) -> usize {
+        self.get_payload().map_or(0, Bytes::len)
     }
 
     fn hash_payload(&self) -> [u8; 16] {

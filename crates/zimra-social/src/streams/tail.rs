@@ -38,8 +38,7 @@ impl Tail {
         let mut candidates = self.key_index.range((hash, (stream, 0))..=(hash, (stream, u64::MAX)));
         candidates.find_map(|&(_, (_, sequence))| {
             let record = self.get_record((stream, sequence))?;
-            (record.sender == retry.sender && record.idempotency_key == retry.idempotency_key)
-                .then_some((sequence, record))
+            record.has_same_key(retry).then_some((sequence, record))
         })
     }
 
@@ -56,9 +55,12 @@ impl Tail {
         Some(record)
     }
 
-    /// Returns whether the record exists and had a payload.
-    pub(super) fn erase_payload(&mut self, id: RecordId) -> bool {
-        self.records.get_mut(&id).is_some_and(Record::erase_payload)
+    /// Returns the length of the payload, if the record exists and had one.
+    pub(super) fn erase_payload(&mut self, id: RecordId) -> Option<usize> {
+        let record = self.records.get_mut(&id)?;
+        let payload_length = record.get_payload()?.len();
+        record.erase_payload();
+        Some(payload_length)
     }
 }
 

@@ -5,6 +5,8 @@
 
 mod dense;
 mod ordered;
+#[cfg(test)]
+mod tests;
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;

@@ -1,0 +1,220 @@
+//! [`Archiver`]: moves the old records of a worker's cells to the archive, and audits its holders.
+//!
+//! A lease is shorter than the time between two batches of a small cell, so the archiver remembers
+//! nothing: what is due follows from the cell's state and the wall clock. Each shard has its own
+//! phase, so its partitions share connections and the fleet's work is spread evenly.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{Either, join_all, select};
+use futures::stream::FuturesUnordered;
+use zimra_protocol::{CellId, Error, ErrorCode, Timestamp};
+use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
+
+use super::PartitionId;
+use super::calls::{AuditPartition, BACKGROUND_OPTIONS, WriteBatch};
+use super::holder::Batch;
+use crate::Service;
+
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// A partition is inspected four times in `archive_tail_age_s`, within these bounds.
+const MAX_INSPECTION_INTERVAL_TICKS: u64 = 15;
+const INSPECTIONS_PER_AUDIT: u64 = 40;
+const MAX_RUNNERS: usize = 8;
+/// A batch is due once old records add this much to each account's share of a handoff.
+const BATCH_BYTES_PER_ACCOUNT: usize = 256;
+const MIN_DUE_BYTES: usize = 4 * 1024;
+const MAX_DUE_BYTES: usize = 512 * 1024;
+/// Above this size, a partition's tail is archived whatever its age.
+const MAX_TAIL_PAYLOAD_BYTES: usize = 8 * 1024 * 1024;
+/// How long trimming waits for the third holder after the second has synced.
+const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct Archiver {
+    held_cells: RefCell<BTreeSet<CellId>>,
+    is_ticking: Cell<bool>,
+    queue: RefCell<VecDeque<Inspection>>,
+    /// The partitions whose inspection is queued or running.
+    busy_partitions: RefCell<BTreeSet<PartitionId>>,
+    runner_count: Cell<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Inspection {
+    partition: PartitionId,
+    /// An audit archives even a few old records, and checks all three holders.
+    is_audit: bool,
+}
+
+pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
+    let archiver = &service.archive.archiver;
+    archiver.held_cells.borrow_mut().insert(cell);
+    if !archiver.is_ticking.replace(true) {
+        service.spawn_task(async |service| run_ticks(&service).await);
+    }
+}
+
+pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
+    service.archive.archiver.held_cells.borrow_mut().remove(&cell);
+}
+
+pub(super) fn count_under_replicated(service: &Service) -> u64 {
+    let mut count = 0;
+    visit_held_partitions(service, |_, partition| {
+        count += u64::from(partition.is_under_replicated)
+    });
+    count
+}
+
+fn visit_held_partitions(service: &Service, mut visit: impl FnMut(PartitionId, &Partition)) {
+    let held_cells = service.archive.archiver.held_cells.borrow();
+    for state in held_cells.iter().filter_map(|&cell| service.host.peek_cell(cell)) {
+        for (number, partition) in state.streams.list_partitions() {
+            visit(PartitionId { cell: state.cell, number }, partition);
+        }
+    }
+}
+
+async fn run_ticks(service: &Service) {
+    let archiver = &service.archive.archiver;
+    let interval_ticks =
+        u64::from(service.cluster.archive_tail_age_s / 4).clamp(1, MAX_INSPECTION_INTERVAL_TICKS);
+    let mut deadline = service.host.get_time().monotonic;
+    while !archiver.held_cells.borrow().is_empty() {
+        deadline = service.host.get_time().monotonic.max(deadline + TICK_INTERVAL);
+        service.host.sleep_until(deadline).await;
+        let tick = service.host.get_time().wall.0 / TICK_INTERVAL.as_micros() as u64;
+        visit_held_partitions(service, |partition, _| {
+            let tick =
+                tick + u64::from(partition.select_shard(service.cluster.archive_shard_count));
+            if tick.is_multiple_of(interval_ticks) {
+                let is_audit = tick.is_multiple_of(interval_ticks * INSPECTIONS_PER_AUDIT);
+                queue_inspection(service, Inspection { partition, is_audit });
+            }
+        });
+    }
+    archiver.is_ticking.set(false);
+}
+
+fn queue_inspection(service: &Service, inspection: Inspection) {
+    let archiver = &service.archive.archiver;
+    if !archiver.busy_partitions.borrow_mut().insert(inspection.partition) {
+        return;
+    }
+    archiver.queue.borrow_mut().push_back(inspection);
+    if archiver.runner_count.get() < MAX_RUNNERS {
+        archiver.runner_count.update(|count| count + 1);
+        service.spawn_task(async |service| run_inspections(&service).await);
+    }
+}
+
+async fn run_inspections(service: &Service) {
+    let archiver = &service.archive.archiver;
+    let pop_inspection = || archiver.queue.borrow_mut().pop_front();
+    while let Some(inspection) = pop_inspection() {
+        // After a failure the partition's next inspection, on any holder, continues from its state.
+        let has_more = inspect_partition(service, inspection).await.unwrap_or(false);
+        archiver.busy_partitions.borrow_mut().remove(&inspection.partition);
+        if has_more {
+            queue_inspection(service, inspection);
+        }
+    }
+    archiver.runner_count.update(|count| count - 1);
+}
+
+/// Archives at most one batch, and returns whether another is due at once.
+async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<bool, Error> {
+    let id = inspection.partition;
+    let mut has_more = get_partition(service, id)?.sealed_batch.is_some();
+    if !has_more && let Some((manifest, is_full)) = plan_due_batch(service, inspection)? {
+        service.propose_command(id.cell, SealBatch { partition: id.number, manifest }).await?;
+        has_more = is_full;
+    }
+    if let Some(manifest) = get_partition(service, id)?.sealed_batch {
+        archive_batch(service, id, &manifest).await?;
+    }
+    let partition = get_partition(service, id)?;
+    if !has_more && partition.version > 0 && (inspection.is_audit || partition.is_under_replicated)
+    {
+        // An unreachable holder must not occupy a runner. There is one such task per inspection.
+        service.spawn_task(async move |service| audit_holders(&service, id, &partition).await);
+    }
+    Ok(has_more)
+}
+
+fn get_partition(service: &Service, id: PartitionId) -> Result<Partition, Error> {
+    Ok(service
+        .host
+        .read_cell(id.cell)?
+        .streams
+        .get_partition(id.number)
+        .cloned()
+        .unwrap_or_default())
+}
+
+/// Returns the next batch if it is worth its connections and syncs, and whether it is full.
+fn plan_due_batch(
+    service: &Service,
+    Inspection { partition: id, is_audit }: Inspection,
+) -> Result<Option<(Manifest, bool)>, Error> {
+    let now = service.host.get_time().wall;
+    let cutoff = if get_partition(service, id)?.tail_payload_bytes > MAX_TAIL_PAYLOAD_BYTES {
+        Timestamp(u64::MAX)
+    } else {
+        now - Duration::from_secs(service.cluster.archive_tail_age_s.into())
+    };
+    let state = service.host.read_cell(id.cell)?;
+    let plan = state.streams.plan_batch(id.number, cutoff, now);
+    let account_bytes = state.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;
+    let due_bytes = if is_audit { 1 } else { account_bytes.clamp(MIN_DUE_BYTES, MAX_DUE_BYTES) };
+    let is_due = plan.is_full || plan.size_bytes >= due_bytes || !plan.manifest.erasures.is_empty();
+    Ok(is_due.then_some((plan.manifest, plan.is_full)))
+}
+
+/// Sends a sealed batch to the three holders, and trims it once two have synced it.
+async fn archive_batch(
+    service: &Service,
+    partition: PartitionId,
+    manifest: &Manifest,
+) -> Result<(), Error> {
+    let records = service.host.read_cell(partition.cell)?.streams.copy_batch_records(manifest);
+    let record_count = records.len() as u64;
+    let call =
+        WriteBatch { partition, batch: Arc::new(Batch { manifest: manifest.clone(), records }) };
+    let calls = partition
+        .list_holders(service)
+        .map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
+    let mut acknowledgements =
+        FuturesUnordered::from_iter(calls).filter(|result| std::future::ready(result.is_ok()));
+    if acknowledgements.by_ref().take(2).count().await < 2 {
+        return Err(ErrorCode::Unavailable.into());
+    }
+    let third_copy = select(acknowledgements.next(), service.sleep_for(THIRD_COPY_TIMEOUT)).await;
+    let is_under_replicated = !matches!(third_copy, Either::Left((Some(_), _)));
+    let command =
+        TrimBatch { partition: partition.number, version: manifest.version, is_under_replicated };
+    service.propose_command(partition.cell, command).await?;
+    service.archive.batch_count.update(|count| count + 1);
+    service.archive.record_count.update(|count| count + record_count);
+    Ok(())
+}
+
+/// Tells every holder the current version, which starts its repair if it is behind.
+async fn audit_holders(service: &Service, id: PartitionId, partition: &Partition) {
+    let call = AuditPartition { partition: id, version: partition.version };
+    let calls = id
+        .list_holders(service)
+        .map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
+    let is_under_replicated = join_all(calls).await.iter().any(Result::is_err);
+    if is_under_replicated != partition.is_under_replicated {
+        let command =
+            TrimBatch { partition: id.number, version: partition.version, is_under_replicated };
+        // The next audit repeats a change that is not applied.
+        let _ = service.propose_command(id.cell, command).await;
+    }
+}

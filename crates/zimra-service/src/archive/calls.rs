@@ -1,0 +1,130 @@
+//! The calls that an archive holder answers. Each runs as a blocking job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{Error, ErrorCode, JobPool, Priority, StoreError};
+use zimra_social::define_requests;
+use zimra_social::streams::{Record, RecordId};
+
+use super::holder::{Batch, Holder, HolderError};
+use super::layout::KeyHash;
+use super::{PartitionId, repair};
+use crate::{CallOptions, Service};
+
+/// The options of every call for which no user is waiting.
+pub(super) const BACKGROUND_OPTIONS: CallOptions = CallOptions {
+    timeout: Duration::from_secs(5),
+    priority: Priority::Bulk,
+    handler_time: Duration::ZERO,
+};
+const REPAIR_REPLY_BYTES: usize = 512 * 1024;
+
+/// Syncs a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteBatch {
+    pub(super) partition: PartitionId,
+    pub(super) batch: Arc<Batch>,
+}
+
+/// Returns the records of `ids` if the holder has `version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRecords {
+    pub(super) partition: PartitionId,
+    pub(super) version: u64,
+    pub(super) ids: Vec<RecordId>,
+}
+
+/// Returns the sequence number of the record whose key has `hash`, if the holder has `version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindKey {
+    pub(super) partition: PartitionId,
+    pub(super) version: u64,
+    pub(super) hash: KeyHash,
+}
+
+/// Succeeds if the holder has `version` and finds no damage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditPartition {
+    pub(super) partition: PartitionId,
+    pub(super) version: u64,
+}
+
+/// Returns the batches that follow `version` to another holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBatches {
+    pub(super) partition: PartitionId,
+    pub(super) version: u64,
+}
+
+define_requests! {
+    Archive: WorkerCall -> WorkerReply {
+        WriteBatch -> (),
+        ReadRecords -> Vec<Record>,
+        FindKey -> Option<u64>,
+        AuditPartition -> (),
+        ReadBatches -> Vec<Batch>,
+    }
+}
+
+pub(crate) async fn handle_worker_call(
+    service: &Service,
+    call: &WorkerCall,
+) -> Result<WorkerReply, Error> {
+    let (WorkerCall::WriteBatch(WriteBatch { partition, .. })
+    | WorkerCall::ReadRecords(ReadRecords { partition, .. })
+    | WorkerCall::FindKey(FindKey { partition, .. })
+    | WorkerCall::AuditPartition(AuditPartition { partition, .. })
+    | WorkerCall::ReadBatches(ReadBatches { partition, .. })) = *call;
+    let call = call.clone();
+    let result = run_holder_job(service, partition, |holder| execute_call(holder, call)).await?;
+    result.map_err(|error| {
+        match error {
+            HolderError::InvalidBatch | HolderError::Store(StoreError::Unavailable(_)) => {
+                tracing::warn!(%error, "an archive call failed");
+            }
+            _ => repair::start_repair(service, partition),
+        }
+        Error::new(ErrorCode::Unavailable, error.to_string())
+    })
+}
+
+fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, HolderError> {
+    match call {
+        WorkerCall::WriteBatch(WriteBatch { partition, batch }) => {
+            holder.write_batch(partition, &batch).map(WorkerReply::WriteBatch)
+        }
+        WorkerCall::ReadRecords(ReadRecords { partition, version, ids }) => holder
+            .read_partition(partition, version, |stored| stored.read_records(&ids))
+            .map(WorkerReply::ReadRecords),
+        WorkerCall::FindKey(FindKey { partition, version, hash }) => holder
+            .read_partition(partition, version, |stored| stored.find_key(&hash))
+            .map(WorkerReply::FindKey),
+        WorkerCall::AuditPartition(AuditPartition { partition, version }) => {
+            holder.scrub_partition(partition, version).map(WorkerReply::AuditPartition)
+        }
+        // Any intact batch is valid, so holders with damage in different batches repair each other.
+        WorkerCall::ReadBatches(ReadBatches { partition, version }) => holder
+            .read_partition(partition, 0, |stored| {
+                stored.read_intact_batches(version, REPAIR_REPLY_BYTES)
+            })
+            .map(WorkerReply::ReadBatches),
+    }
+}
+
+/// Runs `work` on the archive's thread, and discards whatever it finds to be damaged.
+pub(super) async fn run_holder_job<T: Send + 'static>(
+    service: &Service,
+    partition: PartitionId,
+    work: impl FnOnce(&Holder) -> Result<T, HolderError> + Send + 'static,
+) -> Result<Result<T, HolderError>, Error> {
+    let holder = service.shared.archive.clone();
+    let job = move || {
+        work(&holder).or_else(|error| {
+            holder.discard_damage(partition, &error)?;
+            Err(error)
+        })
+    };
+    service.run_job(JobPool::Archive, job).await
+}

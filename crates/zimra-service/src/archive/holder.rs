@@ -1,0 +1,253 @@
+//! [`Holder`]: one satellite's copies of its partitions. Every method blocks.
+//!
+//! A batch and its version are written atomically. Sequence numbers are consecutive and values
+//! have checksums, so a lost or corrupt record is detected when it is read. The partition's version
+//! then drops to 0: it is no longer believed, and repair overwrites it batch by batch.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{KeyValueStore, StoreError, codec};
+use zimra_social::streams::{Manifest, Record, RecordId};
+
+use super::PartitionId;
+use super::layout::{KeyHash, decode_value, encode_entry, hash_key};
+
+/// An audit verifies batches until it has read this much, and the next audit continues there.
+const SCRUB_BYTES: usize = 64 * 1024;
+
+/// A manifest with the records of its ranges.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub(super) manifest: Manifest,
+    pub(super) records: Vec<Record>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum HolderError {
+    #[error("the archive partition has version {stored}, expected at least {required}")]
+    Stale { stored: u64, required: u64 },
+    #[error("the archive partition has a missing or corrupt entry")]
+    Damaged,
+    #[error("the records of the batch do not match its manifest")]
+    InvalidBatch,
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+pub(crate) struct Holder {
+    /// A write excludes reads, so that a version and the records read with it belong together.
+    store: RwLock<Arc<dyn KeyValueStore>>,
+    /// For each partition whose scrub is incomplete, the last version verified.
+    scrub_cursors: Mutex<BTreeMap<PartitionId, u64>>,
+}
+
+impl Holder {
+    pub(crate) fn new(store: Arc<dyn KeyValueStore>) -> Self {
+        Self { store: RwLock::new(store), scrub_cursors: Mutex::default() }
+    }
+
+    /// Runs `read` if `partition` has at least `required_version`.
+    pub(super) fn read_partition<T>(
+        &self,
+        partition: PartitionId,
+        required_version: u64,
+        read: impl FnOnce(&StoredPartition) -> Result<T, HolderError>,
+    ) -> Result<T, HolderError> {
+        let store = self.store.read().unwrap_or_else(PoisonError::into_inner);
+        let stored = StoredPartition { store: &**store, partition };
+        stored.require_version(required_version)?;
+        read(&stored)
+    }
+
+    /// Syncs `batch`, unless `partition` already has it.
+    pub(super) fn write_batch(
+        &self,
+        partition: PartitionId,
+        batch: &Batch,
+    ) -> Result<(), HolderError> {
+        let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
+        StoredPartition { store: &**store, partition }.write_batch(batch)
+    }
+
+    /// Verifies that `partition` has `required_version`, and that its next few batches are intact.
+    pub(super) fn scrub_partition(
+        &self,
+        partition: PartitionId,
+        required_version: u64,
+    ) -> Result<(), HolderError> {
+        let lock_cursors = || self.scrub_cursors.lock().unwrap_or_else(PoisonError::into_inner);
+        let start_version = lock_cursors().remove(&partition).unwrap_or(0);
+        let end_version = self.read_partition(partition, required_version, |stored| {
+            stored.verify_batches(start_version)
+        })?;
+        if end_version < required_version {
+            lock_cursors().insert(partition, end_version);
+        }
+        Ok(())
+    }
+
+    /// Stops believing the data that `error` shows to be wrong.
+    pub(super) fn discard_damage(
+        &self,
+        partition: PartitionId,
+        error: &HolderError,
+    ) -> Result<(), StoreError> {
+        let lock_store = || {
+            tracing::warn!(cell = %partition.cell, partition.number, %error, "repairing the archive");
+            self.store.write().unwrap_or_else(PoisonError::into_inner)
+        };
+        match error {
+            HolderError::Damaged => {
+                lock_store().write_batch(vec![encode_entry(partition.build_version_key(), &0_u64)])
+            }
+            HolderError::Store(StoreError::Corrupt(_)) => lock_store().reset(),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// One partition of a locked store.
+pub(super) struct StoredPartition<'a> {
+    store: &'a dyn KeyValueStore,
+    partition: PartitionId,
+}
+
+impl StoredPartition<'_> {
+    pub(super) fn get_version(&self) -> Result<u64, HolderError> {
+        Ok(self.get_value(&self.partition.build_version_key())?.unwrap_or(0))
+    }
+
+    /// Returns the sequence number of the record whose key has `hash`.
+    pub(super) fn find_key(&self, hash: &KeyHash) -> Result<Option<u64>, HolderError> {
+        self.get_value(&self.partition.build_index_key(hash))
+    }
+
+    /// Returns the records of `ids`, with one scan for each run of consecutive ids.
+    pub(super) fn read_records(&self, ids: &[RecordId]) -> Result<Vec<Record>, HolderError> {
+        let mut records = Vec::with_capacity(ids.len());
+        for run in
+            ids.chunk_by(|&(stream, sequence), next| *next == (stream, sequence.saturating_add(1)))
+        {
+            let first_key = self.partition.build_record_key(run[0]);
+            match run {
+                // Unlike a scan, a point lookup uses the store's Bloom filters.
+                [] | [_] => records.extend(self.get_value(&first_key)?),
+                [.., last] => {
+                    let last_key = self.partition.build_record_key(*last);
+                    records.extend(self.scan_values(&first_key, &last_key, run.len())?);
+                }
+            }
+        }
+        if records.len() == ids.len() { Ok(records) } else { Err(HolderError::Damaged) }
+    }
+
+    /// Returns the batches that follow `version`, up to the first damaged one or until they exceed
+    /// `limit_bytes`.
+    pub(super) fn read_intact_batches(
+        &self,
+        mut version: u64,
+        limit_bytes: usize,
+    ) -> Result<Vec<Batch>, HolderError> {
+        let (mut batches, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < limit_bytes {
+            let batch = match self.read_next_batch(version) {
+                Ok(Some(batch)) => batch,
+                Err(error) if batches.is_empty() => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
+            version = batch.manifest.version;
+            size_bytes += codec::measure_size(&batch);
+            batches.push(batch);
+        }
+        Ok(batches)
+    }
+
+    /// Rebuilds the batch after `version` from the current records, so it has no erased payload.
+    fn read_next_batch(&self, version: u64) -> Result<Option<Batch>, HolderError> {
+        let first_key = self.partition.build_manifest_key(version.saturating_add(1));
+        let last_key = self.partition.build_manifest_key(u64::MAX);
+        match self.scan_values::<Manifest>(&first_key, &last_key, 1)?.pop() {
+            Some(manifest) if manifest.base_version <= version => {
+                let records = self.read_records(&manifest.list_ids().collect::<Vec<_>>())?;
+                Ok(Some(Batch { manifest, records }))
+            }
+            _ if version < self.get_version()? => Err(HolderError::Damaged),
+            _ => Ok(None),
+        }
+    }
+
+    fn write_batch(&self, Batch { manifest, records }: &Batch) -> Result<(), HolderError> {
+        if self.require_version(manifest.base_version)? >= manifest.version {
+            return Ok(());
+        }
+        if manifest.list_ids().take(records.len() + 1).count() != records.len() {
+            return Err(HolderError::InvalidBatch);
+        }
+        let mut entries = vec![
+            encode_entry(self.partition.build_version_key(), &manifest.version),
+            encode_entry(self.partition.build_manifest_key(manifest.version), manifest),
+        ];
+        for (id @ (stream, sequence), record) in manifest.list_ids().zip(records) {
+            entries.push(encode_entry(self.partition.build_record_key(id), record));
+            if record.idempotency_key.is_some() {
+                let key = self.partition.build_index_key(&hash_key(stream, record));
+                entries.push(encode_entry(key, &sequence));
+            }
+        }
+        for (&id, mut record) in
+            manifest.erasures.iter().zip(self.read_records(&manifest.erasures)?)
+        {
+            record.erase_payload();
+            entries.push(encode_entry(self.partition.build_record_key(id), &record));
+        }
+        Ok(self.store.write_batch(entries)?)
+    }
+
+    /// Verifies the manifests, records and index entries after `version`, and returns the last
+    /// version verified.
+    fn verify_batches(&self, mut version: u64) -> Result<u64, HolderError> {
+        let mut size_bytes = 0;
+        while size_bytes < SCRUB_BYTES
+            && let Some(Batch { manifest, records }) = self.read_next_batch(version)?
+        {
+            size_bytes += codec::measure_size(&(&manifest, &records));
+            for ((stream, _), record) in manifest.list_ids().zip(&records) {
+                if record.idempotency_key.is_some()
+                    && self.find_key(&hash_key(stream, record))?.is_none()
+                {
+                    return Err(HolderError::Damaged);
+                }
+            }
+            version = manifest.version;
+        }
+        Ok(version)
+    }
+
+    fn require_version(&self, required: u64) -> Result<u64, HolderError> {
+        let stored = self.get_version()?;
+        if stored >= required { Ok(stored) } else { Err(HolderError::Stale { stored, required }) }
+    }
+
+    fn get_value<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, HolderError> {
+        let bytes = self.store.get(key)?;
+        bytes.map(|bytes| decode_value(key, &bytes).ok_or(HolderError::Damaged)).transpose()
+    }
+
+    fn scan_values<T: DeserializeOwned>(
+        &self,
+        first_key: &[u8],
+        last_key: &[u8],
+        limit: usize,
+    ) -> Result<Vec<T>, HolderError> {
+        let mut values = Vec::new();
+        self.store.scan_range(first_key, last_key, &mut |key, bytes| {
+            values.push(decode_value(key, bytes).ok_or(HolderError::Damaged));
+            if values.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        values.into_iter().collect()
+    }
+}

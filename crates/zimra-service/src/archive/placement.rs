@@ -1,0 +1,38 @@
+//! Maps a partition to its shard and holders. The result decides where records are stored, so
+//! changing it breaks existing clusters.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{CellId, WorkerAddress};
+
+use crate::Service;
+
+/// The two finest H3 digits of a cell id. The 49 cells that differ only in them are a region.
+const REGION_MASK: u32 = (1 << 6) - 1;
+
+/// One partition of one cell: the unit of archiving, versioning and repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct PartitionId {
+    pub(super) cell: CellId,
+    pub(super) number: u32,
+}
+
+impl PartitionId {
+    /// Most cells are small and a satellite holds neighbouring cells, so the first partitions of a
+    /// region share a shard and its connections. A large cell's further partitions are scattered.
+    pub(super) fn select_shard(self, shard_count: u16) -> u16 {
+        let cell = if self.number == 0 { self.cell.0 & !REGION_MASK } else { self.cell.0 };
+        let key = u64::from(self.number) << CellId::BIT_COUNT | u64::from(cell);
+        let hash = key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        ((hash * u64::from(shard_count)) >> 32) as u16
+    }
+
+    /// Returns the three holders. Each serves the partition on the worker of its cell.
+    pub(super) fn list_holders(self, service: &Service) -> [WorkerAddress; 3] {
+        let shard = self.select_shard(service.cluster.archive_shard_count);
+        let worker = self.cell.select_worker(service.cluster.worker_count);
+        service
+            .schedule
+            .get_archive_satellites(shard)
+            .map(|satellite| WorkerAddress { satellite, worker })
+    }
+}

@@ -1,0 +1,123 @@
+//! Reads the archive on behalf of a cell's holder, in one round trip to the nearest archive holder.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{Either, select, try_join_all};
+use futures::stream::FuturesUnordered;
+use zimra_protocol::{Error, ErrorCode, WorkerAddress};
+use zimra_social::streams::{Record, RecordId, RecordRange, StreamId};
+use zimra_social::{CellState, TypedRequest};
+
+use super::PartitionId;
+use super::calls::{FindKey, ReadRecords};
+use super::layout::hash_key;
+use crate::{CallOptions, Service, WorkerCall, WorkerReply};
+
+/// With the longest texts, a reply is half of the largest frame.
+const MAX_RECORDS_PER_CALL: usize = 256;
+/// The next holder is asked once a reply is this much later than the round trip.
+const HEDGE_MARGIN: Duration = Duration::from_millis(100);
+
+/// The archived records that one read needs.
+#[derive(Default)]
+pub(crate) struct ArchiveRead {
+    /// The version of each partition when the read began, and the ids within it.
+    partitions: BTreeMap<PartitionId, (u64, BTreeSet<RecordId>)>,
+}
+
+impl ArchiveRead {
+    pub(crate) fn add_range(&mut self, state: &CellState, range: RecordRange) {
+        if range.first <= range.last {
+            let (partition, version) = locate_stream(state, range.stream);
+            let (_, ids) = self.partitions.entry(partition).or_insert((version, BTreeSet::new()));
+            ids.extend(range.list_ids());
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.partitions.is_empty()
+    }
+
+    pub(crate) async fn fetch_records(
+        &self,
+        service: &Service,
+    ) -> Result<BTreeMap<RecordId, Record>, Error> {
+        let mut calls = Vec::new();
+        for (&partition, &(version, ref ids)) in &self.partitions {
+            for ids in ids.iter().copied().collect::<Vec<_>>().chunks(MAX_RECORDS_PER_CALL) {
+                let call = ReadRecords { partition, version, ids: ids.to_vec() };
+                calls.push(query_holders(service, partition, call, 1));
+            }
+        }
+        let records = try_join_all(calls).await?.into_iter().flatten().flatten();
+        Ok(self.partitions.values().flat_map(|(_, ids)| ids).copied().zip(records).collect())
+    }
+
+    /// Returns whether the cell has trimmed an erasure that the fetched records may predate.
+    pub(crate) fn may_miss_erasures(&self, state: &CellState) -> bool {
+        self.partitions.iter().any(|(id, (version, _))| {
+            let partition = state.streams.get_partition(id.number);
+            partition.is_some_and(|partition| partition.erasure_version > *version)
+        })
+    }
+}
+
+/// Returns the sequence number of the archived record with the sender and key of `retry`.
+///
+/// A lost index entry looks like an unused key, so two holders must answer.
+pub(crate) fn find_key<'a>(
+    service: &'a Service,
+    state: &CellState,
+    stream: StreamId,
+    retry: &Record,
+) -> impl Future<Output = Result<Option<u64>, Error>> + use<'a> {
+    let (partition, version) = locate_stream(state, stream);
+    let call = FindKey { partition, version, hash: hash_key(stream, retry) };
+    async move { Ok(query_holders(service, partition, call, 2).await?.into_iter().flatten().next()) }
+}
+
+/// Returns the partition of `stream` and its current version.
+fn locate_stream(state: &CellState, stream: StreamId) -> (PartitionId, u64) {
+    let number = stream.get_partition();
+    let version = state.streams.get_partition(number).map_or(0, |partition| partition.version);
+    (PartitionId { cell: state.cell, number }, version)
+}
+
+/// Returns the replies of `reply_count` holders. It asks the nearest ones first, and one more after
+/// each refusal or late reply.
+async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
+    service: &Service,
+    partition: PartitionId,
+    call: C,
+    reply_count: usize,
+) -> Result<Vec<C::Output>, Error> {
+    let estimate_delay = |holder: &WorkerAddress| {
+        service.schedule.estimate_delay(service.address.satellite, holder.satellite)
+    };
+    let mut holders = partition.list_holders(service);
+    holders.sort_by_key(estimate_delay);
+    let hedge_delay = estimate_delay(&holders[reply_count - 1]) * 2 + HEDGE_MARGIN;
+    let mut unsent_calls = holders
+        .into_iter()
+        .map(|holder| service.call_worker(holder, call.clone(), CallOptions::default()));
+    let mut open_calls: FuturesUnordered<_> = unsent_calls.by_ref().take(reply_count).collect();
+    service.archive.query_count.update(|count| count + 1);
+    let mut replies = Vec::new();
+    while replies.len() < reply_count {
+        match select(open_calls.next(), service.sleep_for(hedge_delay)).await {
+            Either::Left((Some(Ok(reply)), _)) => replies.push(reply),
+            Either::Left((Some(Err(_)), _)) | Either::Right(_) => {
+                open_calls.extend(unsent_calls.next())
+            }
+            Either::Left((None, _)) => {
+                return Err(Error::new(
+                    ErrorCode::Unavailable,
+                    "too few current copies of the archive are reachable",
+                ));
+            }
+        }
+    }
+    Ok(replies)
+}

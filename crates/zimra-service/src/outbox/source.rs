@@ -1,0 +1,204 @@
+//! [`Source`]: a holder's volatile progress through one outbox queue of one cell.
+//!
+//! Rounds finish in any order, but the settled position passes an entry only after its round has
+//! finished, and only in a command that also defers that round's failures or follows the command
+//! that did. That is why one settlement is proposed at a time, until it is applied.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zimra_protocol::{CellId, MonotonicTime, Now};
+use zimra_social::outbox::{DeliveryClass, Queue, Settle, Topic, Versions};
+
+const MAX_ROUND_ENTRIES: usize = 4096;
+const MAX_SETTLE_ITEMS: usize = 4096;
+/// The backlog entries of one destination in one round. A failure resets the window to the minimum
+/// and a success multiplies it, so an unreachable cell costs little and catches up quickly.
+const MIN_RETRY_WINDOW: usize = 16;
+const MAX_RETRY_WINDOW: usize = 1024;
+const RETRY_WINDOW_GROWTH: usize = 8;
+pub(super) const MIN_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// The number of delivered entries that justifies a commit of its own.
+const MAX_UNSETTLED_ENTRIES: u64 = 1024;
+/// The least time between two settlements that accompany other proposals.
+const SETTLE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The occasion on which a source may settle.
+#[derive(Clone, Copy)]
+pub(super) enum SettleTrigger {
+    /// A round or a settlement finished, and a settlement would need its own log sync.
+    Progress,
+    /// Another command is being proposed.
+    Proposal,
+    /// The lease is about to move.
+    Handoff,
+}
+
+/// One topic to send in a round.
+#[derive(Clone, Copy)]
+pub(super) struct Delivery {
+    pub(super) topic: Topic,
+    pub(super) versions: Versions,
+    /// For a backlog entry, its only destination and its position.
+    pub(super) backlog_entry: Option<(CellId, u64)>,
+}
+
+/// The retries of one destination's backlog.
+struct Retry {
+    /// `None` from the start of an attempt until it has failed or its success is settled.
+    due_time: Option<MonotonicTime>,
+    backoff: Duration,
+    window: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Source {
+    /// The entries below this position have been sent.
+    sent_position: u64,
+    /// The start positions of the rounds that have not finished.
+    open_rounds: BTreeSet<u64>,
+    settled_position: u64,
+    settled_at: MonotonicTime,
+    is_settling: bool,
+    deferred: Vec<(CellId, Topic, Versions)>,
+    redelivered: Vec<(CellId, Topic, u64)>,
+    retries: FxHashMap<CellId, Retry>,
+}
+
+impl Source {
+    /// Returns the deliveries of the next round, and its start position if it has new entries.
+    pub(super) fn start_round(
+        &mut self,
+        queue: &Queue,
+        now: MonotonicTime,
+    ) -> (Vec<Delivery>, Option<u64>) {
+        let mut topics = BTreeMap::new();
+        let mut start_position = None;
+        for (position, topic, version) in
+            queue.list_entries(self.sent_position).take(MAX_ROUND_ENTRIES)
+        {
+            let versions = Versions { first: version, last: version };
+            topics.entry(topic).or_insert(versions).merge(versions);
+            start_position.get_or_insert(position);
+            self.sent_position = position + 1;
+        }
+        self.open_rounds.extend(start_position);
+        let mut deliveries = self.list_due_retries(queue, now);
+        deliveries.extend(topics.into_iter().map(|(topic, versions)| Delivery {
+            topic,
+            versions,
+            backlog_entry: None,
+        }));
+        (deliveries, start_position)
+    }
+
+    /// Returns whether `queue` has a backlog, or entries that no round has taken.
+    pub(super) fn has_unsent_entries(&self, queue: &Queue) -> bool {
+        queue.list_entries(self.sent_position).next().is_some()
+            || queue.list_backlog_destinations().next().is_some()
+    }
+
+    fn list_due_retries(&mut self, queue: &Queue, now: MonotonicTime) -> Vec<Delivery> {
+        let mut deliveries = Vec::new();
+        for cell in queue.list_backlog_destinations() {
+            let first_retry =
+                Retry { due_time: Some(now), backoff: MIN_BACKOFF, window: MIN_RETRY_WINDOW };
+            let retry = self.retries.entry(cell).or_insert(first_retry);
+            if retry.due_time.take_if(|due_time| *due_time <= now).is_some() {
+                deliveries.extend(queue.list_backlog(cell).take(retry.window).map(
+                    |(topic, entry)| Delivery {
+                        topic,
+                        versions: entry.versions,
+                        backlog_entry: Some((cell, entry.position)),
+                    },
+                ));
+            }
+        }
+        deliveries
+    }
+
+    /// Records that the first attempt to send `delivery` to `destination` failed.
+    pub(super) fn defer_delivery(&mut self, destination: CellId, delivery: &Delivery) {
+        self.deferred.push((destination, delivery.topic, delivery.versions));
+    }
+
+    pub(super) fn confirm_retry(&mut self, destination: CellId, topic: Topic, position: u64) {
+        self.redelivered.push((destination, topic, position));
+    }
+
+    pub(super) fn postpone_retry(&mut self, destination: CellId, now: MonotonicTime) {
+        if let Some(retry) = self.get_open_retry(destination) {
+            *retry = Retry {
+                due_time: Some(now + retry.backoff),
+                backoff: MAX_BACKOFF.min(retry.backoff * 2),
+                window: MIN_RETRY_WINDOW,
+            };
+        }
+    }
+
+    /// Closes a round, all of whose failures have been deferred.
+    pub(super) fn finish_round(&mut self, start_position: u64) {
+        self.open_rounds.remove(&start_position);
+    }
+
+    /// Returns a command if one is due. [`Self::finish_settlement`] must follow once it is applied.
+    pub(super) fn start_settlement(
+        &mut self,
+        class: DeliveryClass,
+        trigger: SettleTrigger,
+        now: Now,
+    ) -> Option<Settle> {
+        let end_position = self.open_rounds.first().copied().unwrap_or(self.sent_position);
+        let delivered_count = end_position - self.settled_position;
+        let is_due = match trigger {
+            SettleTrigger::Progress => {
+                delivered_count >= MAX_UNSETTLED_ENTRIES
+                    || !self.deferred.is_empty()
+                    || !self.redelivered.is_empty()
+            }
+            SettleTrigger::Proposal => {
+                delivered_count > 0 && now.monotonic >= self.settled_at + SETTLE_INTERVAL
+            }
+            SettleTrigger::Handoff => delivered_count > 0,
+        };
+        if self.is_settling || !is_due {
+            return None;
+        }
+        let deferred = take_prefix(&mut self.deferred);
+        if self.deferred.is_empty() {
+            self.settled_position = end_position;
+        }
+        self.settled_at = now.monotonic;
+        self.is_settling = true;
+        let redelivered = take_prefix(&mut self.redelivered);
+        Some(Settle {
+            class,
+            end_position: self.settled_position,
+            deferred,
+            redelivered,
+            now: now.wall,
+        })
+    }
+
+    pub(super) fn finish_settlement(&mut self, command: &Settle, now: MonotonicTime) {
+        self.is_settling = false;
+        for &(destination, ..) in &command.redelivered {
+            if let Some(retry) = self.get_open_retry(destination) {
+                let window = MAX_RETRY_WINDOW.min(retry.window * RETRY_WINDOW_GROWTH);
+                *retry = Retry { due_time: Some(now), backoff: MIN_BACKOFF, window };
+            }
+        }
+    }
+
+    fn get_open_retry(&mut self, destination: CellId) -> Option<&mut Retry> {
+        self.retries.get_mut(&destination).filter(|retry| retry.due_time.is_none())
+    }
+}
+
+/// Removes as many of `items` as one command holds.
+fn take_prefix<T>(items: &mut Vec<T>) -> Vec<T> {
+    let remainder = items.split_off(items.len().min(MAX_SETTLE_ITEMS));
+    std::mem::replace(items, remainder)
+}

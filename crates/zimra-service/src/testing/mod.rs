@@ -1,0 +1,135 @@
+//! [`TestCluster`]: real services over an in-memory [`crate::Host`], on virtual time.
+//!
+//! Each cell has one copy of its state. Commands and calls pass through their encodings, and a
+//! lease moves by a checkpoint, so a test also covers those formats.
+
+mod host;
+mod world;
+
+use std::cell::{Ref, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::executor::LocalPool;
+use zimra_config::ClusterConfig;
+use zimra_protocol::api::{Request, Response};
+use zimra_protocol::{CellId, Error, Now, SatelliteId, WorkerAddress};
+use zimra_social::CellState;
+
+pub(crate) use world::NetworkFaults;
+
+use crate::{MemoryStore, Service};
+use world::World;
+
+/// The virtual time after which [`TestCluster::block_on`] reports a future as stuck.
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(3600);
+
+pub(crate) struct TestCluster {
+    world: Rc<World>,
+    pool: RefCell<LocalPool>,
+}
+
+impl TestCluster {
+    /// Creates a cluster of the `dev` profile with cheap password hashes.
+    pub(crate) fn new() -> Self {
+        Self::with_config(|_| {})
+    }
+
+    pub(crate) fn with_config(edit_config: impl FnOnce(&mut ClusterConfig)) -> Self {
+        let mut config = ClusterConfig::load_dev();
+        config.password_hash.memory_kib = 8;
+        config.password_hash.iteration_count = 1;
+        edit_config(&mut config);
+        let pool = LocalPool::new();
+        Self { world: Rc::new(World::new(config, pool.spawner())), pool: RefCell::new(pool) }
+    }
+
+    pub(crate) fn get_time(&self) -> Now {
+        self.world.get_time()
+    }
+
+    /// Runs the cluster until `future` resolves.
+    pub(crate) fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        let deadline = self.get_time().monotonic + BLOCK_TIMEOUT;
+        let mut future = std::pin::pin!(future);
+        loop {
+            // The future has no waker, so it is polled both before and after the other tasks.
+            for _ in 0..2 {
+                if let Some(output) = future.as_mut().now_or_never() {
+                    return output;
+                }
+                self.pool.borrow_mut().run_until_stalled();
+            }
+            assert!(
+                self.world.run_next_event() && self.get_time().monotonic < deadline,
+                "the future never resolves"
+            );
+        }
+    }
+
+    pub(crate) fn advance_time(&self, duration: Duration) {
+        self.block_on(self.world.sleep_for(duration));
+    }
+
+    /// Returns a worker that holds no cell.
+    pub(crate) fn get_access_service(&self) -> Service {
+        self.world.get_service(WorkerAddress { satellite: SatelliteId(0), worker: 0 })
+    }
+
+    /// Returns the holder of `cell`. A new cell is created on the next satellite in rotation.
+    pub(crate) fn get_holder(&self, cell: CellId) -> Service {
+        self.world.create_cell(cell);
+        self.world.get_service(self.world.cells.borrow()[&cell].holder)
+    }
+
+    pub(crate) fn get_state(&self, cell: CellId) -> Ref<'_, CellState> {
+        Ref::map(self.world.cells.borrow(), |cells| &cells[&cell].state)
+    }
+
+    /// Routes `request` like the node core, which runs it again after a lease change.
+    pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, Error> {
+        let access_service = self.get_access_service();
+        let Some(cell) = access_service.find_home_cell(request)? else {
+            return access_service.handle_request(request, 0).await;
+        };
+        let handle_request = async |service: Service| match service.try_handle_request(request) {
+            Some(response) => Ok(response),
+            None => service.handle_request(request, 0).await,
+        };
+        self.world.run_on_holder(cell, handle_request).await
+    }
+
+    pub(crate) fn execute_request(&self, request: &Request) -> Result<Response, Error> {
+        self.block_on(self.send_request(request))
+    }
+
+    /// Moves the lease to the next satellite in rotation, without warning. Proposals in flight fail
+    /// with `NotHolder`, and a random prefix of them is applied.
+    pub(crate) fn move_lease(&self, cell: CellId) {
+        self.move_lease_to(cell, self.world.select_satellite());
+    }
+
+    pub(crate) fn move_lease_to(&self, cell: CellId, satellite: SatelliteId) {
+        self.world.create_cell(cell);
+        self.world.move_lease(cell, satellite);
+    }
+
+    /// Drops, or stops dropping, all calls between `satellite` and other satellites.
+    pub(crate) fn set_reachable(&self, satellite: SatelliteId, is_reachable: bool) {
+        self.world.get_satellite(satellite).is_reachable.set(is_reachable);
+    }
+
+    pub(crate) fn set_network_faults(&self, faults: NetworkFaults) {
+        self.world.faults.set(faults);
+    }
+
+    pub(crate) fn set_seed(&self, seed: u64) {
+        self.world.set_seed(seed);
+    }
+
+    pub(crate) fn get_archive_store(&self, satellite: SatelliteId) -> Arc<MemoryStore> {
+        self.world.get_satellite(satellite).store.clone()
+    }
+}

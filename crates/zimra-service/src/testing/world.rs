@@ -1,0 +1,250 @@
+//! The clock, cells and network that all workers of a [`super::TestCluster`] share.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::executor::LocalSpawner;
+use futures::future::LocalBoxFuture;
+use futures::task::LocalSpawnExt;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zimra_config::ClusterConfig;
+use zimra_orbit::Schedule;
+use zimra_protocol::api::Receipt;
+use zimra_protocol::{
+    AccountKey, CellId, Error, ErrorCode, LeaseNumber, MonotonicTime, Now, SatelliteId,
+    StateMachine, Timestamp, WorkerAddress, codec,
+};
+use zimra_social::{CellState, Outcome};
+
+use super::host::TestHost;
+use crate::{MemoryStore, Service, SharedState};
+
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+const LINK_DELAY: Duration = Duration::from_millis(30);
+pub(super) const COMMIT_DELAY: Duration = Duration::from_millis(5);
+
+/// What happens to each call and each reply between two satellites.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct NetworkFaults {
+    pub(crate) loss_probability: f64,
+    pub(crate) duplication_probability: f64,
+    /// The largest random extra delay, which reorders calls.
+    pub(crate) jitter: Duration,
+}
+
+pub(super) struct Proposal {
+    pub(super) command: Bytes,
+    pub(super) proposer: oneshot::Sender<(Outcome, Receipt)>,
+}
+
+pub(super) struct TestCell {
+    pub(super) state: CellState,
+    pub(super) holder: WorkerAddress,
+    proposals: RefCell<VecDeque<Proposal>>,
+    lease_number: LeaseNumber,
+}
+
+pub(super) struct Satellite {
+    pub(super) store: Arc<MemoryStore>,
+    pub(super) is_reachable: Cell<bool>,
+    workers: Vec<Service>,
+}
+
+type Event = Box<dyn FnOnce()>;
+
+pub(super) struct World {
+    pub(super) cells: RefCell<BTreeMap<CellId, TestCell>>,
+    pub(super) handles: RefCell<BTreeMap<String, AccountKey>>,
+    pub(super) faults: Cell<NetworkFaults>,
+    pub(super) random: RefCell<ChaCha8Rng>,
+    config: Arc<ClusterConfig>,
+    schedule: Arc<Schedule>,
+    spawner: LocalSpawner,
+    time: Cell<MonotonicTime>,
+    events: RefCell<BTreeMap<(MonotonicTime, u64), Event>>,
+    event_count: Cell<u64>,
+    satellites: RefCell<BTreeMap<SatelliteId, Rc<Satellite>>>,
+    last_selected: Cell<u16>,
+}
+
+impl World {
+    pub(super) fn new(config: ClusterConfig, spawner: LocalSpawner) -> Self {
+        Self {
+            cells: RefCell::default(),
+            handles: RefCell::default(),
+            faults: Cell::default(),
+            random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),
+            schedule: Arc::new(config.build_schedule().unwrap()),
+            config: Arc::new(config),
+            spawner,
+            time: Cell::default(),
+            events: RefCell::default(),
+            event_count: Cell::default(),
+            satellites: RefCell::default(),
+            last_selected: Cell::default(),
+        }
+    }
+
+    pub(super) fn set_seed(&self, seed: u64) {
+        self.random.replace(ChaCha8Rng::seed_from_u64(seed));
+    }
+
+    pub(super) fn get_time(&self) -> Now {
+        let monotonic = self.time.get();
+        Now { monotonic, wall: Timestamp(START_TIME.0 + monotonic.0) }
+    }
+
+    pub(super) fn schedule_event(&self, delay: Duration, event: impl FnOnce() + 'static) {
+        self.event_count.update(|count| count + 1);
+        let key = (self.time.get() + delay, self.event_count.get());
+        self.events.borrow_mut().insert(key, Box::new(event));
+    }
+
+    /// Returns `false` if no event is scheduled.
+    pub(super) fn run_next_event(&self) -> bool {
+        let Some(((time, _), event)) = self.events.borrow_mut().pop_first() else { return false };
+        self.time.set(time);
+        event();
+        true
+    }
+
+    pub(super) fn sleep_for(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
+        let (sender, receiver) = oneshot::channel::<()>();
+        self.schedule_event(duration, || drop(sender));
+        receiver.map(drop).boxed_local()
+    }
+
+    pub(super) fn spawn_task(&self, task: impl Future<Output = ()> + 'static) {
+        // Spawning fails only while the cluster is being dropped.
+        let _ = self.spawner.spawn_local(task);
+    }
+
+    pub(super) fn get_satellite(self: &Rc<Self>, id: SatelliteId) -> Rc<Satellite> {
+        let create_satellite = || {
+            let store = Arc::new(MemoryStore::default());
+            let shared = SharedState::new(&self.config, [7; 16], store.clone());
+            let workers = (0..self.config.worker_count).map(|worker| {
+                let address = WorkerAddress { satellite: id, worker };
+                let host = Rc::new(TestHost { world: self.clone(), address });
+                Service::new(
+                    host,
+                    address,
+                    self.config.clone(),
+                    self.schedule.clone(),
+                    shared.clone(),
+                )
+            });
+            Rc::new(Satellite { workers: workers.collect(), store, is_reachable: Cell::new(true) })
+        };
+        self.satellites.borrow_mut().entry(id).or_insert_with(create_satellite).clone()
+    }
+
+    pub(super) fn get_service(self: &Rc<Self>, address: WorkerAddress) -> Service {
+        self.get_satellite(address.satellite).workers[usize::from(address.worker)].clone()
+    }
+
+    /// Rotates through all satellites but number 0.
+    pub(super) fn select_satellite(&self) -> SatelliteId {
+        let satellite_count = self.schedule.get_constellation().list_satellites().count() as u16;
+        self.last_selected.update(|number| number % (satellite_count - 1) + 1);
+        SatelliteId(self.last_selected.get())
+    }
+
+    pub(super) fn create_cell(self: &Rc<Self>, cell: CellId) {
+        if self.cells.borrow().contains_key(&cell) {
+            return;
+        }
+        let worker = cell.select_worker(self.config.worker_count);
+        let holder = WorkerAddress { satellite: self.select_satellite(), worker };
+        let state = CellState::from_cell(cell);
+        let entry = TestCell { state, holder, proposals: RefCell::default(), lease_number: 1 };
+        self.cells.borrow_mut().insert(cell, entry);
+        self.get_service(holder).handle_lease_acquired(cell);
+    }
+
+    pub(super) fn queue_proposal(self: &Rc<Self>, cell: CellId, proposal: Proposal) {
+        self.cells.borrow()[&cell].proposals.borrow_mut().push_back(proposal);
+        let world = self.clone();
+        self.schedule_event(COMMIT_DELAY, move || world.apply_proposal(cell));
+    }
+
+    fn apply_proposal(self: &Rc<Self>, cell: CellId) {
+        let mut cells = self.cells.borrow_mut();
+        let TestCell { state, holder, proposals, lease_number } = cells.get_mut(&cell).unwrap();
+        let Some(Proposal { command, proposer }) = proposals.get_mut().pop_front() else { return };
+        let (applied, holder) = (state.apply_command(&command), *holder);
+        let stored_on = [holder.satellite, SatelliteId(0)].into_iter().collect();
+        let receipt =
+            Receipt { cell, lease_number: *lease_number, holder: holder.satellite, stored_on };
+        drop(cells);
+        self.get_service(holder).handle_effects(cell, applied.effects);
+        let _ = proposer.send((applied.outcome, receipt));
+    }
+
+    pub(super) fn move_lease(self: &Rc<Self>, cell: CellId, satellite: SatelliteId) {
+        let mut cells = self.cells.borrow_mut();
+        let entry = cells.get_mut(&cell).unwrap();
+        let applied_count =
+            self.random.borrow_mut().random_range(0..=entry.proposals.get_mut().len());
+        for proposal in entry.proposals.take().iter().take(applied_count) {
+            entry.state.apply_command(&proposal.command);
+        }
+        let old_state = std::mem::replace(&mut entry.state, CellState::from_cell(cell));
+        old_state.take_checkpoint().for_each(|chunk| entry.state.load_chunk(&chunk).unwrap());
+        let new_holder = WorkerAddress { satellite, ..entry.holder };
+        let old_holder = std::mem::replace(&mut entry.holder, new_holder);
+        entry.lease_number += 1;
+        drop(cells);
+        self.get_service(old_holder).handle_lease_released(cell, Some(satellite));
+        self.get_service(new_holder).handle_lease_acquired(cell);
+    }
+
+    /// Runs `handle` on the holder of `cell` until it fails with something other than `NotHolder`.
+    pub(super) async fn run_on_holder<T>(
+        self: &Rc<Self>,
+        cell: CellId,
+        handle: impl AsyncFn(Service) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        loop {
+            let holder = self.cells.borrow().get(&cell).ok_or(ErrorCode::NotFound)?.holder;
+            match handle(self.get_service(holder)).await {
+                Err(error) if error.code == ErrorCode::NotHolder => {
+                    self.sleep_for(COMMIT_DELAY).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Delivers the decoded encoding of `message` any number of times, as the faults decide.
+    pub(super) fn transmit_message<T: Serialize + DeserializeOwned>(
+        self: &Rc<Self>,
+        [from, to]: [SatelliteId; 2],
+        message: &T,
+        deliver: impl FnOnce(T) + Clone + 'static,
+    ) {
+        let bytes = codec::encode(message);
+        assert!(bytes.len() <= zimra_protocol::limits::MAX_FRAME_BYTES);
+        let deliver = move || deliver(codec::decode(&bytes).unwrap());
+        if from == to {
+            return self.schedule_event(Duration::ZERO, deliver);
+        }
+        let is_connected = [from, to].iter().all(|id| self.get_satellite(*id).is_reachable.get());
+        let (faults, mut random) = (self.faults.get(), self.random.borrow_mut());
+        for _ in 0..=u8::from(random.random_bool(faults.duplication_probability)) {
+            if is_connected && !random.random_bool(faults.loss_probability) {
+                let delay = LINK_DELAY + faults.jitter.mul_f64(random.random());
+                self.schedule_event(delay, deliver.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use bytes::Bytes;
+use proptest::prelude::*;
+
+use super::{DenseTable, Shared, Table};
+use crate::checkpoint::{Checkpoint, checkpoint_fields, load_chunk, take_checkpoint};
+
+#[derive(Default)]
+struct State {
+    counter: u64,
+    map: Table<u32, u32>,
+    texts: DenseTable<Shared<String>>,
+}
+
+checkpoint_fields!(State { counter, map, texts });
+
+fn load_checkpoint<T: Checkpoint + Default>(chunks: impl IntoIterator<Item = Bytes>) -> T {
+    let mut state = T::default();
+    chunks.into_iter().for_each(|chunk| load_chunk(&mut state, &chunk).unwrap());
+    state
+}
+
+proptest! {
+    /// Runs of keys make pages fill, split, empty and merge.
+    #[test]
+    fn table_matches_btree_map(
+        runs in prop::collection::vec((any::<bool>(), 0..600_u32, 0..200_u32, 1..4_usize), 1..30),
+    ) {
+        let (mut table, mut model) = (Table::default(), BTreeMap::new());
+        for (is_insertion, start, length, step) in runs {
+            for key in (start..start + length).step_by(step) {
+                if is_insertion {
+                    prop_assert_eq!(table.insert(key, start), model.insert(key, start));
+                } else {
+                    prop_assert_eq!(table.remove(&key), model.remove(&key));
+                }
+            }
+            prop_assert_eq!(table.len(), model.len());
+            prop_assert!(table.iter().eq(&model));
+            let (low, high) = (start / 2, start + length / 2);
+            prop_assert!(table.range(low..high).eq(model.range(low..high)));
+            prop_assert!(table.range(..=high).rev().eq(model.range(..=high).rev()));
+            let above_low = (Excluded(low), Unbounded);
+            prop_assert!(table.range(above_low).eq(model.range(above_low)));
+            prop_assert_eq!(table.range(high + 1..=low).count(), 0);
+        }
+        let loaded: Table<u32, u32> = load_checkpoint(take_checkpoint(&table));
+        prop_assert!(loaded.iter().eq(&model));
+        prop_assert!(take_checkpoint(&loaded).eq(take_checkpoint(&table)));
+    }
+}
+
+#[test]
+fn checkpoint_is_chunked_and_ignores_later_writes() {
+    const ROW_COUNT: u32 = 20_000;
+    let mut state = State { counter: 7, ..State::default() };
+    for index in 0..ROW_COUNT {
+        state.map.insert(index, index);
+        state.texts.push(Shared::new(index.to_string()));
+    }
+    let mut checkpoint = take_checkpoint(&state);
+    let mut chunks = Vec::from_iter(checkpoint.next());
+    for index in 0..ROW_COUNT {
+        state.map.remove(&index);
+        state.texts.get_or_default(index + 1).push('!');
+    }
+    chunks.extend(checkpoint);
+
+    assert!(chunks.len() > 2 && chunks.iter().all(|chunk| chunk.len() < 65 * 1024));
+    let loaded: State = load_checkpoint(chunks);
+    assert_eq!((loaded.counter, loaded.texts.len()), (7, ROW_COUNT));
+    assert!(loaded.map.iter().map(|(_, value)| *value).eq(0..ROW_COUNT));
+    assert!(loaded.texts.iter().all(|(index, text)| **text == index.to_string()));
+}
+
+#[test]
+fn malformed_chunk_is_refused() {
+    let chunk = take_checkpoint(&State { counter: 300, ..State::default() }).next().unwrap();
+    for (malformed, cause) in [
+        (&[9][..], "format version 9"),
+        (&[chunk[0], 3], "section 3"),
+        (&chunk[..3], "end of buffer"),
+    ] {
+        let error = load_chunk(&mut State::default(), malformed).unwrap_err();
+        assert!(error.0.contains(cause), "{error}");
+    }
+}
