@@ -1,12 +1,15 @@
 //! A satellite's disk.
 //!
 //! [`SatelliteDirectory`] locks a directory and checks that it belongs to this satellite. [`Wal`]
-//! is the write-ahead log that all of the satellite's replication groups share.
+//! is the write-ahead log that all of the satellite's replication groups share. [`ArchiveStore`]
+//! holds its archive shards.
 
+mod archive_store;
 mod directory;
 mod error;
 mod wal;
 
+pub use archive_store::ArchiveStore;
 pub use directory::SatelliteDirectory;
 pub use error::StorageError;
 pub use wal::{DiskFault, Replay, Wal, WalEvent};

@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use archiver::{handle_lease_acquired, handle_lease_released};
 pub(crate) use calls::handle_worker_call;
-pub use calls::{WorkerCall, WorkerReply};
+pub(crate) use calls::{WorkerCall, WorkerReply};
 pub(crate) use holder::Holder;
 pub use memory_store::MemoryStore;
 pub(crate) use reader::{ArchiveRead, find_key};

@@ -18,7 +18,7 @@ use zimra_social::outbox::DeliveryClass;
 
 pub(crate) use envelope::{Attachment, Envelope};
 pub(crate) use pump::handle_new_entries;
-pub use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
+pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub(crate) use receiver::{handle_cell_call, handle_worker_call};
 
 use crate::Service;
