@@ -19,7 +19,6 @@ mod event_loop;
 mod faults;
 mod jobs;
 mod lease_events;
-mod missing_archive;
 mod process;
 mod satellite;
 mod threads;

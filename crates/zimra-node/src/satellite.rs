@@ -8,14 +8,13 @@ use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_core::{Input, NodeCore, SharedState};
 use zimra_orbit::Schedule;
 use zimra_protocol::{LogRecord, SatelliteId, WorkerAddress};
-use zimra_storage::{SatelliteDirectory, Wal, WalEvent};
+use zimra_storage::{ArchiveStore, SatelliteDirectory, Wal, WalEvent};
 use zimra_transport::{Credential, Network, Role};
 
 use crate::clock::Clock;
 use crate::event_loop::Mailbox;
 use crate::jobs::JobPools;
 use crate::lease_events::LeaseEvents;
-use crate::missing_archive::ArchiveStore;
 use crate::threads::Threads;
 use crate::{admin, worker};
 
