@@ -125,7 +125,7 @@ fn find_record<'a>(
     cache.get_record(conversation, sequence, deletion_count).or_else(|| {
         let page = fetched.get(&conversation)?;
         let index = page.records.binary_search_by_key(&sequence, |(sequence, _)| *sequence).ok()?;
-        (page.view.progress.deletion_count >= deletion_count).then(|| &page.records[index].1)
+        (page.min_deletion_count >= deletion_count).then(|| &page.records[index].1)
     })
 }
 

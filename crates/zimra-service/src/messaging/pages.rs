@@ -41,6 +41,8 @@ pub struct Page {
     pub(super) members: Option<Vec<(AccountKey, Role)>>,
     /// In ascending order of sequence number.
     pub(super) records: Vec<(u64, Record)>,
+    /// The records reflect at least this many deletions, and at most those that `view` counts.
+    pub(super) min_deletion_count: u64,
     pub(super) has_more: bool,
 }
 
@@ -92,14 +94,15 @@ pub(super) async fn read_local_pages(
             let title = conversations.get_title(conversation, call.reader);
             let members =
                 includes_members.then(|| conversations.list_roles(conversation, call.reader));
-            pages.push(Page { view, title, members, records: Vec::new(), has_more });
+            let (records, min_deletion_count) = (Vec::new(), view.progress.deletion_count);
+            pages.push(Page { view, title, members, records, min_deletion_count, has_more });
         }
     }
     let results = service.read_ranges(cell, &ranges).await?;
     for (page_index, records) in page_indexes.into_iter().zip(results) {
         pages[page_index].records.extend(records);
     }
-    // The records include the deletions that were committed during an archive read.
+    // The records may include deletions that were committed during an archive read.
     let state = service.host.read_cell(cell)?;
     for (page, query) in pages.iter_mut().zip(&call.queries) {
         page.view.progress.deletion_count =
