@@ -77,6 +77,24 @@ impl Operation {
     }
 }
 
+impl From<AccountRequest> for Operation {
+    fn from(request: AccountRequest) -> Self {
+        Self::Account(request)
+    }
+}
+
+impl From<PostRequest> for Operation {
+    fn from(request: PostRequest) -> Self {
+        Self::Post(request)
+    }
+}
+
+impl From<ConversationRequest> for Operation {
+    fn from(request: ConversationRequest) -> Self {
+        Self::Conversation(request)
+    }
+}
+
 /// The result of an operation. Each request variant names the variant that answers it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the requests describe the variants")]

@@ -5,6 +5,8 @@ mod passwords;
 mod profiles;
 mod rate_limiter;
 mod sessions;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::admin::AccountSelector;

@@ -12,6 +12,8 @@ mod groups;
 mod messages;
 mod pages;
 mod record_cache;
+#[cfg(test)]
+mod tests;
 mod waiters;
 
 use std::cell::{Cell, RefCell};

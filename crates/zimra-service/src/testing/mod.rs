@@ -4,6 +4,7 @@
 //! lease moves by a checkpoint, so a test also covers those formats.
 
 mod host;
+pub(crate) mod user;
 mod world;
 
 use std::cell::{Ref, RefCell};

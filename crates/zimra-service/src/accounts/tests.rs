@@ -1,0 +1,244 @@
+//! Sign-up, sessions, passwords, profiles and limits, through whole requests.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use zimra_protocol::admin::AccountSelector;
+use zimra_protocol::api::{AccountRequest, Password, Profile, Request, Response, SessionInfo};
+use zimra_protocol::limits::MAX_SESSIONS;
+use zimra_protocol::{ErrorCode, Token};
+
+use crate::testing::user::{DHAKA, LAGOS, PASSWORD, TestUser, build_sign_in, build_sign_up};
+use crate::testing::{NetworkFaults, TestCluster};
+
+fn sign_in<'a>(cluster: &'a TestCluster, password: &str) -> Result<TestUser<'a>, ErrorCode> {
+    TestUser::open_session(cluster, &build_sign_in("amara", password))
+}
+
+fn get_profile(user: &TestUser) -> Result<Profile, ErrorCode> {
+    match user.execute(AccountRequest::GetProfile { account_id: None })? {
+        Response::Profile(profile) => Ok(profile),
+        response => panic!("expected a profile, got {response:?}"),
+    }
+}
+
+fn list_sessions(user: &TestUser) -> Vec<SessionInfo> {
+    match user.execute(AccountRequest::ListSessions) {
+        Ok(Response::Sessions(sessions)) => sessions,
+        result => panic!("expected sessions, got {result:?}"),
+    }
+}
+
+fn build_rename(display_name: &str) -> AccountRequest {
+    AccountRequest::UpdateProfile { display_name: Some(display_name.into()), bio: None }
+}
+
+fn build_password_change(current_password: &str, password: &str) -> AccountRequest {
+    AccountRequest::ChangePassword {
+        current_password: Password(current_password.into()),
+        password: Password(password.into()),
+    }
+}
+
+fn execute_concurrently(cluster: &TestCluster, requests: &[Request]) -> Vec<Option<ErrorCode>> {
+    let results = join_all(requests.iter().map(|request| cluster.send_request(request)));
+    cluster.block_on(results).into_iter().map(|result| Some(result.err()?.code)).collect()
+}
+
+#[test]
+fn repeated_sign_up_returns_the_same_account_and_a_fresh_token() {
+    let cluster = TestCluster::new();
+    let first = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let second = TestUser::sign_up(&cluster, " Amara\r\n", DHAKA);
+    assert_eq!(first.id, second.id);
+    assert_ne!(first.token, second.token);
+    assert_eq!(get_profile(&second).unwrap().account.handle, "amara");
+    let other = TestUser::open_session(&cluster, &build_sign_up("amara", "other password", LAGOS));
+    assert_eq!(other.err(), Some(ErrorCode::HandleTaken));
+}
+
+#[test]
+fn r19_one_handle_in_two_cells_and_cases_makes_one_account() {
+    let cluster = TestCluster::new();
+    let requests = Vec::from_iter((0..24).map(|number| {
+        let (handle, home) = [("Amara", LAGOS), ("aMARA", DHAKA)][number % 2];
+        build_sign_up(handle, &format!("password {number}"), home)
+    }));
+    let mut errors = execute_concurrently(&cluster, &requests);
+    errors.remove(errors.iter().position(Option::is_none).unwrap());
+    assert_eq!(errors, [Some(ErrorCode::HandleTaken); 23]);
+}
+
+#[test]
+fn sign_up_that_is_interrupted_at_any_step_can_be_retried() {
+    let cluster = TestCluster::new();
+    for duration_ms in (0..160).step_by(4) {
+        let handle = format!("user_{duration_ms}");
+        let request = build_sign_up(&handle, PASSWORD, LAGOS);
+        let interruption =
+            cluster.get_access_service().sleep_for(Duration::from_millis(duration_ms));
+        cluster.block_on(futures::future::select(
+            Box::pin(cluster.send_request(&request)),
+            interruption,
+        ));
+        let user = TestUser::sign_up(&cluster, &handle, LAGOS);
+        let device = TestUser::open_session(&cluster, &build_sign_in(&handle, PASSWORD)).unwrap();
+        assert_eq!(user.id, device.id);
+    }
+}
+
+#[test]
+fn invalid_sign_up_names_its_field() {
+    let cluster = TestCluster::new();
+    for (request, code, field) in [
+        (build_sign_up("ab", PASSWORD, LAGOS), ErrorCode::InvalidRequest, "handle"),
+        (build_sign_up("am ara", PASSWORD, LAGOS), ErrorCode::InvalidRequest, "handle"),
+        (build_sign_up("amara", "short", LAGOS), ErrorCode::InvalidRequest, "password"),
+        (build_sign_up("amara", PASSWORD, (f64::NAN, 0.0)), ErrorCode::InvalidRequest, "latitude"),
+        (build_sign_up("amara", PASSWORD, (0.0, 181.0)), ErrorCode::InvalidRequest, "longitude"),
+        (build_sign_up("amara", PASSWORD, (80.0, 0.0)), ErrorCode::OutsideCoverage, "latitude"),
+    ] {
+        let error = cluster.execute_request(&request).unwrap_err();
+        assert_eq!((error.code, error.field.as_deref()), (code, Some(field)));
+    }
+}
+
+#[test]
+fn parallel_wrong_passwords_are_throttled_across_a_handoff() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let errors = execute_concurrently(&cluster, &vec![build_sign_in("amara", "wrong one"); 25]);
+    let count_errors = |code| errors.iter().filter(|error| **error == Some(code)).count();
+    assert_eq!(count_errors(ErrorCode::InvalidCredentials), 10);
+    assert_eq!(count_errors(ErrorCode::RateLimited), 15);
+    cluster.move_lease(user.key.cell);
+    assert_eq!(sign_in(&cluster, PASSWORD).err(), Some(ErrorCode::RateLimited));
+    assert!(get_profile(&user).is_ok());
+    cluster.advance_time(Duration::from_secs(10));
+    assert!(sign_in(&cluster, PASSWORD).is_ok());
+}
+
+#[test]
+fn duplicated_calls_create_one_account_and_one_session() {
+    let cluster = TestCluster::new();
+    cluster
+        .set_network_faults(NetworkFaults { duplication_probability: 1.0, ..Default::default() });
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    assert_eq!(cluster.get_state(user.key.cell).get_account_count(), 1);
+    assert_eq!(list_sessions(&user).len(), 1);
+}
+
+#[test]
+fn token_with_a_wrong_secret_is_refused() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let other = TestUser { token: Token { secret: [0; 16], ..user.token }, ..user };
+    assert_eq!(get_profile(&other), Err(ErrorCode::Unauthenticated));
+}
+
+#[test]
+fn revocation_closes_only_the_streams_of_its_session() {
+    let cluster = TestCluster::new();
+    let phone = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let laptop = sign_in(&cluster, PASSWORD).unwrap();
+    let remote_stream = laptop.subscribe_at(cluster.get_access_service(), None);
+    let mut streams = [phone.subscribe(None), laptop.subscribe(None), remote_stream];
+    let revocation = AccountRequest::RevokeSession { session_id: laptop.token.session_id };
+    let stranger = TestUser::sign_up(&cluster, "bashir", LAGOS);
+    assert_eq!(stranger.execute(revocation.clone()), Err(ErrorCode::NotFound));
+    for _ in 0..2 {
+        assert_eq!(phone.execute(revocation.clone()), Ok(Response::Done));
+    }
+    cluster.advance_time(Duration::from_millis(50));
+    let closed = Some(ErrorCode::Unauthenticated);
+    assert_eq!(streams.each_mut().map(|stream| stream.take_error()), [None, closed, closed]);
+    assert_eq!(get_profile(&laptop), Err(ErrorCode::Unauthenticated));
+    assert!(matches!(list_sessions(&phone)[..], [SessionInfo { is_current: true, .. }]));
+}
+
+#[test]
+fn sign_in_at_the_session_limit_replaces_the_oldest() {
+    let cluster = TestCluster::new();
+    let oldest = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let devices = Vec::from_iter((0..MAX_SESSIONS).map(|_| sign_in(&cluster, PASSWORD).unwrap()));
+    assert_eq!(list_sessions(&devices[0]).len(), MAX_SESSIONS);
+    assert_eq!(get_profile(&oldest), Err(ErrorCode::Unauthenticated));
+}
+
+#[test]
+fn password_change_revokes_other_sessions_and_its_late_copy_changes_nothing() {
+    let cluster = TestCluster::new();
+    let phone = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let laptop = sign_in(&cluster, PASSWORD).unwrap();
+    let refusal = phone.execute(build_password_change("wrong one", "second password"));
+    assert_eq!(refusal, Err(ErrorCode::InvalidCredentials));
+    let change = phone.build_request(build_password_change(PASSWORD, "second password"));
+    for _ in 0..2 {
+        assert_eq!(cluster.execute_request(&change), Ok(Response::Done));
+    }
+    assert_eq!(get_profile(&laptop), Err(ErrorCode::Unauthenticated));
+    assert_eq!(sign_in(&cluster, PASSWORD).err(), Some(ErrorCode::InvalidCredentials));
+
+    phone.execute(build_password_change("second password", PASSWORD)).unwrap();
+    assert_eq!(cluster.execute_request(&change), Ok(Response::Done));
+    assert!(sign_in(&cluster, PASSWORD).is_ok());
+    let operation = build_password_change(PASSWORD, "third password").into();
+    let conflict = cluster.execute_request(&Request { operation, ..change }).unwrap_err();
+    assert_eq!(conflict.code, ErrorCode::IdempotencyConflict);
+}
+
+#[test]
+fn r13_late_profile_update_undoes_nothing_and_other_content_conflicts() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let first = user.build_request(build_rename("First"));
+    cluster.execute_request(&first).unwrap();
+    user.execute(build_rename("አማራ")).unwrap();
+    cluster.move_lease(user.key.cell);
+    cluster.execute_request(&first).unwrap();
+    let conflict = Request { operation: build_rename("Third").into(), ..first };
+    assert_eq!(
+        cluster.execute_request(&conflict).unwrap_err().code,
+        ErrorCode::IdempotencyConflict
+    );
+
+    let reader = TestUser::sign_up(&cluster, "bashir", DHAKA);
+    let profile = get_profile(&user).unwrap();
+    assert_eq!(profile.account.display_name, "አማራ");
+    let lookup = reader.execute(AccountRequest::LookUpHandle { handle: "AMARA".into() });
+    assert_eq!(lookup, Ok(Response::Profile(profile)));
+}
+
+#[test]
+fn suspension_refuses_requests_and_closes_streams_until_it_is_lifted() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let (mut stream, service) = (user.subscribe(None), cluster.get_access_service());
+    let by_handle = AccountSelector::Handle("Amara".into());
+    cluster.block_on(service.suspend_account(by_handle, true)).unwrap();
+    assert_eq!(stream.take_error(), Some(ErrorCode::Suspended));
+    assert_eq!(get_profile(&user), Err(ErrorCode::Suspended));
+    assert_eq!(sign_in(&cluster, PASSWORD).err(), Some(ErrorCode::Suspended));
+    cluster.block_on(service.suspend_account(AccountSelector::Id(user.id), false)).unwrap();
+    assert!(get_profile(&user).is_ok());
+}
+
+#[test]
+fn writes_and_sign_ups_beyond_their_bursts_get_a_retry_delay() {
+    let limit = zimra_config::RateLimit { per_second: 0.1, burst: 2 };
+    let cluster = TestCluster::with_config(|config| {
+        (config.limits.account_writes, config.limits.terminal_sign_ups) = (limit, limit);
+    });
+    let [user, other] =
+        ["amara", "bashir"].map(|handle| TestUser::sign_up(&cluster, handle, LAGOS));
+    let third = TestUser::open_session(&cluster, &build_sign_up("chidi", PASSWORD, LAGOS));
+    assert_eq!(third.err(), Some(ErrorCode::RateLimited));
+
+    let rename = || cluster.execute_request(&user.build_request(build_rename("Amara")));
+    assert!(rename().is_ok() && rename().is_ok());
+    let error = rename().unwrap_err();
+    assert_eq!(error.code, ErrorCode::RateLimited);
+    assert!(get_profile(&user).is_ok() && other.execute(build_rename("Bashir")).is_ok());
+    cluster.advance_time(Duration::from_millis(error.retry_after_ms.into()));
+    assert!(rename().is_ok());
+}

@@ -1,0 +1,117 @@
+//! Live delivery and resumption.
+
+use futures::future::join_all;
+use zimra_protocol::api::MessageContent;
+
+use super::*;
+use crate::testing::NetworkFaults;
+
+#[test]
+fn r14_live_delivery_and_history_have_one_order() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let streams = [near, far].map(|user| (user, user.subscribe(None)));
+    let jitter = Duration::from_millis(200);
+    cluster.set_network_faults(NetworkFaults { jitter, ..Default::default() });
+    for _ in 0..10 {
+        let requests = [far, near, far, far].map(|user| user.build_send(conversation_id, "hello"));
+        cluster.block_on(join_all(requests.iter().map(|request| cluster.send_request(request))));
+    }
+    cluster.advance_time(DELIVERY_TIME);
+    for (user, stream) in streams {
+        let history = user.list_history(conversation_id);
+        assert_eq!(list_sequences(&history), Vec::from_iter(1..=40));
+        assert_eq!(select_messages(&stream.take_events()), history);
+    }
+}
+
+#[test]
+fn r15_message_between_listing_and_subscribing_or_during_handoffs_arrives_once() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    near.send_text(conversation_id, "listed").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let list = far.list_conversations(SyncPosition::Newest, 20);
+    near.send_text(conversation_id, "between").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let mut stream = far.subscribe(Some(list.since_cursor));
+    for cell in [far.key.cell, near.key.cell, far.key.cell] {
+        near.send_text(conversation_id, "during a handoff").unwrap();
+        cluster.move_lease(cell);
+        cluster.advance_time(DELIVERY_TIME);
+    }
+    assert_eq!(list_sequences(&select_messages(&stream.take_events())), [2, 3, 4, 5]);
+    assert_eq!(stream.take_error(), None);
+}
+
+#[test]
+fn live_delivery_fetches_no_record_and_a_closed_stream_leaves_no_waiter() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let stream = far.subscribe(None);
+    for sender in [near, far] {
+        sender.send_text(conversation_id, "hello").unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+    }
+    assert_eq!(list_sequences(&select_messages(&stream.take_events())), [1, 2]);
+    let holder = cluster.get_holder(far.key.cell);
+    assert_eq!(holder.messaging.event_fetch_count.get(), 0);
+    assert_eq!(holder.messaging.remote_poll_count.get(), 0);
+    assert_eq!(holder.messaging.waiters.count_accounts(), 1);
+    drop(stream);
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(holder.messaging.waiters.count_accounts(), 0);
+}
+
+#[test]
+fn device_resumes_after_thousands_of_interleaved_messages() {
+    let cluster = create_cluster();
+    let (near, far, direct_id) = create_far_pair(&cluster);
+    let ids = [direct_id, near.create_conversation(&[far], Some("Group")).unwrap()];
+    let cursor = far.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    for conversation_id in ids.into_iter().cycle().take(3000) {
+        near.send_text(conversation_id, "hello").unwrap();
+    }
+    cluster.advance_time(Duration::from_secs(1800));
+    cluster.move_lease(far.key.cell);
+    let stream = far.subscribe_at(cluster.get_access_service(), Some(cursor));
+    cluster.advance_time(Duration::from_secs(10));
+    let messages = select_messages(&stream.take_events());
+    for conversation_id in ids {
+        let messages = messages.iter().filter(|message| message.conversation_id == conversation_id);
+        assert!(messages.map(|message| message.sequence).eq(1..=1500));
+    }
+}
+
+#[test]
+fn cached_text_is_not_replayed_after_its_deletion() {
+    let cluster = create_cluster();
+    let (_, far, conversation_id) = create_far_pair(&cluster);
+    let cursor = far.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    far.send_text(conversation_id, "secret").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let holder = cluster.get_holder(far.key.cell);
+    let stale_cache = holder.messaging.record_cache.take();
+    far.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 1 }).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    // A late duplicate of the message's notice has the same effect.
+    holder.messaging.record_cache.replace(stale_cache);
+    let stream = far.subscribe(Some(cursor));
+    cluster.advance_time(DELIVERY_TIME);
+    let events = stream.take_events();
+    assert_eq!(select_messages(&events)[0].content, MessageContent::Deleted);
+    let deletion = EventBody::Conversation { conversation_id, deleted_sequence: Some(1) };
+    assert_eq!(events.iter().filter(|event| event.body == deletion).count(), 1);
+}
+
+#[test]
+fn stream_closes_with_a_retry_signal_when_its_home_cell_is_unreachable() {
+    let cluster = create_cluster();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let mut stream = user.subscribe_at(cluster.get_access_service(), None);
+    cluster.advance_time(Duration::from_secs(30));
+    assert_eq!(stream.take_error(), None);
+    cluster.set_reachable(cluster.get_holder(user.key.cell).address.satellite, false);
+    cluster.advance_time(Duration::from_secs(3));
+    assert_eq!(stream.take_error(), Some(ErrorCode::Unavailable));
+}

@@ -1,0 +1,85 @@
+//! Creation, size limits and former members of groups. `model.rs` covers roles and spans.
+
+use zimra_protocol::api::ConversationKind;
+use zimra_protocol::limits::MAX_GROUP_MEMBERS;
+
+use super::*;
+use crate::testing::user::LIMA;
+
+#[test]
+fn repeated_creation_returns_the_first_group() {
+    let cluster = create_cluster();
+    let (near, far, _) = create_far_pair(&cluster);
+    let build_creation = |title: &str| ConversationRequest::CreateConversation {
+        member_ids: vec![far.id],
+        title: Some(title.into()),
+    };
+    let request = near.build_request(build_creation("Family"));
+    let group = cluster.execute_request(&request).unwrap();
+    for _ in 0..100 {
+        near.execute(build_creation("Family")).unwrap();
+    }
+    cluster.move_lease(near.key.cell);
+    assert_eq!(cluster.execute_request(&request), Ok(group));
+    assert_eq!(near.list_conversations(SyncPosition::Newest, 200).items.len(), 102);
+    let get_error = |request| cluster.execute_request(&request).unwrap_err().code;
+    let conflict = Request { operation: build_creation("Work").into(), ..request.clone() };
+    assert_eq!(get_error(conflict), ErrorCode::IdempotencyConflict);
+    assert_eq!(get_error(Request { idempotency_key: None, ..request }), ErrorCode::InvalidRequest);
+}
+
+#[test]
+fn only_new_conversations_count_towards_their_rate_limit() {
+    let limit = zimra_config::RateLimit { per_second: 0.01, burst: 1 };
+    let cluster =
+        TestCluster::with_config(|config| config.limits.account_new_conversations = limit);
+    let [user, peer] = ["amara", "bashir"].map(|handle| TestUser::sign_up(&cluster, handle, LAGOS));
+    let conversation_id = user.create_conversation(&[peer], None).unwrap();
+    assert_eq!(user.create_conversation(&[peer], None), Ok(conversation_id));
+    assert_eq!(user.create_conversation(&[peer], Some("Group")), Err(ErrorCode::RateLimited));
+}
+
+#[test]
+fn former_member_learns_nothing_later_and_a_late_addition_does_not_restore_it() {
+    let cluster = create_cluster();
+    let (admin, member, _) = create_far_pair(&cluster);
+    let conversation_id = admin.create_conversation(&[], Some("Before")).unwrap();
+    let account_id = member.id;
+    admin.send_text(conversation_id, "before joining").unwrap();
+    let addition = ConversationRequest::AddMember { conversation_id, account_id, role: None };
+    let addition = admin.build_request(addition);
+    cluster.execute_request(&addition).unwrap();
+    admin.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+    admin
+        .execute(ConversationRequest::SetTitle { conversation_id, title: "After".into() })
+        .unwrap();
+    assert_eq!(cluster.execute_request(&addition), Ok(Response::Done));
+
+    assert_eq!(list_sequences(&member.list_history(conversation_id)), [2, 3]);
+    assert_eq!(member.send_text(conversation_id, "hello"), Err(ErrorCode::NotFound));
+    let group = member.get_conversation(conversation_id).unwrap();
+    assert_eq!(group.kind, ConversationKind::Group { title: "Before".into() });
+    assert_eq!((group.last_sequence, group.members), (3, Some(Vec::new())));
+}
+
+#[test]
+fn largest_group_reaches_every_member_and_refuses_one_more() {
+    let cluster = create_cluster();
+    let users = Vec::from_iter((0..=MAX_GROUP_MEMBERS).map(|number| {
+        TestUser::sign_up(&cluster, &format!("user_{number}"), [LAGOS, DHAKA, LIMA][number % 3])
+    }));
+    let (outsider, members) = users.split_last().unwrap();
+    assert_eq!(members[0].create_conversation(&users, None), Err(ErrorCode::LimitExceeded));
+    let conversation_id = members[0].create_conversation(members, None).unwrap();
+    let addition =
+        ConversationRequest::AddMember { conversation_id, account_id: outsider.id, role: None };
+    assert_eq!(members[0].execute(addition), Err(ErrorCode::LimitExceeded));
+    members[1].send_text(conversation_id, "hello").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    for member in members {
+        assert_eq!(member.list_conversations(SyncPosition::Newest, 1).items[0].last_sequence, 1);
+    }
+    let listed_members = members[2].get_conversation(conversation_id).unwrap().members.unwrap();
+    assert_eq!(listed_members.len(), MAX_GROUP_MEMBERS);
+    assert!(listed_members.is_sorted_by_key(|member| &member.account.handle));
+}

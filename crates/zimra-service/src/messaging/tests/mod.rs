@@ -1,0 +1,119 @@
+//! Conversations and event streams, through whole requests. This file has the shared helpers.
+
+mod events;
+mod groups;
+mod lists;
+mod model;
+mod sending;
+
+use std::time::Duration;
+
+use zimra_protocol::api::{
+    Conversation, ConversationRequest, Event, EventBody, Message, MessageRange, PostRequest,
+    Request, Response, SyncPage, SyncPosition,
+};
+use zimra_protocol::{ConversationId, ConversationKey, ErrorCode};
+
+use crate::testing::TestCluster;
+use crate::testing::user::{DHAKA, LAGOS, TestUser};
+
+/// Long enough for every notice and event to arrive.
+const DELIVERY_TIME: Duration = Duration::from_secs(1);
+
+/// Returns a cluster without limits on the rate of writes.
+fn create_cluster() -> TestCluster {
+    TestCluster::with_config(|config| {
+        config.limits.account_writes.burst = u32::MAX;
+        config.limits.account_new_conversations.burst = u32::MAX;
+    })
+}
+
+/// Returns two users in different cells, and their conversation, whose home is the first one's cell.
+fn create_far_pair(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, ConversationId) {
+    let first = TestUser::sign_up(cluster, "amara", LAGOS);
+    let second = TestUser::sign_up(cluster, "bashir", DHAKA);
+    let conversation_id = first.create_conversation(&[second], None).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let home_cell = ConversationKey::from_pair(first.key, second.key).get_home_cell();
+    let (near, far) = if home_cell == first.key.cell { (first, second) } else { (second, first) };
+    (near, far, conversation_id)
+}
+
+fn to_message(response: Response) -> Message {
+    match response {
+        Response::Message(message, _) => message,
+        response => panic!("expected a message, got {response:?}"),
+    }
+}
+
+fn to_conversation(response: Response) -> Conversation {
+    match response {
+        Response::Conversation(conversation) => *conversation,
+        response => panic!("expected a conversation, got {response:?}"),
+    }
+}
+
+fn select_messages(events: &[Event]) -> Vec<Message> {
+    let messages = events.iter().filter_map(|event| match &event.body {
+        EventBody::Message(message) => Some(message.clone()),
+        _ => None,
+    });
+    messages.collect()
+}
+
+fn list_sequences(messages: &[Message]) -> Vec<u64> {
+    messages.iter().map(|message| message.sequence).collect()
+}
+
+impl TestUser<'_> {
+    fn create_conversation(
+        &self,
+        members: &[TestUser],
+        title: Option<&str>,
+    ) -> Result<ConversationId, ErrorCode> {
+        let member_ids = members.iter().map(|member| member.id).collect();
+        let title = title.map(str::to_owned);
+        let response =
+            self.execute(ConversationRequest::CreateConversation { member_ids, title })?;
+        Ok(to_conversation(response).conversation_id)
+    }
+
+    fn build_send(&self, conversation_id: ConversationId, text: &str) -> Request {
+        self.build_request(ConversationRequest::SendMessage { conversation_id, text: text.into() })
+    }
+
+    fn send_text(&self, conversation_id: ConversationId, text: &str) -> Result<Message, ErrorCode> {
+        self.execute(self.build_send(conversation_id, text).operation).map(to_message)
+    }
+
+    fn list_page(
+        &self,
+        conversation_id: ConversationId,
+        range: MessageRange,
+        limit: u32,
+    ) -> Result<(Vec<Message>, bool), ErrorCode> {
+        match self.execute(ConversationRequest::ListMessages { conversation_id, range, limit })? {
+            Response::Messages { items, has_more } => Ok((items, has_more)),
+            response => panic!("expected messages, got {response:?}"),
+        }
+    }
+
+    fn list_history(&self, conversation_id: ConversationId) -> Vec<Message> {
+        self.list_page(conversation_id, MessageRange::After(0), 200).unwrap().0
+    }
+
+    fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation, ErrorCode> {
+        self.execute(ConversationRequest::GetConversation { conversation_id }).map(to_conversation)
+    }
+
+    fn list_conversations(&self, position: SyncPosition, limit: u32) -> SyncPage<Conversation> {
+        match self.execute(ConversationRequest::ListConversations { position, limit }) {
+            Ok(Response::Conversations(page)) => page,
+            result => panic!("expected conversations, got {result:?}"),
+        }
+    }
+
+    fn set_blocked(&self, other: TestUser, is_blocked: bool) {
+        self.execute(PostRequest::SetBlocked { account_id: other.id, is_blocked }).unwrap();
+    }
+}

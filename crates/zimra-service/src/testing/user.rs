@@ -1,0 +1,117 @@
+//! [`TestUser`]: one signed-in device of a [`TestCluster`].
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::RemoteHandle;
+use zimra_protocol::api::{
+    AccountRequest, Credentials, Event, Operation, Password, Request, Response,
+};
+use zimra_protocol::{AccountId, AccountKey, Cursor, Error, ErrorCode, IdempotencyKey, Token};
+
+use super::TestCluster;
+use crate::Service;
+
+/// A latitude and a longitude.
+pub(crate) type Coordinates = (f64, f64);
+
+pub(crate) const LAGOS: Coordinates = (6.52, 3.38);
+pub(crate) const DHAKA: Coordinates = (23.81, 90.41);
+pub(crate) const LIMA: Coordinates = (-12.05, -77.04);
+pub(crate) const PASSWORD: &str = "correct horse";
+
+/// Returns a time-ordered key above all earlier ones.
+pub(crate) fn generate_key() -> IdempotencyKey {
+    thread_local!(static KEY_COUNT: Cell<u128> = const { Cell::new(0) });
+    KEY_COUNT.set(KEY_COUNT.get() + 1);
+    IdempotencyKey::TimeOrdered((KEY_COUNT.get() << 80).to_be_bytes())
+}
+
+pub(crate) fn build_sign_up(handle: &str, password: &str, home: Coordinates) -> Request {
+    let (handle, password) = (handle.into(), Password(password.into()));
+    let sign_up = AccountRequest::SignUp { handle, password, latitude: home.0, longitude: home.1 };
+    Request { token: None, idempotency_key: None, operation: sign_up.into() }
+}
+
+pub(crate) fn build_sign_in(handle: &str, password: &str) -> Request {
+    let sign_in =
+        AccountRequest::SignIn { handle: handle.into(), password: Password(password.into()) };
+    Request { token: None, idempotency_key: None, operation: sign_in.into() }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct TestUser<'a> {
+    pub(crate) cluster: &'a TestCluster,
+    pub(crate) id: AccountId,
+    pub(crate) key: AccountKey,
+    pub(crate) token: Token,
+}
+
+impl<'a> TestUser<'a> {
+    pub(crate) fn sign_up(cluster: &'a TestCluster, handle: &str, home: Coordinates) -> Self {
+        Self::open_session(cluster, &build_sign_up(handle, PASSWORD, home)).unwrap()
+    }
+
+    /// Executes a sign-up or sign-in.
+    pub(crate) fn open_session(
+        cluster: &'a TestCluster,
+        request: &Request,
+    ) -> Result<Self, ErrorCode> {
+        let response = cluster.execute_request(request).map_err(|error| error.code)?;
+        let Response::Credentials(Credentials { account_id: id, token }) = response else {
+            panic!("expected credentials, got {response:?}");
+        };
+        let key = cluster.get_access_service().decrypt_account(id).unwrap();
+        Ok(Self { cluster, id, key, token })
+    }
+
+    /// Returns a request with a new idempotency key.
+    pub(crate) fn build_request(&self, operation: impl Into<Operation>) -> Request {
+        let idempotency_key = Some(generate_key());
+        Request { token: Some(self.token), idempotency_key, operation: operation.into() }
+    }
+
+    pub(crate) fn execute(&self, operation: impl Into<Operation>) -> Result<Response, ErrorCode> {
+        self.cluster.execute_request(&self.build_request(operation)).map_err(|error| error.code)
+    }
+
+    /// Opens an event stream on the current holder of the home cell.
+    pub(crate) fn subscribe(&self, since: Option<Cursor>) -> TestStream {
+        self.subscribe_at(self.cluster.get_holder(self.key.cell), since)
+    }
+
+    pub(crate) fn subscribe_at(
+        &self,
+        access_service: Service,
+        since: Option<Cursor>,
+    ) -> TestStream {
+        let events = Rc::<RefCell<Vec<Event>>>::default();
+        let (host, token, sink) = (access_service.host.clone(), self.token, events.clone());
+        let send = move |events, _| sink.borrow_mut().extend(events);
+        let (task, result) =
+            async move { access_service.stream_events(token, since, send).await }.remote_handle();
+        host.spawn_task(task.boxed_local());
+        self.cluster.advance_time(Duration::from_millis(100));
+        TestStream { events, result }
+    }
+}
+
+/// An event stream, which closes when it is dropped.
+pub(crate) struct TestStream {
+    events: Rc<RefCell<Vec<Event>>>,
+    result: RemoteHandle<Error>,
+}
+
+impl TestStream {
+    /// Returns the events that arrived since the last call.
+    pub(crate) fn take_events(&self) -> Vec<Event> {
+        self.events.take()
+    }
+
+    /// Returns the error that closed the stream, or `None` while it is open.
+    pub(crate) fn take_error(&mut self) -> Option<ErrorCode> {
+        (&mut self.result).now_or_never().map(|error| error.code)
+    }
+}
