@@ -110,8 +110,15 @@ impl Accounts {
 
     fn change_password(&mut self, command: &ChangePassword) -> Result<(), Error> {
         let account = self.require_account_mut(command.index)?;
-        if account.recent_writes.is_repeat(command.write)? {
-            return Ok(());
+        // A reused key tests a guess at the new password, so a conflict counts as a failed login.
+        let PasswordCheck { rate, now, .. } = command.check;
+        account.failed_logins.check_token(rate, now.0)?;
+        match account.recent_writes.is_repeat(command.write) {
+            Ok(false) => {}
+            Ok(true) => return Ok(()),
+            Err(conflict) => {
+                return account.failed_logins.take_token(rate, now.0).and(Err(conflict));
+            }
         }
         account.get_session(command.session_number).ok_or(ErrorCode::Unauthenticated)?;
         apply_password_check(account, command.check)
