@@ -86,8 +86,8 @@ export async function retryCall(call, signal) {
     signal?.throwIfAborted();
     try {
       const result = await call();
- signal?.throwIfAborted();
- return result;
+      signal?.throwIfAborted();
+      return result;
     } catch (error) {
       if (!(error instanceof ApiError && error.isRetryable)) throw error;
       await waitForRetry(error.retryAfterMs + backoffMs * (0.5 + Math.random() / 2));

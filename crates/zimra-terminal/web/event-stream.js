@@ -18,7 +18,9 @@ export async function* readEvents(since, handleOpen) {
   let idleTimer = setTimeout(abortStream, IDLE_TIMEOUT_MS);
   try {
     const response = await sendRequest("GET", `/events?since=${since}`, { signal });
-    const reader = (response.body ?? throwNetworkError()).pipeThrough(new TextDecoderStream()).getReader();
+    const reader = (response.body ?? throwNetworkError())
+      .pipeThrough(new TextDecoderStream())
+      .getReader();
     handleOpen();
     let remainder = "";
     for (;;) {

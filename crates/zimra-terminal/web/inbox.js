@@ -59,7 +59,9 @@ export async function followEvents() {
   let since = (await loadInbox()).since_cursor;
   for (;;) {
     try {
-      for await (const { id, name, data } of readEvents(since, () => connectivityChanged.emit(true))) {
+      for await (const { id, name, data } of readEvents(since, () =>
+        connectivityChanged.emit(true),
+      )) {
         applyEvent(name, data);
         since = id;
       }
@@ -103,7 +105,14 @@ function applyEvent(name, data) {
  */
 function mergeConversation(update) {
   const known = conversations.get(update.conversation_id) ?? update;
-  const { last_message, last_sequence } = known.last_sequence > update.last_sequence ? known : update;
+  const { last_message, last_sequence } =
+    known.last_sequence > update.last_sequence ? known : update;
   const read_sequence = Math.max(known.read_sequence, update.read_sequence);
-  conversations.set(update.conversation_id, { ...known, ...update, last_message, last_sequence, read_sequence });
+  conversations.set(update.conversation_id, {
+    ...known,
+    ...update,
+    last_message,
+    last_sequence,
+    read_sequence,
+  });
 }

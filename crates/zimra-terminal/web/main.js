@@ -1,7 +1,13 @@
 // Starts the web client, and shows the screen that the URL's fragment names.
 
 import { getElement, showToast } from "./dom.js";
-import { connectivityChanged, conversations, countUnread, followEvents, inboxChanged } from "./inbox.js";
+import {
+  connectivityChanged,
+  conversations,
+  countUnread,
+  followEvents,
+  inboxChanged,
+} from "./inbox.js";
 import { resumeOutbox } from "./outbox.js";
 import { credentials } from "./session.js";
 import { renderChat } from "./views/chat.js";

@@ -1,37 +1,84 @@
 // The parts of the HTTP API's results that the web client uses. Only the type checker reads this.
 
-interface Credentials { account_id: string; session_id: string; token: string }
-
-interface Problem { status: number; code: string; detail: string; retry_after_ms?: number }
-
-interface List<T> { items: T[]; next_cursor: string | null }
-
-interface SyncList<T> extends List<T> { since_cursor: string; has_more: boolean }
-
-interface Account { account_id: string; handle: string; display_name: string }
-
-interface Profile extends Account {
-  bio: string; follower_count: number; following_count: number; post_count: number; following: boolean; blocked: boolean;
+interface Credentials {
+  account_id: string;
+  session_id: string;
+  token: string;
 }
 
-interface Post { post_id: string; author: Account; text: string; reply_to: string | null; created_at: string }
+interface Problem {
+  status: number;
+  code: string;
+  detail: string;
+  retry_after_ms?: number;
+}
 
-interface Member extends Account { role: "member" | "admin" }
+interface List<T> {
+  items: T[];
+  next_cursor: string | null;
+}
+
+interface SyncList<T> extends List<T> {
+  since_cursor: string;
+  has_more: boolean;
+}
+
+interface Account {
+  account_id: string;
+  handle: string;
+  display_name: string;
+}
+
+interface Profile extends Account {
+  bio: string;
+  follower_count: number;
+  following_count: number;
+  post_count: number;
+  following: boolean;
+  blocked: boolean;
+}
+
+interface Post {
+  post_id: string;
+  author: Account;
+  text: string;
+  reply_to: string | null;
+  created_at: string;
+}
+
+interface Member extends Account {
+  role: "member" | "admin";
+}
 
 interface Conversation {
-  conversation_id: string; kind: "direct" | "group"; title?: string; peer?: Account; last_message: Message | null;
-  last_sequence: number; read_sequence: number; members?: Member[];
+  conversation_id: string;
+  kind: "direct" | "group";
+  title?: string;
+  peer?: Account;
+  last_message: Message | null;
+  last_sequence: number;
+  read_sequence: number;
+  members?: Member[];
 }
 
 interface Message {
-  conversation_id: string; sequence: number;
+  conversation_id: string;
+  sequence: number;
   kind: "text" | "deleted" | "member_added" | "member_removed" | "role_changed" | "title_changed";
-  sender_id: string; text: string | null; created_at: string; idempotency_key?: string; account_id?: string; role?: string; title?: string;
+  sender_id: string;
+  text: string | null;
+  created_at: string;
+  idempotency_key?: string;
+  account_id?: string;
+  role?: string;
+  title?: string;
 }
 
 /** A post or message that no satellite has acknowledged yet. */
 interface OutboxEntry {
-  key: string; path: string; body: { text: string; reply_to?: string };
+  key: string;
+  path: string;
+  body: { text: string; reply_to?: string };
   /** Why the write was refused for good. */
   refusal?: string;
 }

@@ -2,11 +2,26 @@
 
 import { callApi, loadResource, retryCall } from "../api.js";
 import { createElement } from "../dom.js";
-import { conversations, countUnread, inboxChanged, loadConversation, loadInbox, messageDeleted, messageReceived } from "../inbox.js";
+import {
+  conversations,
+  countUnread,
+  inboxChanged,
+  loadConversation,
+  loadInbox,
+  messageDeleted,
+  messageReceived,
+} from "../inbox.js";
 import { enqueueWrite, entryAcknowledged, listEntries, outboxChanged } from "../outbox.js";
 import { isOwnAccount } from "../session.js";
 import { describeMessage, getMemberName, getTitle } from "./chats.js";
-import { renderButton, renderComposer, renderEntryStatus, renderHeader, renderText, renderTime } from "./components.js";
+import {
+  renderButton,
+  renderComposer,
+  renderEntryStatus,
+  renderHeader,
+  renderText,
+  renderTime,
+} from "./components.js";
 
 /** The read position is sent at most this often. */
 const MARK_READ_INTERVAL_MS = 1000;
@@ -23,12 +38,18 @@ export function renderChat(signal, conversationId) {
   updateTitle();
   trackReadPosition(conversationId, () => transcript.getLastSequence(), signal);
   // After the inbox, so that a message is either in the page or in a later event.
-  loadInbox().then(() => Promise.all([loadConversation(conversationId, signal), transcript.loadOlderMessages()]));
+  loadInbox().then(() =>
+    Promise.all([loadConversation(conversationId, signal), transcript.loadOlderMessages()]),
+  );
   const composer = renderComposer("Message", "Send", (text) => {
     enqueueWrite(transcript.path, { text });
     transcript.element.scrollTop = 0;
   });
-  const action = createElement("a", { className: "link", href: `#/members/${conversationId}` }, "Members");
+  const action = createElement(
+    "a",
+    { className: "link", href: `#/members/${conversationId}` },
+    "Members",
+  );
   return [renderHeader(title, { backUrl: "#/chats", action }), transcript.element, composer];
 }
 
@@ -65,7 +86,8 @@ class Transcript {
     }, signal);
     messageDeleted.addListener(({ conversation_id, deleted_sequence }) => {
       const message = this.#messages.find(({ sequence }) => sequence === deleted_sequence);
-      if (message) this.#insertMessage({ ...message, conversation_id, kind: "deleted", text: null });
+      if (message)
+        this.#insertMessage({ ...message, conversation_id, kind: "deleted", text: null });
     }, signal);
     outboxChanged.addListener(() => this.#updatePending(), signal);
     inboxChanged.addListener(() => this.#updateNames(), signal);
@@ -102,7 +124,14 @@ class Transcript {
     // A message's event may arrive before its acknowledgement.
     const bubbles = listEntries(this.path)
       .filter(({ key }) => !this.#messages.some((message) => message.idempotency_key === key))
-      .map((entry) => createElement("div", { className: "bubble own pending" }, renderText(entry.body.text), renderEntryStatus(entry)));
+      .map((entry) =>
+        createElement(
+          "div",
+          { className: "bubble own pending" },
+          renderText(entry.body.text),
+          renderEntryStatus(entry),
+        ),
+      );
     this.#pending.replaceChildren(...bubbles);
   }
 
@@ -124,7 +153,8 @@ function renderMessage(message) {
   return createElement(
     "div",
     { className: isOwn ? "bubble own" : "bubble" },
-    needsName && createElement("bdi", { className: "name" }, getMemberName(conversation_id, sender_id)),
+    needsName &&
+      createElement("bdi", { className: "name" }, getMemberName(conversation_id, sender_id)),
     text,
     renderTime(message.created_at),
   );
@@ -141,7 +171,8 @@ function trackReadPosition(conversationId, getLastSequence, signal) {
   const markRead = () => {
     const conversation = conversations.get(conversationId);
     const sequence = getLastSequence();
-    if (document.hidden || !conversation || !countUnread(conversation) || sequence <= sentSequence) return;
+    if (document.hidden || !conversation || !countUnread(conversation) || sequence <= sentSequence)
+      return;
     sentSequence = sequence;
     retryCall(() => callApi("PUT", `/conversations/${conversationId}/read`, { sequence }));
   };

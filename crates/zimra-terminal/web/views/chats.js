@@ -1,16 +1,32 @@
 // The list of conversations.
 
 import { createElement } from "../dom.js";
-import { conversations, countUnread, inboxChanged, loadInbox, loadNextPage, nextCursor } from "../inbox.js";
+import {
+  conversations,
+  countUnread,
+  inboxChanged,
+  loadInbox,
+  loadNextPage,
+  nextCursor,
+} from "../inbox.js";
 import { isOwnAccount } from "../session.js";
-import { renderAvatar, renderButton, renderHeader, renderList, renderScrollArea, renderTime } from "./components.js";
+import {
+  renderAvatar,
+  renderButton,
+  renderHeader,
+  renderList,
+  renderScrollArea,
+  renderTime,
+} from "./components.js";
 
 /** @type {View} */
 export function renderChats(signal) {
   const list = renderList("No chats yet.");
   list.ariaBusy = "true";
   const updateRows = () => {
-    const sorted = [...conversations.values()].sort((first, second) => getActivityTime(second).localeCompare(getActivityTime(first)));
+    const sorted = [...conversations.values()].sort((first, second) =>
+      getActivityTime(second).localeCompare(getActivityTime(first)),
+    );
     list.ariaBusy = null;
     list.replaceChildren(...sorted.map(renderConversationRow));
     if (nextCursor) list.append(renderButton("Show more", "link more", loadNextPage));

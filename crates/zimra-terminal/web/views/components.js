@@ -11,7 +11,8 @@ const MAX_TEXT_BYTES = 16 * 1024;
  * @param {{backUrl?: string, action?: Node}} options
  */
 export function renderHeader(title, { backUrl, action } = {}) {
-  const back = backUrl && createElement("a", { className: "back", href: backUrl, ariaLabel: "Back" });
+  const back =
+    backUrl && createElement("a", { className: "back", href: backUrl, ariaLabel: "Back" });
   return createElement("header", {}, back, createElement("h1", {}, title), action);
 }
 
@@ -36,7 +37,11 @@ export function renderList(emptyText) {
  */
 export function renderAvatar(name, colourSeed) {
   const [initial] = new Intl.Segmenter().segment(name.trim());
-  const avatar = createElement("span", { className: "avatar", ariaHidden: "true" }, initial?.segment);
+  const avatar = createElement(
+    "span",
+    { className: "avatar", ariaHidden: "true" },
+    initial?.segment,
+  );
   const hue = [...colourSeed].reduce((hash, letter) => (hash * 31 + letter.charCodeAt(0)) % 360, 0);
   avatar.style.setProperty("--hue", String(hue));
   return avatar;
@@ -126,7 +131,12 @@ export function renderSubmitButton(label) {
  * @param {(text: string) => void} handleText
  */
 export function renderComposer(placeholder, buttonLabel, handleText) {
-  const input = createElement("textarea", { placeholder, ariaLabel: placeholder, dir: "auto", rows: 1 });
+  const input = createElement("textarea", {
+    placeholder,
+    ariaLabel: placeholder,
+    dir: "auto",
+    rows: 1,
+  });
   const button = renderSubmitButton(buttonLabel);
   input.onkeydown = (event) => {
     if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;

@@ -4,7 +4,18 @@ import { ApiError, callApi, loadResource, waitForRetry } from "../api.js";
 import { createElement } from "../dom.js";
 import { enqueueWrite, entryAcknowledged, listEntries, outboxChanged } from "../outbox.js";
 import { isOwnAccount } from "../session.js";
-import { appendPage, renderAccountRow, renderButton, renderComposer, renderEntryStatus, renderHeader, renderList, renderScrollArea, renderText, renderTime } from "./components.js";
+import {
+  appendPage,
+  renderAccountRow,
+  renderButton,
+  renderComposer,
+  renderEntryStatus,
+  renderHeader,
+  renderList,
+  renderScrollArea,
+  renderText,
+  renderTime,
+} from "./components.js";
 
 const POSTS_PATH = "/posts";
 const REFRESH_INTERVAL_MS = 3000;
@@ -16,7 +27,9 @@ export function renderFeed(signal) {
     if ("post_id" in result) list.prepend(renderPost(result));
   }, signal);
   followFeed(list, signal);
-  const composer = renderComposer("What is happening?", "Post", (text) => enqueueWrite(POSTS_PATH, { text }));
+  const composer = renderComposer("What is happening?", "Post", (text) =>
+    enqueueWrite(POSTS_PATH, { text }),
+  );
   return [renderHeader("Feed"), renderScrollArea(composer, renderPendingPosts(signal), list)];
 }
 
@@ -31,8 +44,15 @@ export function renderThread(signal, postId) {
   }, signal);
   return [
     renderHeader("Post", { backUrl: "#/feed" }),
-    renderScrollArea(parent, createElement("h2", {}, "Replies"), replies, renderPendingPosts(signal, postId)),
-    renderComposer("Write a reply", "Reply", (text) => enqueueWrite(POSTS_PATH, { text, reply_to: postId })),
+    renderScrollArea(
+      parent,
+      createElement("h2", {}, "Replies"),
+      replies,
+      renderPendingPosts(signal, postId),
+    ),
+    renderComposer("Write a reply", "Reply", (text) =>
+      enqueueWrite(POSTS_PATH, { text, reply_to: postId }),
+    ),
   ];
 }
 
@@ -53,10 +73,15 @@ export function renderPost(post) {
     "footer",
     {},
     createElement("a", { className: "link", href: `#/post/${post.post_id}` }, "Replies"),
-    post.reply_to && createElement("a", { className: "link", href: `#/post/${post.reply_to}` }, "Original post"),
+    post.reply_to &&
+      createElement("a", { className: "link", href: `#/post/${post.reply_to}` }, "Original post"),
     isOwnAccount(post.author.account_id) && renderButton("Delete", "link", deletePost),
   );
-  article.replaceChildren(renderAccountRow(post.author, renderTime(post.created_at)), renderText(post.text), footer);
+  article.replaceChildren(
+    renderAccountRow(post.author, renderTime(post.created_at)),
+    renderText(post.text),
+    footer,
+  );
   return article;
 }
 
@@ -70,7 +95,14 @@ function renderPendingPosts(signal, postId) {
   const updateEntries = () => {
     const articles = listEntries(POSTS_PATH)
       .filter((entry) => !postId || entry.body.reply_to === postId)
-      .map((entry) => createElement("article", { className: "pending" }, renderText(entry.body.text), renderEntryStatus(entry)));
+      .map((entry) =>
+        createElement(
+          "article",
+          { className: "pending" },
+          renderText(entry.body.text),
+          renderEntryStatus(entry),
+        ),
+      );
     container.replaceChildren(...articles);
   };
   outboxChanged.addListener(updateEntries, signal);

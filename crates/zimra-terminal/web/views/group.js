@@ -4,7 +4,16 @@ import { callApi, generateKey, lookUpHandle, retryCall } from "../api.js";
 import { createElement } from "../dom.js";
 import { conversations, inboxChanged, loadConversation } from "../inbox.js";
 import { isOwnAccount } from "../session.js";
-import { renderAccountRow, renderButton, renderField, renderForm, renderHeader, renderList, renderScrollArea, renderSubmitButton } from "./components.js";
+import {
+  renderAccountRow,
+  renderButton,
+  renderField,
+  renderForm,
+  renderHeader,
+  renderList,
+  renderScrollArea,
+  renderSubmitButton,
+} from "./components.js";
 
 /**
  * Creates a conversation, or finds the direct one, and shows it.
@@ -22,11 +31,21 @@ export function renderNewChat(signal) {
   const form = renderForm(
     "stack",
     async ({ handles, title }) => {
-      const profiles = await Promise.all(handles.split(/[\s,]+/).filter(Boolean).map(lookUpHandle));
+      const profiles = await Promise.all(
+        handles
+          .split(/[\s,]+/)
+          .filter(Boolean)
+          .map(lookUpHandle),
+      );
       const member_ids = [...new Set(profiles.map((profile) => profile.account_id))];
       await openConversation({ member_ids, title: title.trim() || undefined }, signal);
     },
-    renderField("Handles", { name: "handles", placeholder: "amara, rafi", required: true, autocapitalize: "none" }),
+    renderField("Handles", {
+      name: "handles",
+      placeholder: "amara, rafi",
+      required: true,
+      autocapitalize: "none",
+    }),
     renderField("Group title (optional)", { name: "title", dir: "auto" }),
     renderSubmitButton("Start chat"),
   );
@@ -50,19 +69,25 @@ export function renderMembers(signal, conversationId) {
   inboxChanged.addListener(() => {
     const { kind, members = [] } = conversations.get(conversationId) ?? {};
     const isGroup = kind === "group";
-    const isAdmin = isGroup && members.some(({ account_id, role }) => isOwnAccount(account_id) && role === "admin");
+    const isAdmin =
+      isGroup &&
+      members.some(({ account_id, role }) => isOwnAccount(account_id) && role === "admin");
     const rows = members.map((member) => {
       const isOwn = isOwnAccount(member.account_id);
       const removeMember = () => callApi("DELETE", `${path}/${member.account_id}`);
       return renderAccountRow(
         member,
         member.role === "admin" && createElement("small", {}, "Admin"),
-        (isAdmin || (isGroup && isOwn)) && renderButton(isOwn ? "Leave" : "Remove", "link", removeMember),
+        (isAdmin || (isGroup && isOwn)) &&
+          renderButton(isOwn ? "Leave" : "Remove", "link", removeMember),
       );
     });
     form.hidden = !isAdmin;
     list.replaceChildren(...rows);
   }, signal);
   loadConversation(conversationId, signal);
-  return [renderHeader("Members", { backUrl: `#/chat/${conversationId}` }), renderScrollArea(form, list)];
+  return [
+    renderHeader("Members", { backUrl: `#/chat/${conversationId}` }),
+    renderScrollArea(form, list),
+  ];
 }

@@ -2,7 +2,16 @@
 
 import { lookUpHandle } from "../api.js";
 import { createElement } from "../dom.js";
-import { appendPage, renderAccountRow, renderField, renderForm, renderHeader, renderList, renderScrollArea, renderSubmitButton } from "./components.js";
+import {
+  appendPage,
+  renderAccountRow,
+  renderField,
+  renderForm,
+  renderHeader,
+  renderList,
+  renderScrollArea,
+  renderSubmitButton,
+} from "./components.js";
 
 /** @type {View} */
 export function renderPeople(signal) {
@@ -14,5 +23,8 @@ export function renderPeople(signal) {
   );
   const list = renderList("You do not follow anyone yet.");
   appendPage(list, "/following", renderAccountRow, signal);
-  return [renderHeader("People"), renderScrollArea(search, createElement("h2", {}, "Following"), list)];
+  return [
+    renderHeader("People"),
+    renderScrollArea(search, createElement("h2", {}, "Following"), list),
+  ];
 }

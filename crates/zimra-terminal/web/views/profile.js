@@ -3,7 +3,18 @@
 import { callApi, loadResource } from "../api.js";
 import { createElement } from "../dom.js";
 import { credentials, isOwnAccount, replaceCredentials } from "../session.js";
-import { appendPage, renderAccountRow, renderButton, renderField, renderForm, renderHeader, renderList, renderScrollArea, renderSubmitButton, renderText } from "./components.js";
+import {
+  appendPage,
+  renderAccountRow,
+  renderButton,
+  renderField,
+  renderForm,
+  renderHeader,
+  renderList,
+  renderScrollArea,
+  renderSubmitButton,
+  renderText,
+} from "./components.js";
 import { renderPost } from "./feed.js";
 import { openConversation } from "./group.js";
 
@@ -16,7 +27,12 @@ export function renderProfile(signal, accountId) {
     /** @type {Profile} */
     const profile = await loadResource(`/accounts/${accountId}`, signal);
     const renderActions = isOwnAccount(profile.account_id) ? renderSettings : renderRelations;
-    card.replaceChildren(renderAccountRow(profile), renderText(profile.bio), renderCounts(profile), renderActions(profile, changeProfile, signal));
+    card.replaceChildren(
+      renderAccountRow(profile),
+      renderText(profile.bio),
+      renderCounts(profile),
+      renderActions(profile, changeProfile, signal),
+    );
   };
   /** @type {ChangeProfile} */
   const changeProfile = (method, path, body) => callApi(method, path, body).then(loadCard);
@@ -28,9 +44,14 @@ export function renderProfile(signal, accountId) {
 
 /** @param {Profile} profile */
 function renderCounts(profile) {
-  const counts = { Posts: profile.post_count, Followers: profile.follower_count, Following: profile.following_count };
+  const counts = {
+    Posts: profile.post_count,
+    Followers: profile.follower_count,
+    Following: profile.following_count,
+  };
   const items = Object.entries(counts).map(([label, count]) =>
-    createElement("small", {}, `${label} `, createElement("strong", {}, count.toLocaleString())));
+    createElement("small", {}, `${label} `, createElement("strong", {}, count.toLocaleString())),
+  );
   return createElement("div", { className: "actions" }, ...items);
 }
 
@@ -40,7 +61,8 @@ function renderCounts(profile) {
  * @param {AbortSignal} signal
  */
 function renderRelations({ account_id, following, blocked }, changeProfile, signal) {
-  const toggleFollow = () => changeProfile(following ? "DELETE" : "PUT", `/following/${account_id}`);
+  const toggleFollow = () =>
+    changeProfile(following ? "DELETE" : "PUT", `/following/${account_id}`);
   const toggleBlock = () => changeProfile(blocked ? "DELETE" : "PUT", `/blocks/${account_id}`);
   return createElement(
     "div",
@@ -57,12 +79,20 @@ function renderRelations({ account_id, following, blocked }, changeProfile, sign
  */
 function renderSettings(profile, changeProfile) {
   // The token leaves this device even if the terminal is not reachable.
-  const signOut = () => callApi("DELETE", `/sessions/${credentials?.session_id}`).finally(() => replaceCredentials(null));
+  const signOut = () =>
+    callApi("DELETE", `/sessions/${credentials?.session_id}`).finally(() =>
+      replaceCredentials(null),
+    );
   return renderForm(
     "stack",
     (fields) => changeProfile("PATCH", "/accounts/me", fields),
     renderField("Name", { name: "display_name", value: profile.display_name, dir: "auto" }),
     renderField("Bio", { name: "bio", value: profile.bio, dir: "auto" }),
-    createElement("div", { className: "actions" }, renderSubmitButton("Save"), renderButton("Sign out", "", signOut)),
+    createElement(
+      "div",
+      { className: "actions" },
+      renderSubmitButton("Save"),
+      renderButton("Sign out", "", signOut),
+    ),
   );
 }

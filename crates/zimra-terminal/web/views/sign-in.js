@@ -8,12 +8,23 @@ import { renderField, renderForm } from "./components.js";
 export function renderSignIn() {
   return renderForm(
     "stack sign-in",
-    async ({ path, handle, password }) => replaceCredentials(await callApi("POST", path, { handle, password })),
+    async ({ path, handle, password }) =>
+      replaceCredentials(await callApi("POST", path, { handle, password })),
     createElement("img", { src: "/icon.svg", alt: "", width: 84, height: 84 }),
     createElement("h1", {}, "Zimra"),
     createElement("p", {}, "Posts and chats, served by the satellite overhead."),
-    renderField("Handle", { name: "handle", required: true, autocomplete: "username", autocapitalize: "none" }),
-    renderField("Password", { name: "password", type: "password", required: true, autocomplete: "current-password" }),
+    renderField("Handle", {
+      name: "handle",
+      required: true,
+      autocomplete: "username",
+      autocapitalize: "none",
+    }),
+    renderField("Password", {
+      name: "password",
+      type: "password",
+      required: true,
+      autocomplete: "current-password",
+    }),
     createElement("button", { className: "primary", name: "path", value: "/sessions" }, "Sign in"),
     createElement("button", { name: "path", value: "/accounts" }, "Create account"),
   );
