@@ -6,7 +6,9 @@ use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use zimra_client::api::{Operation, Request};
-use zimra_client::{Client, Cursor, ErrorCode, EventStream, FromResponse, IdempotencyKey, Token};
+use zimra_client::{
+    Client, Cursor, Error, ErrorCode, EventStream, FromResponse, IdempotencyKey, Token,
+};
 
 use crate::extract::get_header;
 use crate::problem::{Problem, Result, create_field_problem};
@@ -46,9 +48,9 @@ impl Caller {
         self.anonymous.execute_with_token(Some(self.token), operation).await
     }
 
-    pub(crate) async fn subscribe(self, since: Option<Cursor>) -> Result<EventStream> {
+    pub(crate) async fn subscribe(self, since: Option<Cursor>) -> Result<EventStream, Error> {
         let session = self.anonymous.client.with_timeout(READ_TIMEOUT).create_session(self.token);
-        Ok(session.subscribe(since).await?)
+        session.subscribe(since).await
     }
 }
 

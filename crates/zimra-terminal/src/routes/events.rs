@@ -58,7 +58,12 @@ async fn stream_events(
         )?;
     // A client that reconnects repeats its first URL, so the header is the newer position.
     let since = last_event_id.or(query.since.map(|cursor| cursor.0));
-    let events = caller.subscribe(since).await?;
+    let events = caller.subscribe(since).await.map_err(|error| match error.code {
+        ErrorCode::InvalidCursor | ErrorCode::CursorExpired if last_event_id.is_some() => {
+            error.with_field(LAST_EVENT_ID_HEADER)
+        }
+        _ => error,
+    })?;
     let start = since.or(events.get_cursor()).map(|cursor| ("Since-Cursor", cursor.to_string()));
     let keep_alive = KeepAlive::new().interval(KEEP_ALIVE_INTERVAL);
     Ok((AppendHeaders(start), Sse::new(events.map(format_event)).keep_alive(keep_alive)))

@@ -1,11 +1,14 @@
 //! Users of the HTTP API, and a conversation that remembers what was acknowledged.
 
 use serde_json::{Value, json};
-use ureq::Agent;
-use ureq::http::Request;
+use ureq::http::{Request, Response};
+use ureq::{Agent, Body};
 
 use crate::harness::{Server, TIMEOUT, wait_until};
 
+pub(crate) const PASSWORD: &str = "correct horse";
+
+#[derive(Clone)]
 pub(crate) struct User {
     pub(crate) account_id: String,
     token: String,
@@ -24,16 +27,24 @@ impl User {
             url: terminal.url.clone(),
             agent,
         };
-        let account = user.post(
-            "/v1/accounts",
-            handle,
-            json!({"handle": handle, "password": "correct horse"}),
-        );
+        let account =
+            user.post("/v1/accounts", handle, json!({"handle": handle, "password": PASSWORD}));
         Self {
             account_id: get_text(&account, "account_id"),
             token: get_text(&account, "token"),
             ..user
         }
+    }
+
+    /// Signs in as another device, and returns it with its session id.
+    pub(crate) fn add_device(&self) -> (Self, String) {
+        let body = json!({"handle": self.get("/v1/accounts/me")["handle"], "password": PASSWORD});
+        let session = self.post("/v1/sessions", "", body);
+        (self.with_token(&get_text(&session, "token")), get_text(&session, "session_id"))
+    }
+
+    pub(crate) fn with_token(&self, token: &str) -> Self {
+        Self { token: token.to_owned(), ..self.clone() }
     }
 
     pub(crate) fn set_terminal(&mut self, terminal: &Server) {
@@ -48,23 +59,31 @@ impl User {
         key: &str,
         body: Value,
     ) -> (u16, Value) {
+        let headers: &[_] = if key.is_empty() { &[] } else { &[("Idempotency-Key", key)] };
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let mut response = self.send_raw_request(method, path, headers, &body);
+        (response.status().as_u16(), read_json(&mut response))
+    }
+
+    /// Sends `headers` and `body` as they are, with the user's token unless that is empty.
+    pub(crate) fn send_raw_request(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: &str,
+    ) -> Response<Body> {
         let mut request = Request::builder().method(method).uri(format!("{}{path}", self.url));
         if !self.token.is_empty() {
             request = request.header("Authorization", format!("Bearer {}", self.token));
         }
-        if !key.is_empty() {
-            request = request.header("Idempotency-Key", key);
+        for (name, value) in headers {
+            request = request.header(*name, *value);
         }
-        let result = match body {
-            Value::Null => self.agent.run(request.body(()).unwrap()),
-            _ => self.agent.run(
-                request.header("Content-Type", "application/json").body(body.to_string()).unwrap(),
-            ),
-        };
-        let mut response = result.unwrap();
-        let text = response.body_mut().read_to_string().unwrap();
-        let body = if text.is_empty() { Value::Null } else { serde_json::from_str(&text).unwrap() };
-        (response.status().as_u16(), body)
+        match body {
+            "" => self.agent.run(request.body(()).unwrap()).unwrap(),
+            _ => self.agent.run(request.body(body).unwrap()).unwrap(),
+        }
     }
 
     pub(crate) fn expect_success(&self, method: &str, path: &str, key: &str, body: Value) -> Value {
@@ -80,6 +99,12 @@ impl User {
     pub(crate) fn post(&self, path: &str, key: &str, body: Value) -> Value {
         self.expect_success("POST", path, key, body)
     }
+}
+
+/// Returns null for an empty body.
+pub(crate) fn read_json(response: &mut Response<Body>) -> Value {
+    let text = response.body_mut().read_to_string().unwrap();
+    if text.is_empty() { Value::Null } else { serde_json::from_str(&text).unwrap() }
 }
 
 pub(crate) fn get_text(object: &Value, field: &str) -> String {

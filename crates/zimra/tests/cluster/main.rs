@@ -1,8 +1,13 @@
-//! Tests of real clusters of processes, through the command line and the HTTP API only.
+//! Tests of real clusters of processes, through their public interfaces only.
 
+mod authorization;
+mod bad_input;
+mod events;
 mod faults;
 mod handoffs;
 mod harness;
 mod http;
 mod launcher;
 mod maintenance;
+mod rust_client;
+mod terminal;

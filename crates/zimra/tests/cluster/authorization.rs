@@ -1,0 +1,154 @@
+//! Every route, called in every role.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Environment, Server};
+use crate::http::{PASSWORD, User, get_text};
+
+const ROLES: [&str; 7] =
+    ["owner", "member", "former member", "stranger", "blocked user", "revoked token", "anonymous"];
+
+/// The expected status for each of `ROLES`, then the request. Each `$name` belongs to the owner.
+/// `$direct` is the owner's conversation with the blocked user.
+const CASES: &str = r#"
+201 201 201 201 201 201 201  POST /v1/accounts {"handle": "newcomer", "password": "correct horse"}
+409 409 409 409 409 409 409  POST /v1/accounts {"handle": "owner", "password": "wrong password"}
+201 201 201 201 201 201 201  POST /v1/sessions {"handle": "newcomer", "password": "correct horse"}
+401 401 401 401 401 401 401  POST /v1/sessions {"handle": "newcomer", "password": "wrong password"}
+200 200 200 200 200 401 401  GET /v1/sessions
+204 404 404 404 404 401 401  DELETE /v1/sessions/$session
+200 200 200 200 200 401 401  GET /v1/accounts/me
+200 200 200 200 200 401 401  PATCH /v1/accounts/me {"bio": "text"}
+200 200 200 200 200 401 401  GET /v1/accounts/$owner
+200 200 200 200 200 401 401  GET /v1/accounts/lookup?handle=owner
+204 204 204 204 204 401 401  PUT /v1/accounts/me/password $password_change
+400 204 204 204 403 401 401  PUT /v1/following/$owner
+200 200 200 200 200 401 401  GET /v1/following
+400 204 204 204 204 401 401  DELETE /v1/following/$owner
+204 204 204 204 204 401 401  PUT /v1/blocks/$guest
+200 200 200 200 200 401 401  GET /v1/blocks
+204 204 204 204 204 401 401  DELETE /v1/blocks/$guest
+201 201 201 201 201 401 401  POST /v1/posts {"text": "text"}
+201 201 201 201 403 401 401  POST /v1/posts {"text": "text", "reply_to": "$post"}
+200 200 200 200 200 401 401  GET /v1/posts/$post
+200 200 200 200 200 401 401  GET /v1/posts/$post/replies
+200 200 200 200 200 401 401  GET /v1/accounts/$owner/posts
+204 403 403 403 403 401 401  DELETE /v1/posts/$post
+200 200 200 200 200 401 401  GET /v1/feed
+400 201 201 201 403 401 401  POST /v1/conversations {"member_ids": ["$owner"]}
+400 201 201 201 403 401 401  POST /v1/conversations {"member_ids": ["$owner"], "title": "text"}
+200 200 200 200 200 401 401  GET /v1/conversations
+200 200 200 404 404 401 401  GET /v1/conversations/$group
+200 404 404 404 200 401 401  GET /v1/conversations/$direct
+200 403 404 404 404 401 401  PATCH /v1/conversations/$group {"title": "private"}
+201 201 404 404 404 401 401  POST /v1/conversations/$group/messages {"text": "private"}
+403 404 404 404 403 401 401  POST /v1/conversations/$direct/messages {"text": "text"}
+200 200 200 404 404 401 401  GET /v1/conversations/$group/messages
+200 404 404 404 200 401 401  GET /v1/conversations/$direct/messages
+204 403 404 404 404 401 401  DELETE /v1/conversations/$group/messages/1
+204 204 204 404 404 401 401  PUT /v1/conversations/$group/read {"sequence": 1}
+204 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$guest
+403 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$blocked
+204 403 404 404 404 401 401  DELETE /v1/conversations/$group/members/$guest
+204 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$member {"role": "admin"}
+200 200 200 200 200 401 401  GET /v1/events
+"#;
+
+struct Fixture {
+    /// In the order of `ROLES`.
+    users: [User; 7],
+    variables: Vec<(&'static str, String)>,
+}
+
+impl Fixture {
+    fn new(server: &Server) -> Self {
+        let [owner, member, former, stranger, blocked, guest] =
+            ["owner", "member", "former", "stranger", "blocked", "guest"]
+                .map(|handle| User::sign_up(server, handle));
+        let create_conversation =
+            |key, body| get_text(&owner.post("/v1/conversations", key, body), "conversation_id");
+        let member_ids = [&member.account_id, &former.account_id];
+        let group = create_conversation("group", json!({"member_ids": member_ids}));
+        let direct = create_conversation("", json!({"member_ids": [blocked.account_id]}));
+        owner.post(&format!("/v1/conversations/{group}/messages"), "1", json!({"text": "text"}));
+        let (revoked, revoked_session) = owner.add_device();
+        for (method, path) in [
+            ("DELETE", format!("/v1/conversations/{group}/members/{}", former.account_id)),
+            ("PUT", format!("/v1/blocks/{}", blocked.account_id)),
+            ("DELETE", format!("/v1/sessions/{revoked_session}")),
+        ] {
+            owner.expect_success(method, &path, "", Value::Null);
+        }
+        let password_change = json!({"current_password": PASSWORD, "password": "battery staple"});
+        let variables = vec![
+            ("$owner", owner.account_id.clone()),
+            ("$member", member.account_id.clone()),
+            ("$blocked", blocked.account_id.clone()),
+            ("$guest", guest.account_id),
+            ("$group", group),
+            ("$direct", direct),
+            ("$session", owner.add_device().1),
+            ("$post", get_text(&owner.post("/v1/posts", "1", json!({"text": "text"})), "post_id")),
+            ("$password_change", password_change.to_string()),
+        ];
+        let anonymous = owner.with_token("");
+        Self { users: [owner, member, former, stranger, blocked, revoked, anonymous], variables }
+    }
+
+    fn substitute_variables(&self, text: &str) -> String {
+        self.variables.iter().fold(text.to_owned(), |text, (name, value)| text.replace(name, value))
+    }
+}
+
+/// Returns `METHOD /path` without the query, and with `*` for each parameter.
+fn name_operation(method: &str, path: &str) -> String {
+    let segments = path.split('?').next().unwrap().split('/');
+    let segments =
+        segments.map(|segment| if segment.starts_with(['$', '{']) { "*" } else { segment });
+    format!("{} {}", method.to_uppercase(), segments.collect::<Vec<_>>().join("/"))
+}
+
+fn list_documented_operations(document: &Value) -> BTreeSet<String> {
+    let paths = document["paths"].as_object().unwrap().iter();
+    paths
+        .flat_map(|(path, item)| {
+            item.as_object().unwrap().keys().map(|method| name_operation(method, path))
+        })
+        .collect()
+}
+
+#[test]
+fn every_route_authorizes_every_role() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let fixture = Fixture::new(&server);
+    let (mut mismatches, mut tested_operations) = (Vec::new(), BTreeSet::new());
+    for (case_index, case) in CASES.trim().lines().enumerate() {
+        let (statuses, request) = case.split_once("  ").unwrap();
+        let (method, target) = request.split_once(' ').unwrap();
+        let (path, body) = target.split_once(' ').unwrap_or((target, ""));
+        tested_operations.insert(name_operation(method, path));
+        let [path, body] = [path, body].map(|text| fixture.substitute_variables(text));
+        let headers = [("Idempotency-Key", &*format!("case {case_index}"))];
+        // The owner goes last, because the owner's request may delete the resource.
+        for ((user, role), expected) in
+            fixture.users.iter().zip(ROLES).rev().zip(statuses.rsplit(' '))
+        {
+            let status = user.send_raw_request(method, &path, &headers, &body).status();
+            if status.as_str() != expected {
+                mismatches.push(format!("{request} as {role}: expected {expected}, got {status}"));
+            }
+        }
+    }
+    assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
+
+    let [owner, _, former, ..] = &fixture.users;
+    assert_eq!(tested_operations, list_documented_operations(&owner.get("/openapi.json")));
+    for path in ["", "/$group", "/$group/messages"] {
+        let path = fixture.substitute_variables(&format!("/v1/conversations{path}"));
+        assert!(owner.get(&path).to_string().contains("private"));
+        assert!(!former.get(&path).to_string().contains("private"), "{path} reveals later content");
+    }
+}

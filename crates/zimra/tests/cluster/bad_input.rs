@@ -1,0 +1,121 @@
+//! Bad input gets a problem document that names the field.
+
+use serde_json::json;
+
+use crate::harness::Environment;
+use crate::http::{User, get_text, read_json};
+
+/// The expected status, code and field (`-` for none), then the request.
+const CASES: &str = r#"
+400 invalid_request body POST /v1/posts text=hello
+400 invalid_request body POST /v1/posts ["hello", null]
+400 invalid_request body POST /v1/posts {"text": "hello"
+400 invalid_request body POST /v1/posts {"text": "hello"} {}
+400 invalid_request text POST /v1/posts
+400 invalid_request text POST /v1/posts {"text": 1}
+400 invalid_request text POST /v1/posts {"text": ""}
+400 invalid_request text POST /v1/posts {"text": "\ud800"}
+400 invalid_request text POST /v1/posts {"text": "a", "text": "b"}
+413 too_large text POST /v1/posts {"text": "$long_text"}
+413 too_large body POST /v1/posts $long_body
+400 invalid_request replyTo POST /v1/posts {"text": "a", "replyTo": "a"}
+400 invalid_request reply_to POST /v1/posts {"text": "a", "reply_to": "a"}
+400 invalid_request member_ids POST /v1/conversations {"member_ids": [1]}
+400 invalid_request member_ids POST /v1/conversations {"member_ids": []}
+400 invalid_request sequence PUT $conversation/read {"sequence": -1}
+400 invalid_request role PUT $conversation/members/$unknown_id {"role": "king"}
+400 invalid_request handle POST /v1/accounts {"handle": "a b", "password": "12345678"}
+400 invalid_request password POST /v1/accounts {"handle": "abc", "password": "short"}
+400 invalid_request longitude POST /v1/accounts {$account, "latitude": 1}
+400 invalid_request latitude POST /v1/accounts {$account, "latitude": 91, "longitude": 0}
+422 outside_coverage latitude POST /v1/accounts {$account, "latitude": 80, "longitude": 0}
+400 invalid_request handle GET /v1/accounts/lookup
+400 invalid_request limit GET /v1/feed?limit=many
+400 invalid_request limit GET /v1/feed?limit=0
+400 invalid_request limit GET /v1/feed?limit=1&limit=2
+400 invalid_request limit GET $conversation/messages?limit=201
+400 invalid_request before GET $conversation/messages?after=1&before=3
+400 invalid_request since GET /v1/feed?cursor=$unknown_id&since=$unknown_id
+404 not_found id GET /v1/posts/malformed
+404 not_found path GET /v1/posts/%ff
+404 not_found sequence DELETE $conversation/messages/first
+404 not_found - GET /v1/unknown
+405 method_not_allowed - DELETE /v1/feed
+"#;
+
+/// Has the form of an id or cursor, but no cluster issued it.
+const UNKNOWN_ID: &str = "AAAAAAAAAAAAAAAAAAAAAA";
+
+/// Sends `request`, which is `METHOD PATH [BODY]`, and returns its problem as `STATUS CODE FIELD`.
+fn describe_problem(user: &User, request: &str, headers: &[(&str, &str)]) -> String {
+    let (method, target) = request.split_once(' ').unwrap();
+    let (path, body) = target.split_once(' ').unwrap_or((target, ""));
+    let mut response = user.send_raw_request(method, path, headers, body);
+    assert_eq!(response.headers()["Content-Type"], "application/problem+json", "{request:.80}");
+    let problem = read_json(&mut response);
+    assert_eq!(problem["status"], response.status().as_u16());
+    let field = problem["field"].as_str().unwrap_or("-");
+    format!("{} {} {field}", problem["status"], get_text(&problem, "code"))
+}
+
+fn create_conversation_path(user: &User, peer: &User) -> String {
+    let conversation = user.post("/v1/conversations", "", json!({"member_ids": [peer.account_id]}));
+    format!("/v1/conversations/{}", get_text(&conversation, "conversation_id"))
+}
+
+#[test]
+fn problem_names_the_field() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let user = User::sign_up(&server, "ada");
+    let conversation = create_conversation_path(&user, &User::sign_up(&server, "chidi"));
+    let cases = CASES
+        .replace("$conversation", &conversation)
+        .replace("$unknown_id", UNKNOWN_ID)
+        .replace("$account", r#""handle": "abc", "password": "12345678""#)
+        .replace("$long_text", &"a".repeat(16 * 1024 + 1))
+        .replace("$long_body", &"a".repeat(256 * 1024 + 1));
+    for case in cases.trim().lines() {
+        let request = case.splitn(4, ' ').last().unwrap();
+        let problem = describe_problem(&user, request, &[("Idempotency-Key", "key")]);
+        assert!(case == format!("{problem} {request}"), "expected {case:.99}, got {problem}");
+    }
+
+    let expected = "400 invalid_request Idempotency-Key";
+    for request in [
+        r#"POST /v1/posts {"text": "a"}"#,
+        r#"POST /v1/conversations {"member_ids": [], "title": "a"}"#,
+        &format!(r#"POST {conversation}/messages {{"text": "a"}}"#),
+    ] {
+        assert_eq!(describe_problem(&user, request, &[]), expected);
+        for key in ["", &"k".repeat(129)] {
+            assert_eq!(describe_problem(&user, request, &[("Idempotency-Key", key)]), expected);
+        }
+    }
+}
+
+#[test]
+fn r20_empty_or_malformed_cursor_is_invalid() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let user = User::sign_up(&server, "ada");
+    let messages = create_conversation_path(&user, &User::sign_up(&server, "chidi")) + "/messages";
+    for cursor in ["", "malformed", UNKNOWN_ID] {
+        for (path, field) in [
+            ("/v1/feed", "cursor"),
+            ("/v1/feed", "since"),
+            ("/v1/conversations", "cursor"),
+            ("/v1/conversations", "since"),
+            ("/v1/following", "cursor"),
+            ("/v1/blocks", "cursor"),
+            ("/v1/accounts/me/posts", "cursor"),
+            ("/v1/events", "since"),
+            (&messages, "cursor"),
+        ] {
+            let problem = describe_problem(&user, &format!("GET {path}?{field}={cursor}"), &[]);
+            assert_eq!(problem, format!("400 invalid_cursor {field}"), "{path} with {cursor:?}");
+        }
+        let problem = describe_problem(&user, "GET /v1/events", &[("Last-Event-ID", cursor)]);
+        assert_eq!(problem, "400 invalid_cursor Last-Event-ID");
+    }
+}

@@ -1,0 +1,110 @@
+//! Server-sent events.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Lines};
+
+use serde_json::{Value, json};
+use ureq::BodyReader;
+
+use crate::faults::Fixture;
+use crate::harness::{Environment, LAGOS};
+use crate::http::{Conversation, User, get_text};
+
+struct EventReader {
+    lines: Lines<BufReader<BodyReader<'static>>>,
+    last_event_id: String,
+}
+
+impl EventReader {
+    fn open(user: &User, query: &str, headers: &[(&str, &str)]) -> Self {
+        let headers = [headers, &[("Accept-Encoding", "gzip")]].concat();
+        let response = user.send_raw_request("GET", &format!("/v1/events{query}"), &headers, "");
+        assert_eq!(response.headers()["Content-Type"], "text/event-stream");
+        assert!(!response.headers().contains_key("Content-Encoding"));
+        let last_event_id = response.headers()["Since-Cursor"].to_str().unwrap().to_owned();
+        Self { lines: BufReader::new(response.into_body().into_reader()).lines(), last_event_id }
+    }
+
+    /// Returns the data of the next event, which must be named `expected_name`.
+    fn read_event(&mut self, expected_name: &str) -> Value {
+        let fields: BTreeMap<_, _> = (&mut self.lines)
+            .map(Result::unwrap)
+            .skip_while(|line| line.is_empty() || line.starts_with(':'))
+            .map_while(|line| {
+                line.split_once(": ").map(|(name, value)| (name.to_owned(), value.to_owned()))
+            })
+            .collect();
+        assert_eq!(fields["event"], expected_name, "{fields:?}");
+        if let Some(id) = fields.get("id") {
+            self.last_event_id.clone_from(id);
+        }
+        serde_json::from_str(&fields["data"]).unwrap()
+    }
+}
+
+#[test]
+fn r15_stream_resumes_and_crosses_handoffs_without_gap() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("--time-scale 3");
+    let [user, peer] = ["ada", "chidi"].map(|handle| User::sign_up(&server, handle));
+    let mut conversation = Conversation::create(&user, &peer);
+    let mut reader = EventReader::open(&user, "", &[]);
+    let query = format!("?since={}", get_text(&user.get("/v1/conversations"), "since_cursor"));
+    let first_message = conversation.send_message(&peer);
+    assert_eq!(reader.read_event("message")["sequence"], 1);
+    assert_eq!(EventReader::open(&user, &query, &[]).read_event("message")["sequence"], 1);
+
+    conversation.send_message(&peer);
+    let mut reader = EventReader::open(&user, &query, &[("Last-Event-ID", &reader.last_event_id)]);
+    assert_eq!(reader.read_event("message")["sequence"], 2);
+    let get_lease_number = |message: &Value| message["receipt"]["lease_number"].as_u64().unwrap();
+    loop {
+        let message = conversation.send_message(&peer);
+        assert_eq!(reader.read_event("message")["text"], message["text"]);
+        if get_lease_number(&message) >= get_lease_number(&first_message) + 2 {
+            break;
+        }
+        // Stays below the rate limit.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn idle_stream_leaves_failed_satellite() {
+    let (latitude, longitude) = LAGOS.split_once(',').unwrap();
+    for kind in ["cutoff", "pause"] {
+        let mut fixture = Fixture::new();
+        // This terminal sends no request that could reveal the fault.
+        let arguments = format!("terminal --latitude {latitude} --longitude {longitude}");
+        let idle_terminal = fixture.environment.start_server(&arguments);
+        let mut device = fixture.user.clone();
+        device.set_terminal(&idle_terminal);
+        let mut reader = EventReader::open(&device, "", &[]);
+        fixture
+            .environment
+            .expect_success(&format!("fault {kind} --at {LAGOS} --duration-ms 600000"));
+        fixture.conversation.send_message_with_retries(&fixture.user);
+        assert_eq!(reader.read_event("message")["sequence"], 2);
+    }
+}
+
+#[test]
+fn r16_other_device_sees_read_position_and_deletion_until_revoked() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let [user, peer] = ["ada", "chidi"].map(|handle| User::sign_up(&server, handle));
+    let (device, session_id) = user.add_device();
+    let mut reader = EventReader::open(&device, "", &[]);
+    let mut conversation = Conversation::create(&peer, &user);
+    let id = get_text(&reader.read_event("conversation"), "conversation_id");
+    conversation.send_message(&peer);
+    assert_eq!(reader.read_event("message").get("idempotency_key"), None);
+
+    user.expect_success("PUT", &format!("/v1/conversations/{id}/read"), "", json!({"sequence": 1}));
+    assert_eq!(reader.read_event("read"), json!({"conversation_id": id, "sequence": 1}));
+    peer.expect_success("DELETE", &format!("/v1/conversations/{id}/messages/1"), "", Value::Null);
+    assert_eq!(reader.read_event("conversation")["deleted_sequence"], 1);
+    user.expect_success("DELETE", &format!("/v1/sessions/{session_id}"), "", Value::Null);
+    assert_eq!(reader.read_event("error")["code"], "unauthenticated");
+    assert!(reader.lines.next().is_none());
+}
