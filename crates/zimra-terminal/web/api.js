@@ -1,6 +1,6 @@
 // Calls of the HTTP API, and their retry rule.
 
-import { credentials, replaceCredentials } from "./session.js";
+import { credentials } from "./session.js";
 
 const REQUEST_TIMEOUT_MS = 30_000;
 const MIN_BACKOFF_MS = 250;
@@ -40,9 +40,7 @@ export async function sendRequest(method, path, { body, key, signal }) {
     signal: signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(throwNetworkError);
   if (response.ok) return response;
-  const error = new ApiError(await response.json().catch(throwNetworkError));
-  if (error.code === "unauthenticated") replaceCredentials(null);
-  throw error;
+  throw new ApiError(await response.json().catch(throwNetworkError));
 }
 
 /**

@@ -9,7 +9,7 @@ import {
   inboxChanged,
 } from "./inbox.js";
 import { resumeOutbox } from "./outbox.js";
-import { credentials } from "./session.js";
+import { credentials, replaceCredentials } from "./session.js";
 import { renderChat } from "./views/chat.js";
 import { renderChats } from "./views/chats.js";
 import { renderFeed, renderThread } from "./views/feed.js";
@@ -54,8 +54,11 @@ function showUnreadCount() {
 
 // Every failed action ends here, so no screen needs its own error display.
 addEventListener("unhandledrejection", (event) => {
-  if (event.reason.name === "AbortError") event.preventDefault();
-  else showToast(event.reason.message);
+  const { name, code, message } = event.reason;
+  const isRevoked = code === "unauthenticated";
+  if (isRevoked) replaceCredentials(null);
+  if (isRevoked || name === "AbortError") event.preventDefault();
+  else showToast(message);
 });
 
 if (credentials) {

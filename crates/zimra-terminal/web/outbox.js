@@ -69,9 +69,8 @@ async function flushPath(path) {
     removeEntry(entry.key);
     entryAcknowledged.emit(result);
   } catch (error) {
-    if (!(error instanceof ApiError)) throw error;
-    // The entry is sent after the next sign-in.
-    if (error.code === "unauthenticated") return;
+    // With a revoked token, the entry waits for the next sign-in.
+    if (!(error instanceof ApiError) || error.code === "unauthenticated") throw error;
     storeEntry({ ...entry, refusal: error.message });
   } finally {
     flushingPaths.delete(path);

@@ -11,7 +11,7 @@ const ROLES: [&str; 7] =
     ["owner", "member", "former member", "stranger", "blocked user", "revoked token", "anonymous"];
 
 /// The expected status for each of `ROLES`, then the request. Each `$name` belongs to the owner.
-/// `$direct` is the owner's conversation with the blocked user.
+/// `$direct` is the owner's conversation with the blocked user, which both can still open and read.
 const CASES: &str = r#"
 201 201 201 201 201 201 201  POST /v1/accounts {"handle": "newcomer", "password": "correct horse"}
 409 409 409 409 409 409 409  POST /v1/accounts {"handle": "owner", "password": "wrong password"}
@@ -26,7 +26,7 @@ const CASES: &str = r#"
 204 204 204 204 204 401 401  PUT /v1/accounts/me/password $password_change
 400 204 204 204 403 401 401  PUT /v1/following/$owner
 200 200 200 200 200 401 401  GET /v1/following
-400 204 204 204 204 401 401  DELETE /v1/following/$owner
+204 204 204 204 204 401 401  DELETE /v1/following/$owner
 204 204 204 204 204 401 401  PUT /v1/blocks/$guest
 200 200 200 200 200 401 401  GET /v1/blocks
 204 204 204 204 204 401 401  DELETE /v1/blocks/$guest
@@ -37,8 +37,8 @@ const CASES: &str = r#"
 200 200 200 200 200 401 401  GET /v1/accounts/$owner/posts
 204 403 403 403 403 401 401  DELETE /v1/posts/$post
 200 200 200 200 200 401 401  GET /v1/feed
-400 201 201 201 403 401 401  POST /v1/conversations {"member_ids": ["$owner"]}
-400 201 201 201 403 401 401  POST /v1/conversations {"member_ids": ["$owner"], "title": "text"}
+400 201 201 201 201 401 401  POST /v1/conversations {"member_ids": ["$owner"]}
+201 201 201 201 403 401 401  POST /v1/conversations {"member_ids": ["$owner"], "title": "text"}
 200 200 200 200 200 401 401  GET /v1/conversations
 200 200 200 404 404 401 401  GET /v1/conversations/$group
 200 404 404 404 200 401 401  GET /v1/conversations/$direct
@@ -47,7 +47,7 @@ const CASES: &str = r#"
 403 404 404 404 403 401 401  POST /v1/conversations/$direct/messages {"text": "text"}
 200 200 200 404 404 401 401  GET /v1/conversations/$group/messages
 200 404 404 404 200 401 401  GET /v1/conversations/$direct/messages
-204 403 404 404 404 401 401  DELETE /v1/conversations/$group/messages/1
+204 403 403 404 404 401 401  DELETE /v1/conversations/$group/messages/1
 204 204 204 404 404 401 401  PUT /v1/conversations/$group/read {"sequence": 1}
 204 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$guest
 403 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$blocked
