@@ -33,10 +33,10 @@ impl ClusterArguments {
 
 /// Selects at most one cell.
 #[derive(clap::Args)]
-#[group(multiple = false)]
 pub(crate) struct CellArguments {
     /// The cell that contains this location
     #[arg(long, global = true, value_name = "LAT,LON", allow_hyphen_values = true)]
+    #[arg(conflicts_with = "cell")]
     at: Option<Location>,
     /// The cell with this H3 index, as `zimra status` prints it
     #[arg(long, global = true, value_name = "INDEX", value_parser = parse_cell_centre)]

@@ -75,7 +75,7 @@ impl Arguments {
 
 fn parse_hosts(text: &str) -> Vec<String> {
     text.trim_start_matches('\u{feff}')
-        .lines()
+        .split(['\r', '\n'])
         .flat_map(|line| line.split_once('#').map_or(line, |(content, _)| content).split(','))
         .map(|host| host.trim().to_owned())
         .filter(|host| !host.is_empty())
