@@ -1,12 +1,15 @@
 //! The main job: conversations and feeds while cells hand off, and across a restart.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use zimra_config::DataDirectory;
 
 use crate::harness::{Environment, Server, wait_until};
 use crate::http::{Conversation, User, get_text, list_texts};
+
+const MAX_FEED_LAG: Duration = Duration::from_secs(10);
 
 fn start_dhaka_terminal(environment: &Environment) -> Server {
     environment.start_server("terminal --latitude 23.81 --longitude 90.41")
@@ -30,10 +33,10 @@ impl FeedReader {
     }
 
     fn check_posts(&mut self, user: &User, expected: &[String]) {
-        wait_until("the feed has every post", || {
+        let start = Instant::now();
+        while self.texts.len() < expected.len() && start.elapsed() < MAX_FEED_LAG {
             self.read_page(user);
-            self.texts.len() >= expected.len()
-        });
+        }
         assert_eq!(self.texts, expected);
     }
 }
