@@ -1,7 +1,7 @@
 //! Voters and quorums.
 //!
-//! A voter is a satellite together with the id of one instantiation of a replica on it. The id is
-//! never written to disk, so a restarted or recreated replica is a different member, whatever its
+//! A voter is a satellite together with the id of one instantiation of a replica on it. A replica
+//! never reads its id from disk, so a restarted or recreated one is a different member, whatever its
 //! disk holds. To Raft, a restart is therefore a permanent crash, and a voter never forgets a vote,
 //! a promise or an entry.
 
@@ -11,11 +11,15 @@ use zimra_protocol::SatelliteId;
 
 /// Identifies one instantiation of a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ReplicaId(pub(crate) u64);
+pub(crate) struct ReplicaId {
+    pub(crate) nonce: u64,
+    /// A lower bound of the commit index of the replica's first state. It reveals a later rollback.
+    pub(crate) first_index: u64,
+}
 
 impl ReplicaId {
     /// The id of a voter that never existed, which reserves its satellite's position.
-    pub(crate) const PLACEHOLDER: Self = Self(0);
+    pub(crate) const PLACEHOLDER: Self = Self { nonce: 0, first_index: 0 };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -169,7 +169,8 @@ impl<M: StateMachine> Engine<M> {
     ) {
         let leader_position = Position { term: append.term, index: append.commit.position.index };
         if tombstone.history.is_covered_by(leader_position) {
-            let mut replica = Replica::from_tombstone(&mut self.context, group, tombstone);
+            let mut replica =
+                Replica::create_learner(&mut self.context, group, tombstone, leader_position.index);
             replica.handle_append(&mut self.context, sender, append);
             self.insert_replica(group, replica);
         }

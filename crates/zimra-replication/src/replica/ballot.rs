@@ -63,15 +63,20 @@ impl Ballot {
         (self.list_unsupportive(log).len() <= 1).then(|| Victory::Recovery(Box::new(recovered)))
     }
 
-    /// Returns the satellites that have not granted, or whose grant suggests a bad disk: they know
-    /// nothing of the group, or have a tombstone from a term before the one that made them voters.
+    /// Returns the satellites that have not granted, or whose grant shows a bad disk: they know
+    /// nothing of the group, or only what they knew before their voter existed.
     fn list_unsupportive(&self, log: &Log) -> Vec<SatelliteId> {
-        let suggests_bad_disk = |grant: &VoteResponse| {
-            grant.history == History::Unknown
-                || (grant.replica.is_none() && grant.min_term <= log.get_membership_position().term)
+        let membership = log.get_membership();
+        let is_supportive = |voter: Member| {
+            self.find_grant(voter.satellite).is_some_and(|grant| {
+                grant.history != History::Unknown
+                    && (grant.history.get_position().index >= voter.replica.first_index
+                        || grant.min_term > log.get_membership_position().term)
+            })
         };
-        let mut satellites = log.get_membership().list_satellites().to_vec();
-        satellites.retain(|&satellite| self.find_grant(satellite).is_none_or(suggests_bad_disk));
+        let mut satellites = membership.list_satellites().to_vec();
+        satellites
+            .retain(|&satellite| !membership.find_voter(satellite).is_some_and(is_supportive));
         satellites
     }
 

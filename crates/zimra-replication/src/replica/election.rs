@@ -259,7 +259,8 @@ impl<M: StateMachine> Replica<M> {
                 Some(Victory::Quorum) => Payload::Empty,
                 Some(Victory::Recovery(membership)) => Payload::Membership(membership),
             };
-            self.become_leader(context, Some(payload));
+            self.acquire_lease(context, false);
+            self.append_entry(payload);
         }
     }
 
@@ -319,7 +320,7 @@ impl<M: StateMachine> Replica<M> {
         let index = self.append_entry(Payload::Membership(Box::new(membership)));
         self.commit_through(context, index);
         self.stored_on.clear();
-        self.become_leader(context, None);
+        self.acquire_lease(context, false);
         self.announce_if_readable(context);
     }
 }

@@ -53,19 +53,8 @@ impl Leader {
 }
 
 impl<M: StateMachine> Replica<M> {
-    /// Takes the lease of the current term after an election. `first_payload` is `None` if the last
-    /// entry already belongs to the term.
-    pub(super) fn become_leader(
-        &mut self,
-        context: &mut Context<M>,
-        first_payload: Option<Payload>,
-    ) {
-        self.acquire_lease(context, false);
-        if let Some(payload) = first_payload {
-            self.append_entry(payload);
-        }
-    }
-
+    /// Takes the lease of the current term. The caller appends the term's first entry, unless that
+    /// is already the last one.
     pub(super) fn acquire_lease(&mut self, context: &mut Context<M>, by_transfer: bool) {
         self.cancel_installation(context);
         let last = self.log.get_last();

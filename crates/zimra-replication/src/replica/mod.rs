@@ -83,17 +83,12 @@ pub(crate) struct Replica<M> {
 }
 
 impl<M: StateMachine> Replica<M> {
-    /// Returns a replica without state, which waits for a checkpoint.
-    pub(crate) fn from_tombstone(
-        context: &mut Context<M>,
-        group: GroupId,
-        tombstone: Tombstone,
-    ) -> Self {
-        let replica = ReplicaId(context.allocate_id());
+    fn new(context: &mut Context<M>, group: GroupId, term: Term, first_index: u64) -> Self {
+        let replica = ReplicaId { nonce: context.allocate_id(), first_index };
         Self {
             group,
             member: Member { satellite: context.satellite, replica },
-            term: tombstone.term,
+            term,
             boot_term: None,
             resigned_term: 0,
             role: RoleState::Leaderless(Election::new(context.now)),
@@ -102,7 +97,7 @@ impl<M: StateMachine> Replica<M> {
             commit: Position::default(),
             stored_on: SmallVec::new(),
             state: None,
-            previous_history: tombstone.history,
+            previous_history: History::Unknown,
             installation: None,
             storage: Storage::default(),
             proposals: VecDeque::new(),
@@ -113,6 +108,17 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Returns a replica without state, which waits for a checkpoint at `first_index` or later.
+    pub(crate) fn create_learner(
+        context: &mut Context<M>,
+        group: GroupId,
+        tombstone: Tombstone,
+        first_index: u64,
+    ) -> Self {
+        let replica = Self::new(context, group, tombstone.term, first_index);
+        Self { previous_history: tombstone.history, ..replica }
+    }
+
     /// Returns a new member whose log is the one found on disk.
     pub(crate) fn from_disk(
         context: &mut Context<M>,
@@ -120,8 +126,7 @@ impl<M: StateMachine> Replica<M> {
         term: Term,
         stored: StoredReplica<M>,
     ) -> Self {
-        let mut replica = Self::from_tombstone(context, group, Tombstone::default());
-        replica.term = term;
+        let mut replica = Self::new(context, group, term, stored.commit_index);
         replica.boot_term = Some(term);
         replica.storage = Storage::from_disk(&stored);
         replica.commit = stored.log.get_start();
@@ -143,11 +148,10 @@ impl<M: StateMachine> Replica<M> {
 
     /// Returns the leader and only voter of a new group.
     pub(crate) fn create_group(context: &mut Context<M>, group: GroupId) -> Self {
-        let mut replica = Self::from_tombstone(context, group, Tombstone::default());
-        replica.term = 1;
+        let mut replica = Self::new(context, group, 1, 1);
         let membership = Membership::from_single_voter(replica.member);
         replica.format(context, Position { term: 1, index: 1 }, membership);
-        replica.become_leader(context, None);
+        replica.acquire_lease(context, false);
         replica
     }
 
@@ -158,8 +162,7 @@ impl<M: StateMachine> Replica<M> {
         satellites: [SatelliteId; 3],
         term: Term,
     ) -> Self {
-        let mut replica = Self::from_tombstone(context, group, Tombstone::default());
-        replica.term = term;
+        let mut replica = Self::new(context, group, term, 0);
         replica.boot_term = Some(term);
         let voters =
             satellites.map(|satellite| Member { satellite, replica: ReplicaId::PLACEHOLDER });

@@ -53,6 +53,7 @@ pub(super) struct Progress {
     transfer_promise_expires_at: MonotonicTime,
     /// The previous leader has proposals up to this index, and needs to learn their commit at once.
     awaited_commit_index: Option<u64>,
+    /// The commit index of the last notice. Appends carry one too, but not reliably.
     announced_commit_index: u64,
     /// When the current wait for a response began. `None` makes the next probe immediate.
     waiting_since: Option<MonotonicTime>,
@@ -247,8 +248,6 @@ impl Progress {
             }
             self.lag_sample.get_or_insert((last_index, context.now));
             self.send_append(context, source, true);
-            // Only entries are retransmitted until acknowledged, so only they announce reliably.
-            self.announced_commit_index = source.commit.position.index.min(self.sent_index);
         }
         let commit_index = source.commit.position.index;
         if self.waiting_since.is_none()

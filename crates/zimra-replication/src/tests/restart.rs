@@ -97,6 +97,21 @@ fn tombstones_from_an_earlier_orbit_do_not_support_a_recovery() {
 }
 
 #[test]
+fn tombstone_of_a_voter_that_never_saw_its_promotion_supports_a_recovery() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    cluster.isolate(3);
+    for leader in [0, 1] {
+        cluster.set_placement(build_placement(leader, [0, 1, 3], &[]));
+        cluster.run_for(cluster.config.orphan_timeout);
+    }
+    assert_eq!(cluster.get_role(3), None);
+    cluster.restart_with_old_disk(1, 0);
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
 fn votes_for_an_earlier_incarnation_do_not_elect_an_empty_disk() {
     let mut cluster = Cluster::start_fixed(Config::default(), 1);
     cluster.restart_all();
