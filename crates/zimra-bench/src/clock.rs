@@ -1,0 +1,26 @@
+//! Unix time that never steps: the wall clock at start-up plus the monotonic time since.
+
+use std::sync::LazyLock;
+use std::time::SystemTime;
+
+use tokio::time::{self, Instant, Sleep};
+use zimra_protocol::Timestamp;
+
+static ORIGIN: LazyLock<(Instant, Timestamp)> = LazyLock::new(|| {
+    // Preemption between the two readings would offset this process's clock from the others'.
+    let read_clocks = |_| {
+        let (instant, wall_time) = (Instant::now(), SystemTime::now());
+        (instant.elapsed(), (instant, wall_time.into()))
+    };
+    (0..3).map(read_clocks).min().expect("the range is not empty").1
+});
+
+pub(crate) fn get_time() -> Timestamp {
+    let (instant, time) = *ORIGIN;
+    time + instant.elapsed()
+}
+
+pub(crate) fn sleep_until(deadline: Timestamp) -> Sleep {
+    let (instant, time) = *ORIGIN;
+    time::sleep_until(instant + (deadline - time))
+}

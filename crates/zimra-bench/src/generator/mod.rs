@@ -1,0 +1,161 @@
+//! A generator: one single-threaded process that runs a share of the terminals.
+//!
+//! Generators are processes because each terminal needs up to two sockets, and the descriptor limit
+//! applies per process. They share nothing but the plan, and write their results to files.
+
+mod actions;
+mod celebrities;
+mod device;
+mod processes;
+mod read_back;
+mod session;
+mod terminal;
+mod writes;
+
+use std::cell::{Cell, RefCell};
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tokio_util::task::TaskTracker;
+use zimra_history::{Record, Translator};
+use zimra_protocol::{AccountKey, IdCipher, Timestamp};
+
+pub(crate) use self::processes::{run_generators, select_generator_count, serve_coordinator};
+use self::read_back::WriteLog;
+use self::terminal::Terminal;
+use crate::history_files::{HistoryFile, create_file, create_history};
+use crate::plan::{RunPlan, load_cipher};
+use crate::population::Population;
+use crate::samples::{Sample, TerminalMove};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A generator's running totals.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Progress {
+    operation_count: u64,
+    error_count: u64,
+}
+
+struct Outputs {
+    history: HistoryFile,
+    samples: BufWriter<File>,
+    terminal_moves: BufWriter<File>,
+}
+
+/// The state that the tasks of one generator share.
+struct Generator {
+    index: u16,
+    plan: RunPlan,
+    measurement: Range<Timestamp>,
+    population: Population,
+    cluster: zimra_client::Cluster,
+    cipher: IdCipher,
+    translator: Translator,
+    tasks: TaskTracker,
+    device_count: Cell<u32>,
+    /// The account of the newest ordinary session.
+    last_account: Cell<Option<AccountKey>>,
+    progress: Cell<Progress>,
+    write_log: RefCell<WriteLog>,
+    /// The first write error replaces the outputs, and fails the generator.
+    outputs: RefCell<Result<Outputs>>,
+}
+
+/// Runs the load and the final reads of generator `index`.
+async fn run_generator(plan: RunPlan, index: u16, report: impl Fn(Progress)) -> Result<()> {
+    let generator = Rc::new(Generator::new(plan, index)?);
+    let run_stages = async {
+        let terminals = generator.start_terminals();
+        generator.tasks.close();
+        generator.tasks.wait().await;
+        read_back::read_back_writes(&generator, &terminals).await;
+        terminals.iter().for_each(|terminal| terminal.disconnect());
+    };
+    let report_progress = async {
+        while generator.outputs.borrow().is_ok() {
+            report(generator.progress.get());
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = run_stages => {}
+        () = report_progress => {}
+    }
+    let mut outputs = generator.outputs.replace(Err(anyhow::anyhow!("the outputs are closed")))?;
+    outputs.history.finish()?;
+    outputs.samples.flush()?;
+    Ok(outputs.terminal_moves.flush()?)
+}
+
+impl Generator {
+    fn new(plan: RunPlan, index: u16) -> Result<Self> {
+        let admin_view = zimra_admin::Cluster::open(&plan.cluster_directory)?;
+        zimra_admin::raise_descriptor_limit(&admin_view)?;
+        let cipher = load_cipher(&admin_view)?;
+        let files = plan.get_files(index);
+        Ok(Self {
+            index,
+            measurement: plan.get_measurement(),
+            population: Population::new(&plan.scenario, &admin_view.schedule)?,
+            cluster: zimra_client::Cluster::open(&plan.cluster_directory)?,
+            translator: Translator::new(cipher.clone()),
+            cipher,
+            plan,
+            tasks: TaskTracker::new(),
+            device_count: Cell::default(),
+            last_account: Cell::default(),
+            progress: Cell::default(),
+            write_log: RefCell::default(),
+            outputs: RefCell::new(Ok(Outputs {
+                history: create_history(&files.history)?,
+                samples: create_file(&files.samples)?,
+                terminal_moves: create_file(&files.terminal_moves)?,
+            })),
+        })
+    }
+
+    fn start_terminals(self: &Rc<Self>) -> Vec<Rc<Terminal>> {
+        (0..)
+            .zip(terminal::list_terminals(&self.plan.scenario, &self.population))
+            .skip(self.index.into())
+            .step_by(self.plan.generator_count.into())
+            .map(|(id, (cell, workload))| Terminal::start(self, id, cell, workload))
+            .collect()
+    }
+
+    /// Returns a device number that no generator of the run has used.
+    fn allocate_device_number(&self) -> u32 {
+        let count = self.device_count.replace(self.device_count.get() + 1);
+        count * u32::from(self.plan.generator_count) + u32::from(self.index)
+    }
+
+    fn write_record(&self, record: &Record) {
+        self.write_output(|outputs| Ok(outputs.history.write_record(record)?));
+    }
+
+    fn write_sample(&self, sample: &Sample) {
+        if self.measurement.contains(&sample.scheduled_at) {
+            self.write_output(|outputs| {
+                Ok(postcard::to_io(sample, &mut outputs.samples).map(drop)?)
+            });
+        }
+    }
+
+    fn write_terminal_move(&self, change: TerminalMove) {
+        self.write_output(|it| Ok(postcard::to_io(&change, &mut it.terminal_moves).map(drop)?));
+    }
+
+    fn write_output(&self, write: impl FnOnce(&mut Outputs) -> Result<()>) {
+        let mut outputs = self.outputs.borrow_mut();
+        if let Ok(Err(error)) = outputs.as_mut().map(write) {
+            let directory = self.plan.output_directory.display();
+            *outputs = Err(error.context(format!("cannot write results to {directory}")));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Both ends of the pipes between a coordinator and its generators.
+//!
+//! The coordinator writes one line of JSON with the plan, and a generator answers with one line of
+//! progress a second. A generator exits when its input closes, so none outlives its coordinator.
+
+use std::cell::Cell;
+use std::io::{self, Write};
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::Command;
+
+use super::{PROGRESS_INTERVAL, Progress, run_generator, terminal};
+use crate::plan::RunPlan;
+use crate::population::Population;
+use crate::scenario::Scenario;
+use crate::{clock, progress};
+
+/// Leaves room for three sockets a terminal within 20,000 descriptors.
+const TERMINALS_PER_GENERATOR: usize = 6000;
+/// About 10,000 operations a second at the default rates, which keeps a generator mostly idle.
+const SESSIONS_PER_GENERATOR: usize = 12_000;
+
+pub(crate) fn select_generator_count(scenario: &Scenario, population: &Population) -> u16 {
+    let terminal_count = terminal::list_terminals(scenario, population).len();
+    let session_count: usize = population.cells.iter().map(|it| it.session_count as usize).sum();
+    let required_count = terminal_count
+        .div_ceil(TERMINALS_PER_GENERATOR)
+        .max(session_count.div_ceil(SESSIONS_PER_GENERATOR))
+        .clamp(1, u16::MAX.into());
+    scenario.generator_count.map_or(required_count as u16, u16::from)
+}
+
+/// Runs all generators of `plan` as child processes, and shows their progress.
+pub(crate) async fn run_generators(plan: &RunPlan) -> Result<()> {
+    let totals = vec![Cell::default(); plan.generator_count.into()];
+    let children = (0..).zip(&totals).map(|(index, total)| run_child(plan, index, total));
+    tokio::select! {
+        result = futures::future::try_join_all(children) => result.map(drop),
+        never = show_progress(plan, &totals) => never,
+    }
+}
+
+async fn run_child(plan: &RunPlan, index: u16, total: &Cell<Progress>) -> Result<()> {
+    let mut child = Command::new(std::env::current_exe()?)
+        .arg("generate")
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .context("cannot start a generator")?;
+    let mut input = child.stdin.take().expect("stdin is piped");
+    input.write_all((serde_json::to_string(&(plan, index))? + "\n").as_bytes()).await?;
+    let mut lines = BufReader::new(child.stdout.take().expect("stdout is piped")).lines();
+    while let Some(line) = lines.next_line().await? {
+        total.set(serde_json::from_str(&line)?);
+    }
+    let status = child.wait().await?;
+    ensure!(status.success(), "generator {index} failed with {status}");
+    Ok(())
+}
+
+async fn show_progress(plan: &RunPlan, totals: &[Cell<Progress>]) -> ! {
+    let measurement = plan.get_measurement();
+    let stages = [("warming up", plan.load_start..measurement.start), ("measuring", measurement)];
+    let mut previous_count = 0;
+    let mut describe_totals = || {
+        let count: u64 = totals.iter().map(|total| total.get().operation_count).sum();
+        let error_count: u64 = totals.iter().map(|total| total.get().error_count).sum();
+        let rate = count - std::mem::replace(&mut previous_count, count);
+        format!("{rate} requests/s, {error_count} errors")
+    };
+    let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
+    for (name, interval) in stages {
+        let bar = progress::start_stage(name, (interval.end - interval.start).as_secs());
+        while clock::get_time() < interval.end {
+            ticks.tick().await;
+            bar.set_position((clock::get_time() - interval.start).as_secs());
+            bar.set_message(describe_totals());
+        }
+    }
+    let bar = progress::start_stage("reading every write back", 1);
+    loop {
+        ticks.tick().await;
+        bar.set_message(describe_totals());
+    }
+}
+
+/// The main function of a generator process.
+pub(crate) fn serve_coordinator() -> Result<()> {
+    let line = io::stdin().lines().next().context("expected a plan on standard input")??;
+    let (plan, index) = serde_json::from_str(&line)?;
+    std::thread::spawn(|| {
+        // Both the end of the input and a read error mean that the coordinator has exited.
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        std::process::exit(1);
+    });
+    let report_progress = |progress| {
+        let _ = writeln!(io::stdout(), "{}", serde_json::json!(progress));
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    tokio::task::LocalSet::new().block_on(&runtime, run_generator(plan, index, report_progress))
+}

@@ -1,0 +1,105 @@
+//! The final reads: every acknowledged message and post, by its writer, and the feed of every
+//! follower of a celebrity. The checker judges the results, and notices a write that was not read.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use futures::{StreamExt, stream};
+use rustc_hash::FxHashMap;
+use zimra_history::{Call, CheckOptions, Reply, StreamKey};
+use zimra_protocol::api::{
+    ConversationRequest, MessageRange, Operation, PageQuery, PostRequest, Response,
+};
+use zimra_protocol::limits::MAX_PAGE_ITEMS;
+use zimra_protocol::{AccountKey, ConversationKey};
+
+use super::device::Device;
+use super::terminal::Workload;
+use super::{Generator, Terminal, celebrities};
+use crate::clock;
+
+/// For all generators together.
+const MAX_CONCURRENT_WRITERS: usize = 4096;
+const MAX_CONCURRENT_FOLLOWERS_PER_CELL: usize = 16;
+
+/// The sequence numbers of each account's acknowledged appends.
+#[derive(Default)]
+pub(super) struct WriteLog(FxHashMap<AccountKey, (Device, BTreeMap<StreamKey, Vec<u64>>)>);
+
+impl WriteLog {
+    pub(super) fn add_write(&mut self, device: &Device, stream: StreamKey, sequence: u64) {
+        let (_, streams) =
+            self.0.entry(device.account).or_insert_with(|| (device.clone(), BTreeMap::new()));
+        streams.entry(stream).or_default().push(sequence);
+    }
+}
+
+pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Terminal>]) {
+    let concurrency = MAX_CONCURRENT_WRITERS.div_ceil(generator.plan.generator_count.into());
+    stream::iter(generator.write_log.take().0.into_values())
+        .map(|(device, streams)| generator.tasks.spawn_local(read_streams(device, streams)))
+        .buffer_unordered(concurrency)
+        .count()
+        .await;
+    terminals.iter().for_each(|it| drop(generator.tasks.spawn_local(read_feeds(it.clone()))));
+    generator.tasks.wait().await;
+}
+
+async fn read_streams(device: Device, streams: BTreeMap<StreamKey, Vec<u64>>) {
+    device.record_instant(Call::StartReadBack, Reply::Done);
+    for (stream, mut sequences) in streams {
+        sequences.sort_unstable();
+        match stream {
+            StreamKey::Conversation(key) => read_messages(&device, key, &sequences).await,
+            StreamKey::Posts(_) => read_posts(&device, sequences[0]).await,
+        }
+    }
+}
+
+/// Reads the messages numbered `sequences`, which ascend, in as few pages as possible.
+async fn read_messages(device: &Device, conversation: ConversationKey, mut sequences: &[u64]) {
+    let conversation_id = device.get_generator().cipher.encrypt_conversation(conversation);
+    while let [first, ..] = *sequences {
+        let count = sequences.partition_point(|it| it - first < u64::from(MAX_PAGE_ITEMS));
+        let range = MessageRange::After(first.saturating_sub(1));
+        let limit = (sequences[count - 1] - first + 1) as u32;
+        let request = ConversationRequest::ListMessages { conversation_id, range, limit };
+        if device.execute_operation(None, Operation::Conversation(request)).await.is_err() {
+            return;
+        }
+        sequences = &sequences[count..];
+    }
+}
+
+/// Reads the account's own posts, from the newest down to `first_sequence`.
+async fn read_posts(device: &Device, first_sequence: u64) {
+    let cipher = &device.get_generator().cipher;
+    let mut page = PageQuery { cursor: None, limit: MAX_PAGE_ITEMS };
+    loop {
+        let operation = Operation::Post(PostRequest::ListPosts { account_id: None, page });
+        let Ok(Response::Posts(posts)) = device.execute_operation(None, operation).await else {
+            return;
+        };
+        let oldest =
+            posts.items.last().and_then(|it| cipher.decrypt_post(it.decode().ok()?.post_id));
+        page.cursor = posts.next_cursor;
+        if page.cursor.is_none()
+            || oldest.is_some_and(|it| u64::from(it.sequence) <= first_sequence)
+        {
+            return;
+        }
+    }
+}
+
+/// Loads the feeds of a terminal's followers, once the last post is due in all of them.
+async fn read_feeds(terminal: Rc<Terminal>) {
+    let Workload::Followers { number, ref block, .. } = terminal.workload else { return };
+    clock::sleep_until(clock::get_time() + CheckOptions::default().lag_limit).await;
+    let load_feed = async |follower| {
+        let device = celebrities::create_follower_device(&terminal, number, follower);
+        celebrities::load_whole_feed(&device).await;
+    };
+    stream::iter(block.list_accounts())
+        .for_each_concurrent(MAX_CONCURRENT_FOLLOWERS_PER_CELL, load_feed)
+        .await;
+}

@@ -1,0 +1,91 @@
+//! Writes, with the lost acknowledgements, deletions and late duplicates that a scenario adds.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use zimra_protocol::api::{ConversationRequest, Message, Operation, PostRequest, Response};
+use zimra_protocol::{PostId, Timestamp};
+
+use super::device::{Device, Label};
+use crate::clock;
+use crate::random::{generate_text, sample_interval};
+use crate::samples::SampleKind;
+
+/// About one local write, so that a retry arrives before, during or after the first commit.
+const MAX_ABANDON_DELAY: Duration = Duration::from_millis(30);
+
+impl Device {
+    pub(super) async fn publish_post(
+        &self,
+        reply_to: Option<PostId>,
+        time: Timestamp,
+        random: &mut SmallRng,
+    ) -> Option<()> {
+        let operation = self.generate_post(reply_to, random);
+        let kind = if reply_to.is_some() { SampleKind::Other } else { SampleKind::Post };
+        self.execute_write(Label::new(kind, time), operation, random).await
+    }
+
+    pub(super) fn generate_post(
+        &self,
+        reply_to: Option<PostId>,
+        random: &mut SmallRng,
+    ) -> Operation {
+        let text = generate_text(self.get_generator().population.parameters.post_bytes, random);
+        Operation::Post(PostRequest::CreatePost { text, reply_to })
+    }
+
+    /// Returns `None` if a step failed or would start after the load has ended.
+    pub(super) async fn execute_write(
+        &self,
+        mut label: Label,
+        operation: Operation,
+        random: &mut SmallRng,
+    ) -> Option<()> {
+        let load = &self.get_generator().plan.scenario.load;
+        let request = self.create_request(operation);
+        if load.lost_acknowledgement_share.sample(random) {
+            self.abandon_request(request.clone(), MAX_ABANDON_DELAY.mul_f64(random.random())).await;
+            label = label.to_follow_up();
+        }
+        let duplicate = load.late_duplicate_share.sample(random).then(|| request.clone());
+        let response = self.execute_request(Some(label), request).await.ok()?;
+        if load.delete_share.sample(random)
+            && let Some(deletion) = create_deletion(&response)
+        {
+            self.wait_before_repeat(random).await?;
+            self.execute_operation(Some(label.to_follow_up()), deletion).await.ok()?;
+        }
+        if let Some(duplicate) = duplicate {
+            self.wait_before_repeat(random).await?;
+            self.execute_request(Some(label.to_follow_up()), duplicate).await.ok()?;
+        }
+        Some(())
+    }
+
+    async fn wait_before_repeat(&self, random: &mut SmallRng) -> Option<()> {
+        let generator = self.get_generator();
+        let delay = sample_interval(generator.plan.scenario.load.repeat_delay_s.0, random);
+        let time = clock::get_time() + delay;
+        let outage = self.terminal.find_next_outage(time).filter(|it| it.interval.contains(&time));
+        let time = outage.map_or(time, |outage| outage.interval.end);
+        (time < generator.measurement.end).then(|| clock::sleep_until(time))?.await;
+        Some(())
+    }
+}
+
+fn create_deletion(response: &Response) -> Option<Operation> {
+    Some(match *response {
+        Response::Message(Message { conversation_id, sequence, .. }, _) => {
+            Operation::Conversation(ConversationRequest::DeleteMessage {
+                conversation_id,
+                sequence,
+            })
+        }
+        Response::Post(ref post, _) => {
+            Operation::Post(PostRequest::DeletePost { post_id: post.decode().ok()?.post_id })
+        }
+        _ => return None,
+    })
+}

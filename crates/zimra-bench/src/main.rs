@@ -1,0 +1,85 @@
+//! `zimra-bench`: the load generator, fault injector and history checker.
+//!
+//! A [`scenario`] defines a [`population`], which [`preload`] imports into a cluster. [`generator`]
+//! processes then run the load through the Rust client while [`faults`] are injected and a
+//! [`monitor`] polls the satellites. Last, the history is checked and a [`report`] is built.
+
+mod clock;
+mod faults;
+mod generator;
+mod history_files;
+mod monitor;
+mod plan;
+mod population;
+mod preload;
+mod progress;
+mod random;
+mod report;
+mod run;
+mod samples;
+mod scenario;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+use zimra_history::CheckOptions;
+
+use crate::report::Outcome;
+
+/// Loads a Zimra cluster, measures it and checks its promises.
+#[derive(Parser)]
+#[command(
+    version,
+    after_help = "Exit codes: 0 passed, 1 error, 2 bad usage, 3 broken promise, 4 failed criterion."
+)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The largest difference between the clocks of two generators or hosts
+    #[arg(long, global = true, value_name = "MS", default_value_t = 1)]
+    clock_allowance_ms: u32,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start or join a cluster, run a scenario on it, and check the history
+    Run(run::Arguments),
+    /// Check a recorded history
+    Check {
+        /// The history, or all parts of it
+        #[arg(required = true)]
+        history: Vec<PathBuf>,
+    },
+    /// Run one generator, for `run`
+    #[command(hide = true)]
+    Generate,
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, clock_allowance_ms } = Arguments::parse();
+    let clock_allowance = Duration::from_millis(clock_allowance_ms.into());
+    let options = CheckOptions { clock_allowance, ..CheckOptions::default() };
+    let result = match command {
+        Command::Run(arguments) => arguments.run_scenario(options),
+        Command::Check { history } => check_history(&history, options),
+        Command::Generate => generator::serve_coordinator().map(|()| Outcome::Passed),
+    };
+    match result {
+        Ok(outcome) => ExitCode::from(outcome as u8),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn check_history(paths: &[PathBuf], options: CheckOptions) -> Result<Outcome> {
+    let findings = history_files::check_histories(paths, options, None)?;
+    let verdict = report::format_check(&findings.statistics, &findings.violations);
+    writeln!(std::io::stdout(), "{verdict}")?;
+    Ok(if findings.violations.is_empty() { Outcome::Passed } else { Outcome::PromiseBroken })
+}

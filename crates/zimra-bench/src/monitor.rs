@@ -1,0 +1,133 @@
+//! Polls every satellite for its counters and lease events during the measurement.
+//!
+//! Both end with their process. So the monitor accumulates increments, and a satellite is polled
+//! once more just before a fault restarts it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use zimra_admin::AdminClient;
+use zimra_protocol::admin::{AdminRequest, AdminResponse, LeaseEvent, NodeStatus, ReplicaFilter};
+use zimra_protocol::{SatelliteId, Timestamp};
+
+use crate::clock;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(10);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A shorter interval between two polls would exaggerate a peak rate.
+const MIN_RATE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_POLLS: usize = 16;
+
+/// What one satellite reported, over all of its processes.
+#[derive(Default)]
+pub(crate) struct SatelliteLog {
+    pub(crate) lease_events: Vec<(Timestamp, LeaseEvent)>,
+    /// The increase of each counter.
+    pub(crate) totals: BTreeMap<String, u64>,
+    /// The highest value of each gauge, and the highest increase a second of each counter.
+    pub(crate) peaks: BTreeMap<String, f64>,
+    pub(crate) restart_count: usize,
+    last_status: Option<(Timestamp, NodeStatus)>,
+}
+
+pub(crate) type SatelliteLogs = BTreeMap<SatelliteId, SatelliteLog>;
+
+pub(crate) struct Monitor {
+    admin: AdminClient,
+    logs: RefCell<SatelliteLogs>,
+}
+
+impl Monitor {
+    pub(crate) fn new(admin: &AdminClient) -> Self {
+        Self { admin: admin.clone(), logs: RefCell::default() }
+    }
+
+    /// Polls at both ends of `measurement`, and regularly in between.
+    pub(crate) async fn poll_during(&self, measurement: Range<Timestamp>) {
+        let times = std::iter::successors(Some(measurement.start), |it| Some(*it + POLL_INTERVAL));
+        for time in times.take_while(|time| *time < measurement.end).chain([measurement.end]) {
+            clock::sleep_until(time).await;
+            stream::iter(self.admin.list_satellites())
+                .for_each_concurrent(MAX_CONCURRENT_POLLS, |it| self.poll_satellite(it))
+                .await;
+        }
+    }
+
+    /// A satellite that does not answer reports its increments at a later poll.
+    pub(crate) async fn poll_satellite(&self, satellite: SatelliteId) {
+        let since = self.logs.borrow_mut().entry(satellite).or_default().get_last_event_time();
+        let send_request = |request| self.admin.send_request(satellite, request, POLL_TIMEOUT);
+        let (status, events) = tokio::join!(
+            send_request(AdminRequest::GetStatus(ReplicaFilter::None)),
+            send_request(AdminRequest::ListLeaseEvents { since }),
+        );
+        let mut logs = self.logs.borrow_mut();
+        let log = logs.entry(satellite).or_default();
+        if let Ok(AdminResponse::Status(status)) = status {
+            log.add_status(clock::get_time(), status);
+        }
+        if let Ok(AdminResponse::LeaseEvents(mut events)) = events {
+            // A concurrent poll may have stored some of them.
+            events.retain(|(time, _)| *time > log.get_last_event_time());
+            events.sort_by_key(|(time, _)| *time);
+            log.lease_events.append(&mut events);
+        }
+    }
+
+    pub(crate) fn into_logs(self) -> SatelliteLogs {
+        self.logs.into_inner()
+    }
+}
+
+impl SatelliteLog {
+    fn get_last_event_time(&self) -> Timestamp {
+        self.lease_events.last().map_or(Timestamp(0), |(time, _)| *time)
+    }
+
+    fn add_status(&mut self, time: Timestamp, status: NodeStatus) {
+        let previous = self.last_status.replace((time, status.clone()));
+        let Some((previous_time, mut previous)) = previous else { return };
+        if previous.pid != status.pid {
+            self.restart_count += 1;
+            previous.metrics.clear();
+        }
+        let interval_s = (time - previous_time).max(MIN_RATE_INTERVAL).as_secs_f64();
+        for (name, value) in status.metrics {
+            let level = if name.ends_with("_total") {
+                let increase = value.saturating_sub(*previous.metrics.get(&name).unwrap_or(&0));
+                *self.totals.entry(name.clone()).or_default() += increase;
+                increase as f64 / interval_s
+            } else {
+                value as f64
+            };
+            let peak = self.peaks.entry(name).or_default();
+            *peak = peak.max(level);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counters_accumulate_across_a_restart() {
+        let mut log = SatelliteLog::default();
+        for (time_s, pid, value) in [(0, 1, 500), (10, 1, 600), (20, 2, 30), (30, 2, 70)] {
+            let status = NodeStatus {
+                satellite: SatelliteId(0),
+                pid,
+                data_directory: String::new(),
+                is_draining: false,
+                replicas: Vec::new(),
+                metrics: [("requests_total".to_owned(), value)].into(),
+            };
+            log.add_status(Timestamp(time_s * 1_000_000), status);
+        }
+        assert_eq!((log.totals["requests_total"], log.restart_count), (170, 1));
+        assert_eq!(log.peaks["requests_total"], 10.0);
+    }
+}

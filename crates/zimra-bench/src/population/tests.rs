@@ -1,0 +1,69 @@
+use zimra_protocol::ConversationKey;
+
+use super::*;
+
+fn build_population(text: &str) -> Population {
+    let scenario = Scenario::parse(text, &[]).unwrap();
+    let schedule = scenario.build_cluster_config().unwrap().build_schedule().unwrap();
+    Population::new(&scenario, &schedule).unwrap()
+}
+
+fn sample_accounts(population: &Population) -> Vec<AccountKey> {
+    let mut random = random::create_stream(1, "test");
+    (0..4000).map(|_| population.sample_account(None, &mut random)).collect()
+}
+
+#[track_caller]
+fn assert_mean(values: impl Iterator<Item = f64>, expected: f64) {
+    let values: Vec<_> = values.collect();
+    let mean = values.iter().sum::<f64>() / values.len() as f64;
+    assert!((mean / expected - 1.0).abs() < 0.1, "the mean is {mean}, expected {expected}");
+}
+
+#[test]
+fn scale_multiplies_accounts_and_sessions_but_not_regions() {
+    let population = build_population(
+        "[population.regions.lagos]
+         location = { latitude = 6.5, longitude = 3.4 }
+         cell_count = 20
+         account_count = 1000
+         session_count = 100",
+    );
+    assert_eq!(population.get_all_accounts(), 0..401_000);
+    assert_eq!(population.cells.iter().map(|cell| cell.session_count).sum::<u32>(), 30_100);
+    assert_eq!(population.cells.iter().filter(|cell| cell.region.is_some()).count(), 20);
+}
+
+#[test]
+fn follows_and_posts_have_the_default_distributions() {
+    let population = &build_population("scale = 1");
+    let accounts = sample_accounts(population);
+    assert_mean(accounts.iter().map(|it| population.list_following(*it).len() as f64), 75.0);
+    assert_mean(accounts.iter().map(|it| population.count_posts(*it).into()), 3.0);
+    let is_local = accounts.iter().flat_map(|account| {
+        let following = population.list_following(*account).into_iter();
+        following.map(|author| f64::from(get_city(author.cell) == get_city(account.cell)))
+    });
+    assert_mean(is_local, 0.5);
+}
+
+#[test]
+fn all_members_agree_on_their_conversations() {
+    let population = &build_population("");
+    let mut memberships = Vec::new();
+    for account in sample_accounts(population) {
+        for conversation in population.list_conversations(account) {
+            assert!(conversation.members.contains(&account));
+            assert_eq!(conversation.members[0].cell, conversation.key.get_home_cell());
+            for member in &conversation.members {
+                assert!(population.list_conversations(*member).contains(&conversation));
+            }
+            memberships.push((account, conversation));
+        }
+    }
+    assert_mean(memberships.iter().map(|(account, it)| it.is_local(*account).into()), 0.7);
+    // A group is drawn once per member, so its reciprocal size is the unbiased sample.
+    let groups =
+        memberships.iter().filter(|(_, it)| matches!(it.key, ConversationKey::Group { .. }));
+    assert_mean(groups.map(|(_, group)| 1.0 / group.members.len() as f64), 1.0 / 8.0);
+}

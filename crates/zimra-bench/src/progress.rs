@@ -1,0 +1,19 @@
+//! Progress on standard error: a bar on a terminal, and otherwise one line per stage.
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+const TEMPLATE: &str = "{prefix:<28} {bar:30} {percent:>3}% {elapsed:>4} {msg}";
+
+/// Announces the stage `name`, whose work is `length` units. Dropping the bar completes it.
+pub(crate) fn start_stage(name: impl Into<String>, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template(TEMPLATE).expect("the template is valid");
+    let bar = ProgressBar::new(length)
+        .with_style(style)
+        .with_prefix(name.into())
+        .with_finish(ProgressFinish::AndLeave);
+    if bar.is_hidden() {
+        eprintln!("{}", bar.prefix());
+    }
+    bar.enable_steady_tick(std::time::Duration::from_millis(250));
+    bar
+}

@@ -1,0 +1,79 @@
+//! The product's targets and a scenario's own criteria, evaluated on a run's metrics.
+
+use serde::Serialize;
+
+use super::metrics::Metrics;
+use crate::scenario::{Bounds, Scenario};
+
+/// Upper bounds that are pass criteria unless a scenario sets `enforce_targets = false`.
+const LATENCY_TARGETS: [(&str, f64); 16] = [
+    ("local_send.handoff_penalty_ms", 15.0),
+    ("far_send.handoff_penalty_ms", 15.0),
+    ("feed_load.handoff_penalty_ms", 15.0),
+    ("handoffs.in_plane_pause.p99_ms", 10.0),
+    ("handoffs.cross_plane_pause.p99_ms", 25.0),
+    ("errors.unexpected", 0.0),
+    ("local_send.p99_ms", 60.0),
+    ("far_send.over_round_trip.p99_ms", 60.0),
+    ("delivery.p99_ms", 400.0),
+    ("feed_load.p99_ms", 25.0),
+    ("first_load.p99_ms", 400.0),
+    ("history_page.p99_ms", 400.0),
+    ("feed_lag.p99_ms", 2000.0),
+    ("faults.kill.owner_stall.maximum_ms", 1500.0),
+    ("faults.pause.owner_stall.maximum_ms", 1500.0),
+    ("faults.cutoff.owner_stall.maximum_ms", 1500.0),
+];
+
+/// Targets for the whole peak, which a scaled run reports but cannot fail.
+const RESOURCE_TARGETS: [(&str, Bounds); 6] = [
+    ("operations.per_core_s", Bounds { minimum: Some(20_000.0), maximum: None }),
+    ("handoffs.bytes_per_account", create_upper_bound(4096.0)),
+    ("busiest_satellite.cores", create_upper_bound(8.0)),
+    ("busiest_satellite.memory_mb", create_upper_bound(17_180.0)),
+    ("median_satellite.core_percent", create_upper_bound(0.2)),
+    ("median_satellite.memory_mb", create_upper_bound(15.0)),
+];
+
+const fn create_upper_bound(maximum: f64) -> Bounds {
+    Bounds { minimum: None, maximum: Some(maximum) }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Verdict {
+    Met,
+    /// A pass criterion is not met.
+    Failed,
+    /// A target that is not a pass criterion is not met.
+    Missed,
+    /// A target has no samples. A scenario's own criterion fails instead.
+    NotMeasured,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Evaluation {
+    pub(super) metric: String,
+    pub(super) value: Option<f64>,
+    #[serde(flatten)]
+    pub(super) bounds: Bounds,
+    pub(super) verdict: Verdict,
+}
+
+pub(super) fn evaluate_criteria(scenario: &Scenario, metrics: &Metrics) -> Vec<Evaluation> {
+    use Verdict::{Failed, Met, Missed, NotMeasured};
+    let evaluate = |metric: &str, bounds: Bounds, if_outside, if_absent| {
+        let value = metrics.get_value(metric);
+        let range = bounds.minimum.unwrap_or(f64::MIN)..=bounds.maximum.unwrap_or(f64::MAX);
+        let verdict =
+            value.map_or(if_absent, |it| if range.contains(&it) { Met } else { if_outside });
+        Evaluation { metric: metric.to_owned(), value, bounds, verdict }
+    };
+    let if_slow = if scenario.enforce_targets { Failed } else { Missed };
+    let latencies = LATENCY_TARGETS
+        .map(|(name, maximum)| evaluate(name, create_upper_bound(maximum), if_slow, NotMeasured));
+    let resources = RESOURCE_TARGETS.map(|(name, it)| evaluate(name, it, Missed, NotMeasured));
+    let crashes = evaluate("satellites.crashes", create_upper_bound(0.0), Failed, Failed);
+    let own = scenario.criteria.iter().map(|(name, it)| evaluate(name, *it, Failed, Failed));
+    latencies.into_iter().chain(resources).chain([crashes]).chain(own).collect()
+}

@@ -1,0 +1,223 @@
+//! Latency distributions and error counts by kind of operation, period and region.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zimra_history::Delivery;
+use zimra_orbit::{Outages, Routes};
+use zimra_protocol::{CellId, ErrorCode, SatelliteId, Timestamp};
+
+use super::Observations;
+use super::metrics::{Distribution, Metrics};
+use super::timeline::{Period, Timeline};
+use crate::population::get_centre;
+use crate::samples::{Sample, SampleKind};
+
+pub(super) const OPERATION_CLASSES: [&str; 10] = [
+    "send",
+    "local_send",
+    "far_send",
+    "delivery",
+    "post",
+    "feed_load",
+    "feed_page",
+    "first_load",
+    "history_page",
+    "relation_change",
+];
+/// A city with fewer handoff sends has no meaningful 99th percentile.
+const MIN_CITY_SAMPLES: u64 = 100;
+const ROUTE_LIFETIME_US: u64 = 10_000_000;
+
+fn list_classes(kind: SampleKind) -> &'static [&'static str] {
+    match kind {
+        SampleKind::LocalSend => &["send", "local_send"],
+        SampleKind::FarSend => &["send", "far_send"],
+        SampleKind::Post => &["post"],
+        SampleKind::FeedPage => &["feed_load", "feed_page"],
+        SampleKind::FeedRefresh => &["feed_load"],
+        SampleKind::FirstLoad => &["first_load"],
+        SampleKind::HistoryPage => &["history_page"],
+        SampleKind::RelationChange => &["relation_change"],
+        SampleKind::BulkSend | SampleKind::FanOut(_) | SampleKind::Other => &[],
+    }
+}
+
+/// The latencies of one class of operations in one scope.
+#[derive(Default)]
+struct ClassLatency {
+    all: Distribution,
+    undisturbed: Distribution,
+    steady: Distribution,
+    handoff: Distribution,
+    recovered: Distribution,
+}
+
+pub(super) struct LatencyAnalysis<'a> {
+    observations: &'a Observations<'a>,
+    timeline: &'a Timeline<'a>,
+    /// By region, or `None` for the whole world, and class.
+    classes: FxHashMap<(Option<&'a str>, &'static str), ClassLatency>,
+    handoff_sends_by_city: FxHashMap<CellId, Distribution>,
+    far_send_excess: Distribution,
+    fan_outs: FxHashMap<u16, Distribution>,
+    generator_lag: Distribution,
+    errors: BTreeMap<ErrorCode, u64>,
+    unexpected_error_count: u64,
+    retry_signals: BTreeMap<ErrorCode, u64>,
+    main_operation_count: u64,
+    routes: FxHashMap<(SatelliteId, u64), Routes>,
+}
+
+impl<'a> LatencyAnalysis<'a> {
+    pub(super) fn new(observations: &'a Observations<'a>, timeline: &'a Timeline<'a>) -> Self {
+        Self {
+            observations,
+            timeline,
+            classes: FxHashMap::default(),
+            handoff_sends_by_city: FxHashMap::default(),
+            far_send_excess: Distribution::default(),
+            fan_outs: FxHashMap::default(),
+            generator_lag: Distribution::default(),
+            errors: BTreeMap::new(),
+            unexpected_error_count: 0,
+            retry_signals: BTreeMap::new(),
+            main_operation_count: 0,
+            routes: FxHashMap::default(),
+        }
+    }
+
+    pub(super) fn add_sample(&mut self, sample: &Sample) {
+        use SampleKind::{BulkSend, FanOut, FarSend, FeedPage, FeedRefresh, LocalSend, Post};
+        let Sample { kind, terminal, cells, scheduled_at, latency, .. } = *sample;
+        let interval = scheduled_at..scheduled_at + latency;
+        let period = self.timeline.classify_interval(&cells, Some(terminal), &interval);
+        for class in list_classes(kind) {
+            self.add_latency(class, cells[0], period, scheduled_at, latency);
+        }
+        match (kind, period) {
+            (LocalSend, Period::Handoff) => {
+                let city = self.timeline.get_cell(cells[0]).city;
+                self.handoff_sends_by_city.entry(city).or_default().add_sample(latency);
+            }
+            (FarSend, Period::Steady | Period::Handoff) => {
+                let round_trip = 2 * self.compute_route_delay(cells, scheduled_at);
+                self.far_send_excess.add_sample(latency.saturating_sub(round_trip));
+            }
+            (FanOut(number), _) => self.fan_outs.entry(number).or_default().add_sample(latency),
+            _ => {}
+        }
+        self.generator_lag.add_sample(sample.generator_lag);
+        if let Some(code) = sample.retry_signal {
+            *self.retry_signals.entry(code).or_default() += 1;
+        }
+        if let Some(code) = sample.error {
+            *self.errors.entry(code).or_default() += 1;
+            let is_expected =
+                period == Period::Disturbed || kind == BulkSend || code == ErrorCode::Blocked;
+            self.unexpected_error_count += u64::from(!is_expected);
+        } else if matches!(kind, LocalSend | FarSend | Post | FeedPage | FeedRefresh) {
+            self.main_operation_count += 1;
+        }
+    }
+
+    pub(super) fn add_delivery(&mut self, &Delivery { sent_at, delay, cells }: &Delivery) {
+        let period = self.timeline.classify_interval(&cells, None, &(sent_at..sent_at + delay));
+        self.add_latency("delivery", cells[0], period, sent_at, delay);
+    }
+
+    pub(super) fn write_metrics(mut self, metrics: &mut Metrics) {
+        for (region, prefix) in self.observations.list_scopes() {
+            for class in OPERATION_CLASSES {
+                let latency = self.classes.entry((region, class)).or_default();
+                latency.write_metrics(&format!("{prefix}{class}"), metrics);
+            }
+        }
+        self.write_worst_city(metrics);
+        metrics.set_distribution("far_send.over_round_trip", &self.far_send_excess);
+        metrics.set_distribution("generator_lag", &self.generator_lag);
+        let scenario = &self.observations.plan.scenario;
+        let posts = scenario.population.celebrities.iter().flat_map(|it| &it.post_times_s);
+        for number in 0..posts.count() as u16 {
+            let distribution = self.fan_outs.entry(number).or_default();
+            metrics.set_distribution(&format!("celebrity_posts.{number}"), distribution);
+        }
+        for (prefix, counts) in [("errors", &self.errors), ("retry_signals", &self.retry_signals)] {
+            metrics.set_value(format!("{prefix}.total"), counts.values().sum::<u64>() as f64);
+            for code in ErrorCode::ALL {
+                let count = counts.get(code).copied().unwrap_or(0);
+                metrics.set_value(format!("{prefix}.{}", code.as_str()), count as f64);
+            }
+        }
+        metrics.set_value("errors.unexpected", self.unexpected_error_count as f64);
+        let operation_count = self.main_operation_count as f64;
+        metrics.set_value("operations.total", operation_count);
+        metrics.set_value("operations.per_s", operation_count / scenario.duration_s.0);
+    }
+
+    fn add_latency(
+        &mut self,
+        class: &'static str,
+        home: CellId,
+        period: Period,
+        time: Timestamp,
+        latency: Duration,
+    ) {
+        let cell = self.timeline.get_cell(home);
+        for scope in [None].into_iter().chain(cell.region.map(Some)) {
+            let class = self.classes.entry((scope, class)).or_default();
+            class.add_sample(period, cell.is_after_disturbance(time), latency);
+        }
+    }
+
+    /// Returns the one-way delay between the scheduled owners of `cells`.
+    fn compute_route_delay(&mut self, cells: [CellId; 2], time: Timestamp) -> Duration {
+        let [source, target] = cells.map(|it| self.timeline.get_cell(it).get_scheduled_owner(time));
+        let routes = self.routes.entry((source, time.0 / ROUTE_LIFETIME_US)).or_insert_with(|| {
+            self.observations.schedule.compute_routes(source, time, &Outages::default())
+        });
+        routes.get_delay(target).unwrap_or_default()
+    }
+
+    fn write_worst_city(&self, metrics: &mut Metrics) {
+        let worst = (self.handoff_sends_by_city.iter())
+            .filter(|(_, sends)| sends.get_count() >= MIN_CITY_SAMPLES)
+            .filter_map(|(city, sends)| Some((sends.get_quantile_ms(0.99)?, *city, sends)))
+            .max_by(|first, second| first.0.total_cmp(&second.0));
+        let centre = worst.map(|(_, city, _)| get_centre(city));
+        metrics.set_value("worst_city.latitude", centre.map(|centre| centre.latitude));
+        metrics.set_value("worst_city.longitude", centre.map(|centre| centre.longitude));
+        let no_sends = Distribution::default();
+        let sends = worst.map_or(&no_sends, |(.., sends)| sends);
+        metrics.set_distribution("worst_city.local_send.handoff", sends);
+    }
+}
+
+impl ClassLatency {
+    fn add_sample(&mut self, period: Period, is_after_disturbance: bool, latency: Duration) {
+        self.all.add_sample(latency);
+        match period {
+            Period::Steady => self.steady.add_sample(latency),
+            Period::Handoff => self.handoff.add_sample(latency),
+            Period::Disturbed => return,
+        }
+        self.undisturbed.add_sample(latency);
+        if is_after_disturbance {
+            self.recovered.add_sample(latency);
+        }
+    }
+
+    fn write_metrics(&self, prefix: &str, metrics: &mut Metrics) {
+        let Self { all, undisturbed, steady, handoff, recovered } = self;
+        metrics.set_distribution(prefix, undisturbed);
+        for (name, distribution) in
+            [("all", all), ("steady", steady), ("handoff", handoff), ("recovered", recovered)]
+        {
+            metrics.set_distribution(&format!("{prefix}.{name}"), distribution);
+        }
+        let percentiles = handoff.get_quantile_ms(0.99).zip(steady.get_quantile_ms(0.99));
+        let penalty_ms = percentiles.map(|(handoff_ms, steady_ms)| handoff_ms - steady_ms);
+        metrics.set_value(format!("{prefix}.handoff_penalty_ms"), penalty_ms);
+    }
+}

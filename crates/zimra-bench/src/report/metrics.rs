@@ -1,0 +1,62 @@
+//! The flat, named numbers of a report, and the distributions that they summarize.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+/// A metric is `None` when the run had no sample of it.
+#[derive(Default, Serialize)]
+pub(super) struct Metrics(BTreeMap<String, Option<f64>>);
+
+impl Metrics {
+    /// A `value` that is not finite, such as a quotient of zero samples, counts as absent.
+    pub(super) fn set_value(&mut self, name: impl Into<String>, value: impl Into<Option<f64>>) {
+        let value = value.into().filter(|value| value.is_finite());
+        self.0.insert(name.into(), value.map(|value| (value * 1e6).round() / 1e6));
+    }
+
+    pub(super) fn get_value(&self, name: &str) -> Option<f64> {
+        *self.0.get(name)?
+    }
+
+    pub(super) fn contains_name(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
+    pub(super) fn list_values(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.0.iter().filter_map(|(name, value)| Some((name.as_str(), (*value)?)))
+    }
+
+    pub(super) fn set_distribution(&mut self, prefix: &str, distribution: &Distribution) {
+        self.set_value(format!("{prefix}.count"), distribution.get_count() as f64);
+        for (name, quantile) in [("p50", 0.5), ("p99", 0.99), ("p999", 0.999), ("maximum", 1.0)] {
+            self.set_value(format!("{prefix}.{name}_ms"), distribution.get_quantile_ms(quantile));
+        }
+    }
+}
+
+/// Durations, to three significant digits.
+pub(super) struct Distribution(Histogram<u32>);
+
+impl Default for Distribution {
+    fn default() -> Self {
+        Self(Histogram::new(3).expect("three digits are supported"))
+    }
+}
+
+impl Distribution {
+    pub(super) fn add_sample(&mut self, duration: Duration) {
+        let duration_us = duration.as_micros().min(u32::MAX.into()) as u64;
+        self.0.record(duration_us).expect("the histogram resizes itself");
+    }
+
+    pub(super) fn get_count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub(super) fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
+        (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1e3)
+    }
+}

@@ -1,0 +1,191 @@
+//! Turns everything that a run observed into named metrics, and judges them.
+
+mod criteria;
+mod handoffs;
+mod latency;
+mod metrics;
+mod resources;
+mod stalls;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use zimra_history::{Findings, Statistics, Violations};
+use zimra_orbit::Schedule;
+use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::{SatelliteId, Timestamp};
+
+use self::criteria::{Evaluation, Verdict};
+use self::latency::LatencyAnalysis;
+use self::metrics::Metrics;
+use self::stalls::StallAnalysis;
+pub(crate) use self::summary::format_check;
+use self::timeline::Timeline;
+use crate::faults::PlannedFault;
+use crate::monitor::SatelliteLogs;
+use crate::plan::RunPlan;
+use crate::population::Population;
+use crate::samples::read_values;
+use crate::scenario::Scenario;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// The results of a run, apart from the generators' files.
+pub(crate) struct Observations<'a> {
+    pub(crate) plan: &'a RunPlan,
+    pub(crate) population: &'a Population,
+    pub(crate) schedule: &'a Schedule,
+    pub(crate) satellites: SatelliteLogs,
+    /// The injected faults, in order of time.
+    pub(crate) faults: Vec<PlannedFault>,
+    pub(crate) findings: Findings,
+}
+
+/// The discriminants are exit codes. An error is 1, and bad usage is 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    Passed = 0,
+    PromiseBroken = 3,
+    CriterionFailed = 4,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Report {
+    format_version: u32,
+    pub(crate) outcome: Outcome,
+    /// The cores of the machine that ran the generators.
+    core_count: usize,
+    generator_count: u16,
+    violations: Violations,
+    history: Statistics,
+    criteria: Vec<Evaluation>,
+    metrics: Metrics,
+    satellite_counters: BTreeMap<String, u64>,
+    faults: Vec<PlannedFault>,
+    scenario: Scenario,
+}
+
+impl Report {
+    pub(crate) fn new(observations: Observations<'_>) -> Result<Self> {
+        let metrics = compute_metrics(&observations)?;
+        let satellite_counters = resources::sum_counters(&observations);
+        let Observations { plan, faults, findings, .. } = observations;
+        let criteria = criteria::evaluate_criteria(&plan.scenario, &metrics);
+        let outcome = if !findings.violations.is_empty() {
+            Outcome::PromiseBroken
+        } else if criteria.iter().any(|criterion| criterion.verdict == Verdict::Failed) {
+            Outcome::CriterionFailed
+        } else {
+            Outcome::Passed
+        };
+        Ok(Self {
+            format_version: FORMAT_VERSION,
+            outcome,
+            core_count: std::thread::available_parallelism()?.get(),
+            generator_count: plan.generator_count,
+            violations: findings.violations,
+            history: findings.statistics,
+            criteria,
+            metrics,
+            satellite_counters,
+            faults,
+            scenario: plan.scenario.clone(),
+        })
+    }
+}
+
+/// Fails before a run if one of the criteria names a metric that its report would not have.
+pub(crate) fn validate_criteria(
+    plan: &RunPlan,
+    population: &Population,
+    schedule: &Schedule,
+) -> Result<()> {
+    let plan = &RunPlan { generator_count: 0, ..plan.clone() };
+    let (satellites, faults, findings) = Default::default();
+    let metrics = compute_metrics(&Observations {
+        plan,
+        population,
+        schedule,
+        satellites,
+        faults,
+        findings,
+    })?;
+    for name in plan.scenario.criteria.keys() {
+        ensure!(metrics.contains_name(name), "`[criteria]` names the unknown metric `{name}`");
+    }
+    Ok(())
+}
+
+fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
+    let Observations { plan, findings, .. } = observations;
+    let mut moves = Vec::new();
+    for files in plan.list_files() {
+        read_values(&files.terminal_moves, |change| moves.push(change))?;
+    }
+    let timeline = Timeline::new(observations, moves);
+    let mut latency = LatencyAnalysis::new(observations, &timeline);
+    let mut stalls = StallAnalysis::new(observations, &timeline);
+    for files in plan.list_files() {
+        read_values(&files.samples, |sample| {
+            latency.add_sample(&sample);
+            stalls.add_sample(&sample);
+        })?;
+    }
+    let measurement = plan.get_measurement();
+    for delivery in findings.deliveries.iter().filter(|it| measurement.contains(&it.sent_at)) {
+        latency.add_delivery(delivery);
+    }
+    let mut metrics = Metrics::default();
+    latency.write_metrics(&mut metrics);
+    stalls.write_metrics(&mut metrics);
+    handoffs::write_metrics(observations, &timeline, &mut metrics);
+    resources::write_metrics(observations, &mut metrics);
+    write_feed_lag(findings, &mut metrics);
+    write_population(observations.population, &mut metrics);
+    Ok(metrics)
+}
+
+fn write_feed_lag(Findings { feed_lag, .. }: &Findings, metrics: &mut Metrics) {
+    let sample_count = feed_lag.get_sample_count();
+    metrics.set_value("feed_lag.count", sample_count as f64);
+    let estimates = [("p50", 0.5), ("p99", 0.99), ("p999", 0.999)]
+        .map(|(name, quantile)| (name, feed_lag.estimate_quantile(quantile)));
+    for (name, lag) in estimates.into_iter().chain([("maximum", feed_lag.get_maximum())]) {
+        let lag_ms = (sample_count > 0).then_some(lag.as_secs_f64() * 1e3);
+        metrics.set_value(format!("feed_lag.{name}_ms"), lag_ms);
+    }
+}
+
+fn write_population(population: &Population, metrics: &mut Metrics) {
+    let cells = population.list_cell_ids();
+    let account_counts = cells.iter().map(|cell| f64::from(population.count_accounts(*cell)));
+    let session_counts = population.cells.iter().map(|cell| f64::from(cell.session_count));
+    metrics.set_value("population.cells", cells.len() as f64);
+    metrics.set_value("population.accounts", account_counts.sum::<f64>());
+    metrics.set_value("population.sessions", session_counts.sum::<f64>());
+}
+
+impl Observations<'_> {
+    /// Returns the lease events of all satellites, in order of time.
+    fn list_lease_events(&self) -> Vec<(Timestamp, SatelliteId, LeaseEvent)> {
+        let mut events = Vec::new();
+        for (&satellite, log) in &self.satellites {
+            events.extend(log.lease_events.iter().map(|&(time, event)| (time, satellite, event)));
+        }
+        events.sort_by_key(|(time, ..)| *time);
+        events
+    }
+
+    /// Returns the whole world and then each region, with the prefix of its metrics.
+    fn list_scopes(&self) -> impl Iterator<Item = (Option<&str>, String)> {
+        let regions = self.plan.scenario.population.regions.keys();
+        let regions = regions.map(|name| (Some(name.as_str()), format!("regions.{name}.")));
+        [(None, String::new())].into_iter().chain(regions)
+    }
+}

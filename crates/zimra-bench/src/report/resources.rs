@@ -1,0 +1,55 @@
+//! The CPU time, memory and link rate of the satellites.
+
+use std::collections::BTreeMap;
+
+use super::Observations;
+use super::metrics::Metrics;
+use crate::monitor::SatelliteLog;
+
+const CPU_TIME_US: &str = "cpu_time_us_total";
+const PRIVATE_MEMORY_BYTES: &str = "private_memory_bytes";
+const LINK_BYTES: [&str; 2] = ["peer_sent_bytes_total", "peer_received_bytes_total"];
+
+/// Requires the metric `operations.total`.
+pub(super) fn write_metrics(observations: &Observations<'_>, metrics: &mut Metrics) {
+    let Observations { satellites, faults, plan, .. } = observations;
+    let duration_s = plan.scenario.duration_s.0;
+    let list_sorted = |get_value: &dyn Fn(&SatelliteLog) -> Option<f64>| {
+        let mut values: Vec<_> = satellites.values().filter_map(get_value).collect();
+        values.sort_by(f64::total_cmp);
+        values
+    };
+    let list_peaks = |name: &str, unit: f64| list_sorted(&|log| Some(log.peaks.get(name)? / unit));
+
+    let cpu_times_s = list_sorted(&|log| Some(*log.totals.get(CPU_TIME_US)? as f64 / 1e6));
+    let cpu_time_s: f64 = cpu_times_s.iter().sum();
+    metrics.set_value("satellites.cores", cpu_time_s / duration_s);
+    let operation_count = metrics.get_value("operations.total");
+    metrics.set_value("operations.per_core_s", operation_count.map(|count| count / cpu_time_s));
+
+    let memory_mb = list_peaks(PRIVATE_MEMORY_BYTES, 1e6);
+    let link_rates = LINK_BYTES.iter().flat_map(|name| list_peaks(name, 1e6 / 8.0));
+    metrics.set_value("busiest_satellite.cores", list_peaks(CPU_TIME_US, 1e6).pop());
+    metrics.set_value("busiest_satellite.memory_mb", memory_mb.last().copied());
+    metrics.set_value("busiest_satellite.link_mbit_per_s", link_rates.reduce(f64::max));
+
+    let get_median = |values: &[f64]| values.get(values.len() / 2).copied();
+    let median_percent = get_median(&cpu_times_s).map(|time_s| 100.0 * time_s / duration_s);
+    metrics.set_value("median_satellite.core_percent", median_percent);
+    metrics.set_value("median_satellite.memory_mb", get_median(&memory_mb));
+
+    let crash_counts = satellites.iter().map(|(id, log)| {
+        let restarts = faults.iter().filter(|fault| fault.satellite == *id && fault.is_restart());
+        log.restart_count.saturating_sub(restarts.count())
+    });
+    metrics.set_value("satellites.crashes", crash_counts.sum::<usize>() as f64);
+}
+
+/// Returns the increase of each of the satellites' own counters, summed over the fleet.
+pub(super) fn sum_counters(observations: &Observations<'_>) -> BTreeMap<String, u64> {
+    let mut sums = BTreeMap::new();
+    for (name, total) in observations.satellites.values().flat_map(|log| &log.totals) {
+        *sums.entry(name.clone()).or_default() += total;
+    }
+    sums
+}

@@ -1,0 +1,132 @@
+use std::time::Duration;
+
+use zimra_admin::FaultKind;
+use zimra_protocol::{CellId, ErrorCode, codec};
+
+use super::*;
+use crate::samples::{Sample, SampleKind, TerminalMove};
+
+const SCENARIO: &str = "scale = 0.00001
+    warmup_s = 0
+    duration_s = 100
+    faults = [{ kind = 'pause', at_s = 50 }]
+    criteria = { 'celebrity_posts.0.p99_ms' = { maximum = 1 } }";
+
+fn create_time(offset_ms: u64) -> Timestamp {
+    Timestamp(1_000_000_000) + Duration::from_millis(offset_ms)
+}
+
+fn create_send(cell: CellId, offset_ms: u64, latency_ms: u64, error: Option<ErrorCode>) -> Sample {
+    Sample {
+        kind: SampleKind::LocalSend,
+        terminal: 0,
+        cells: [cell; 2],
+        scheduled_at: create_time(offset_ms),
+        generator_lag: Duration::ZERO,
+        latency: Duration::from_millis(latency_ms),
+        retry_signal: None,
+        error,
+    }
+}
+
+/// Satellite 1 hands `cell` to satellite 2 at 10 s. Satellite 3 takes over at 51 s.
+fn create_logs(cell: CellId) -> SatelliteLogs {
+    let successor = Some(SatelliteId(2));
+    let events = [
+        (1, 10_000, LeaseEvent::Released { cell, lease_number: 1, successor }),
+        (2, 10_004, LeaseEvent::Acquired { cell, lease_number: 2, by_transfer: true }),
+        (3, 20_000, LeaseEvent::Staged { cell, checkpoint_bytes: 3000, account_count: 2 }),
+        (3, 51_000, LeaseEvent::Acquired { cell, lease_number: 3, by_transfer: false }),
+    ];
+    let mut logs = SatelliteLogs::new();
+    for (satellite, offset_ms, event) in events {
+        let log = logs.entry(SatelliteId(satellite)).or_default();
+        log.lease_events.push((create_time(offset_ms), event));
+    }
+    logs
+}
+
+#[test]
+fn samples_are_split_by_handoffs_and_faults() {
+    let directory = tempfile::tempdir().unwrap();
+    let plan = &RunPlan {
+        scenario: Scenario::parse(SCENARIO, &[]).unwrap(),
+        cluster_directory: directory.path().into(),
+        output_directory: directory.path().into(),
+        generator_count: 1,
+        load_start: create_time(0),
+    };
+    let schedule = &plan.scenario.build_cluster_config().unwrap().build_schedule().unwrap();
+    let population = &Population::new(&plan.scenario, schedule).unwrap();
+    let cell = population.cells[0].id;
+    let steady = [(8_900, 10, None), (11_100, 10, Some(ErrorCode::Internal))];
+    let near_lease_change_or_move = [(9_100, 20, None), (10_900, 20, None), (30_500, 40, None)];
+    let during_fault = [(50_100, 1000, Some(ErrorCode::OutcomeUnknown))];
+    let sends = steady.into_iter().chain(near_lease_change_or_move).chain(during_fault);
+    let samples: Vec<_> = sends
+        .flat_map(|(offset_ms, latency_ms, error)| {
+            codec::encode(&create_send(cell, offset_ms, latency_ms, error))
+        })
+        .collect();
+    std::fs::write(plan.get_files(0).samples, samples).unwrap();
+    let change = TerminalMove { terminal: 0, time: create_time(30_000) };
+    std::fs::write(plan.get_files(0).terminal_moves, codec::encode(&change)).unwrap();
+    let faults = vec![PlannedFault {
+        name: "pause".into(),
+        kind: FaultKind::Pause,
+        satellite: SatelliteId(2),
+        start: create_time(50_000),
+        end: create_time(53_000),
+    }];
+
+    let (satellites, findings) = (create_logs(cell), Findings::default());
+    let observations = Observations { plan, population, schedule, satellites, faults, findings };
+    let report = Report::new(observations).unwrap();
+    let expected_values = [
+        ("local_send.steady.count", 2.0),
+        ("local_send.handoff.count", 3.0),
+        ("local_send.all.count", 6.0),
+        ("local_send.handoff_penalty_ms", 30.0),
+        ("operations.total", 4.0),
+        ("errors.total", 2.0),
+        ("errors.unexpected", 1.0),
+        ("handoffs.in_plane_pause.p99_ms", 4.0),
+        ("handoffs.bytes_per_account", 1500.0),
+        ("handoffs.elections", 1.0),
+        ("faults.pause.owner_stall.maximum_ms", 1000.0),
+        ("faults.stale_owner_writes", 1.0),
+    ];
+    for (name, expected) in expected_values {
+        assert_eq!(report.metrics.get_value(name).map(f64::round), Some(expected), "{name}");
+    }
+    let failed = report.criteria.iter().filter(|criterion| criterion.verdict == Verdict::Failed);
+    assert_eq!(
+        failed.map(|criterion| &criterion.metric).collect::<Vec<_>>(),
+        ["local_send.handoff_penalty_ms", "errors.unexpected", "celebrity_posts.0.p99_ms"]
+    );
+    assert_eq!(report.outcome, Outcome::CriterionFailed);
+    let error = validate_criteria(plan, population, schedule).unwrap_err();
+    assert!(error.to_string().contains("celebrity_posts.0.p99_ms"));
+}
+
+#[test]
+fn shipped_scenarios_are_valid() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+    for entry in std::fs::read_dir(directory).unwrap() {
+        let scenario = Scenario::load(&entry.unwrap().path(), &[]).unwrap();
+        let schedule = scenario.build_cluster_config().unwrap().build_schedule().unwrap();
+        let population = Population::new(&scenario, &schedule).unwrap();
+        let (cluster_directory, output_directory) = Default::default();
+        let load_start = create_time(0);
+        let plan = RunPlan {
+            scenario,
+            cluster_directory,
+            output_directory,
+            generator_count: 1,
+            load_start,
+        };
+        validate_criteria(&plan, &population, &schedule).unwrap();
+        // Generators receive the plan as JSON.
+        serde_json::from_value::<RunPlan>(serde_json::to_value(plan).unwrap()).unwrap();
+    }
+}

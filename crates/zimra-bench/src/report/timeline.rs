@@ -1,0 +1,181 @@
+//! What happened to each cell and terminal during a run, for classifying samples.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zimra_orbit::Tenure;
+use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::{CellId, SatelliteId, Timestamp};
+
+use super::Observations;
+use crate::faults::{PlannedFault, RECOVERY_TIME};
+use crate::population::get_city;
+use crate::samples::TerminalMove;
+
+/// An operation belongs to a handoff if it is scheduled within this time of it.
+const HANDOFF_WINDOW: Duration = Duration::from_secs(1);
+/// A failed satellite or link drops other cells' traffic until routes detour and senders retry.
+const REROUTING_TIME: Duration = Duration::from_secs(1);
+
+/// The circumstances of an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Period {
+    Steady,
+    Handoff,
+    /// An injected fault, overload or disconnect affected it, so no latency target applies.
+    Disturbed,
+}
+
+/// A fault on a satellite that had a replica of a cell.
+pub(super) struct CellFault {
+    /// The index into [`Observations::faults`].
+    pub(super) index: usize,
+    pub(super) is_owner: bool,
+    /// When another satellite next acquired the lease.
+    pub(super) takeover: Option<Timestamp>,
+}
+
+pub(super) struct CellTimeline<'a> {
+    pub(super) region: Option<&'a str>,
+    pub(super) city: CellId,
+    pub(super) faults: Vec<CellFault>,
+    /// Each acquisition of the lease, in order of time.
+    leases: Vec<(Timestamp, SatelliteId)>,
+    /// From the tenure before the measurement to the third one after it.
+    tenures: Vec<Tenure>,
+    disturbances: Vec<Range<Timestamp>>,
+}
+
+pub(super) struct Timeline<'a> {
+    cells: FxHashMap<CellId, CellTimeline<'a>>,
+    terminal_moves: FxHashMap<u32, Vec<Timestamp>>,
+    /// In ascending order.
+    fault_starts: Vec<Timestamp>,
+}
+
+impl<'a> Timeline<'a> {
+    /// `moves` must list each terminal's moves in order of time.
+    pub(super) fn new(observations: &'a Observations<'a>, moves: Vec<TerminalMove>) -> Self {
+        let mut leases = FxHashMap::<_, Vec<_>>::default();
+        for (time, satellite, event) in observations.list_lease_events() {
+            if let LeaseEvent::Acquired { cell, .. } = event {
+                leases.entry(cell).or_default().push((time, satellite));
+            }
+        }
+        let build_cell =
+            |id| (id, CellTimeline::new(id, leases.remove(&id).unwrap_or_default(), observations));
+        let mut terminal_moves = FxHashMap::<_, Vec<_>>::default();
+        for TerminalMove { terminal, time } in moves {
+            terminal_moves.entry(terminal).or_default().push(time);
+        }
+        Self {
+            cells: observations.population.list_cell_ids().into_iter().map(build_cell).collect(),
+            terminal_moves,
+            fault_starts: observations.faults.iter().map(|fault| fault.start).collect(),
+        }
+    }
+
+    pub(super) fn get_cell(&self, id: CellId) -> &CellTimeline<'a> {
+        &self.cells[&id]
+    }
+
+    /// Classifies an operation on `cells` from its scheduled start to its end.
+    pub(super) fn classify_interval(
+        &self,
+        cells: &[CellId],
+        terminal: Option<u32>,
+        interval: &Range<Timestamp>,
+    ) -> Period {
+        let cells = cells.iter().filter_map(|id| self.cells.get(id));
+        let rerouting_window = interval.start - REROUTING_TIME..interval.end;
+        if contains_time(&self.fault_starts, |time| *time, &rerouting_window)
+            || cells.clone().flat_map(|cell| &cell.disturbances).any(|it| is_overlap(it, interval))
+        {
+            return Period::Disturbed;
+        }
+        let window = interval.start - HANDOFF_WINDOW..interval.start + HANDOFF_WINDOW;
+        let moves = terminal.and_then(|terminal| self.terminal_moves.get(&terminal));
+        let is_handoff = moves.is_some_and(|moves| contains_time(moves, |time| *time, &window))
+            || cells.clone().any(|cell| contains_time(&cell.leases, |lease| lease.0, &window));
+        if is_handoff { Period::Handoff } else { Period::Steady }
+    }
+}
+
+impl<'a> CellTimeline<'a> {
+    fn new(
+        id: CellId,
+        leases: Vec<(Timestamp, SatelliteId)>,
+        observations: &'a Observations<'a>,
+    ) -> Self {
+        let Observations { schedule, population, faults, .. } = observations;
+        let measurement = observations.plan.get_measurement();
+        let tenure_length = schedule.get_tenure_length();
+        let tenures = schedule
+            .list_tenures(id, measurement.start - tenure_length)
+            .take_while(|tenure| tenure.start < measurement.end + 3 * tenure_length);
+        let region = population.find_region(id);
+        let mut cell = Self {
+            region,
+            city: get_city(id),
+            faults: Vec::new(),
+            leases,
+            tenures: tenures.collect(),
+            disturbances: list_load_disturbances(observations, region),
+        };
+        for (index, fault) in faults.iter().enumerate() {
+            cell.add_fault(index, fault, tenure_length);
+        }
+        cell
+    }
+
+    pub(super) fn get_scheduled_owner(&self, time: Timestamp) -> SatelliteId {
+        self.tenures[self.tenures.partition_point(|tenure| tenure.end <= time)].owner
+    }
+
+    /// Returns whether `time` is just after the end of a disturbance and its recovery.
+    pub(super) fn is_after_disturbance(&self, time: Timestamp) -> bool {
+        self.disturbances.iter().any(|it| (it.end..it.end + RECOVERY_TIME).contains(&time))
+    }
+
+    fn add_fault(&mut self, index: usize, fault: &PlannedFault, tenure_length: Duration) {
+        let split_index = self.leases.partition_point(|(time, _)| *time <= fault.start);
+        let (earlier, later) = self.leases.split_at(split_index);
+        let is_owner = earlier.last().is_some_and(|(_, holder)| *holder == fault.satellite);
+        // A satellite is a voter for the two tenures before its own, and until it is replaced.
+        let is_voter = self.tenures.iter().any(|tenure| {
+            let membership = tenure.start - 2 * tenure_length..tenure.end + RECOVERY_TIME;
+            tenure.owner == fault.satellite && is_overlap(&membership, &fault.get_impact())
+        });
+        if is_owner || is_voter {
+            let takeover = later.iter().find(|(_, holder)| *holder != fault.satellite);
+            self.faults.push(CellFault { index, is_owner, takeover: takeover.map(|it| it.0) });
+            self.disturbances.push(fault.get_impact());
+        }
+    }
+}
+
+/// Returns the overloads and disconnects of `region`, each with its recovery.
+fn list_load_disturbances(
+    observations: &Observations<'_>,
+    region: Option<&str>,
+) -> Vec<Range<Timestamp>> {
+    let (load, measurement) =
+        (&observations.plan.scenario.load, observations.plan.get_measurement());
+    let overloads = load.list_phases(region).filter(|phase| phase.is_overload);
+    let find_outage = |time| Some(load.find_next_outage(region, &measurement, time)?.interval);
+    std::iter::successors(find_outage(measurement.start), |outage| find_outage(outage.end))
+        .chain(overloads.map(|phase| phase.get_interval(measurement.start)))
+        .map(|interval| interval.start..interval.end + RECOVERY_TIME)
+        .collect()
+}
+
+pub(super) fn is_overlap(first: &Range<Timestamp>, second: &Range<Timestamp>) -> bool {
+    first.start < second.end && second.start < first.end
+}
+
+/// Returns whether `window` contains the time of one of `items`, which are in order of time.
+fn contains_time<T>(items: &[T], get_time: fn(&T) -> Timestamp, window: &Range<Timestamp>) -> bool {
+    let index = items.partition_point(|item| get_time(item) < window.start);
+    items.get(index).is_some_and(|item| get_time(item) < window.end)
+}

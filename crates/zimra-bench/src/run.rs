@@ -1,0 +1,200 @@
+//! `zimra-bench run`: starts or joins a cluster, preloads it, loads it, checks it and reports.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use zimra_admin::{AdminClient, Cluster, ClusterStatus, Launcher};
+use zimra_history::{CheckOptions, Record};
+use zimra_protocol::admin::LeaseEvent;
+
+use crate::faults::{self, PlannedFault};
+use crate::monitor::{Monitor, SatelliteLogs};
+use crate::plan::{RunPlan, load_cipher};
+use crate::population::Population;
+use crate::report::{self, Observations, Outcome, Report};
+use crate::scenario::{Override, Scenario};
+use crate::{clock, generator, history_files, preload, progress};
+
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
+/// The time that generators get to start.
+const GENERATOR_START_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Multiplies accounts, sessions and rates; 1 is the whole peak
+    #[arg(long, value_name = "X")]
+    scale: Option<f64>,
+    /// Write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Keep the history, for `zimra-bench check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// The measured time
+    #[arg(long, value_name = "SECONDS")]
+    duration: Option<f64>,
+    /// The cluster's profile: dev, full or a file
+    #[arg(long)]
+    profile: Option<String>,
+    /// The port of satellite 0
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// Replace a key of the scenario, as in load.full_page_share=1
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+    /// Use the running, empty cluster of this data directory instead of starting one
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["profile", "base_port"])]
+    join: Option<PathBuf>,
+    /// Where the cluster's data and the samples are stored until the run ends
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    temp_dir: PathBuf,
+}
+
+impl Arguments {
+    pub(crate) fn run_scenario(self, options: CheckOptions) -> Result<Outcome> {
+        let scenario = self.load_scenario()?;
+        let directory = tempfile::tempdir_in(&self.temp_dir).context("invalid --temp-dir")?;
+        let cluster = match &self.join {
+            Some(data_directory) => Cluster::open(data_directory)?,
+            None => Cluster::create(
+                &directory.path().join("cluster"),
+                scenario.build_cluster_config()?,
+            )?,
+        };
+        let schedule = &cluster.schedule;
+        let population = &Arc::new(Population::new(&scenario, schedule)?);
+        let plan = &mut RunPlan {
+            generator_count: generator::select_generator_count(&scenario, population),
+            scenario,
+            cluster_directory: cluster.directory.get_root().to_owned(),
+            output_directory: directory.path().to_owned(),
+            load_start: clock::get_time(),
+        };
+        report::validate_criteria(plan, population, schedule)?;
+        // A path that cannot be written must fail before the run, not after it.
+        let report_file = self.report.as_deref().map(history_files::create_file).transpose()?;
+        let history_file =
+            self.history.as_deref().map(history_files::create_history).transpose()?;
+
+        let run = run_cluster(&cluster, self.join.is_none(), population, plan);
+        let (satellites, faults) = run_until_signal(run)?;
+        let paths = list_histories(plan, &satellites)?;
+        let findings = history_files::check_histories(&paths, options, history_file)?;
+        let report =
+            Report::new(Observations { plan, population, schedule, satellites, faults, findings })?;
+        if let Some(mut file) = report_file {
+            serde_json::to_writer_pretty(&mut file, &report)?;
+            file.flush()?;
+        }
+        writeln!(std::io::stdout(), "{report}")?;
+        Ok(report.outcome)
+    }
+
+    fn load_scenario(&self) -> Result<Scenario> {
+        let joined_profile = self.join.as_ref().map(|directory| directory.display().to_string());
+        let options = [
+            self.scale.map(|scale| Override::new("scale", scale)),
+            self.duration.map(|duration_s| Override::new("duration_s", duration_s)),
+            self.profile.clone().or(joined_profile).map(|it| Override::new("profile", it)),
+            self.base_port.map(|port| Override::new("cluster.base_port", i64::from(port))),
+        ];
+        let overrides: Vec<_> =
+            options.into_iter().flatten().chain(self.overrides.clone()).collect();
+        Scenario::load(&self.scenario, &overrides)
+    }
+}
+
+/// Cancels `task` on SIGINT or SIGTERM, so that its processes and files are cleaned up.
+fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    use tokio::signal::unix::{SignalKind, signal};
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let mut termination = signal(SignalKind::terminate())?;
+        tokio::select! {
+            result = task => result,
+            _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted by SIGINT"),
+            _ = termination.recv() => anyhow::bail!("interrupted by SIGTERM"),
+        }
+    })
+}
+
+/// Runs every stage that needs the cluster, and sets `plan.load_start`.
+async fn run_cluster(
+    cluster: &Cluster,
+    is_new: bool,
+    population: &Arc<Population>,
+    plan: &mut RunPlan,
+) -> Result<(SatelliteLogs, Vec<PlannedFault>)> {
+    zimra_admin::raise_descriptor_limit(cluster)?;
+    let executable = std::env::current_exe()?.with_file_name("zimra");
+    let _launcher = is_new.then(|| Launcher::start(cluster, 0, &executable)).transpose()?;
+    let admin = AdminClient::new(cluster)?;
+    let cell_count = wait_until_healthy(&admin, "waiting for the cluster").await?.cell_count;
+    ensure!(cell_count == 0, "--join needs an empty cluster, but this one has {cell_count} cells");
+    let history_path = get_preload_history_path(plan);
+    preload::preload_population(&admin, load_cipher(cluster)?, population, &history_path).await?;
+    wait_until_healthy(&admin, "waiting for replication").await?;
+
+    plan.load_start = clock::get_time() + GENERATOR_START_DELAY;
+    let measurement = plan.get_measurement();
+    let faults = faults::plan_faults(&plan.scenario, &measurement, population, &cluster.schedule)?;
+    let monitor = Monitor::new(&admin);
+    let (_, faults, _) = tokio::try_join!(
+        generator::run_generators(plan),
+        async { Ok(faults::inject_faults(faults, &admin, &monitor).await) },
+        async {
+            monitor.poll_during(measurement).await;
+            Ok(())
+        },
+    )?;
+    Ok((monitor.into_logs(), faults))
+}
+
+async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {
+    let _progress = progress::start_stage(stage, 1);
+    let status = admin.wait_for_status(HEALTH_TIMEOUT, |status| status.healthy).await;
+    ensure!(
+        status.healthy,
+        "the cluster is not healthy after {HEALTH_TIMEOUT:?}: {} satellites are unreachable, {} \
+         groups unavailable and {} under-replicated, and the oldest outbox entry is {} ms old",
+        status.unreachable.len(),
+        status.unavailable.len(),
+        status.under_replicated.len(),
+        status.outbox_age_ms,
+    );
+    Ok(status)
+}
+
+fn get_preload_history_path(plan: &RunPlan) -> PathBuf {
+    plan.output_directory.join("preload.history")
+}
+
+/// Writes the leases that the satellites reported as one more history, and returns all histories.
+fn list_histories(plan: &RunPlan, satellites: &SatelliteLogs) -> Result<Vec<PathBuf>> {
+    let lease_path = plan.output_directory.join("leases.history");
+    write_lease_history(&lease_path, satellites)?;
+    let generator_paths = plan.list_files().map(|files| files.history);
+    Ok(generator_paths.chain([get_preload_history_path(plan), lease_path]).collect())
+}
+
+fn write_lease_history(path: &Path, satellites: &SatelliteLogs) -> Result<()> {
+    let mut history = history_files::create_history(path)?;
+    for (&holder, log) in satellites {
+        for &(time, event) in &log.lease_events {
+            if let LeaseEvent::Acquired { cell, lease_number, .. } = event {
+                history.write_record(&Record::LeaseAcquired {
+                    cell,
+                    lease_number,
+                    holder,
+                    time,
+                })?;
+            }
+        }
+    }
+    history.finish()?;
+    Ok(())
+}
