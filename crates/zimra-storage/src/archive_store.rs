@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
+use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
 use zimra_protocol::{EntryVisitor, KeyValueStore, StoreError};
 
@@ -50,7 +51,13 @@ impl ArchiveStore {
             .max_journaling_size(MAX_JOURNAL_BYTES)
             .max_cached_files(Some(MAX_OPEN_FILES))
             .open()?;
-        let create_options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        // A whole table's filter or index exceeds the small cache, and would be read for every key.
+        let create_options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        };
         Ok(Handles { keyspace: database.keyspace("archive", create_options)?, database })
     }
 

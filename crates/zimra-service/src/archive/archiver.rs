@@ -49,6 +49,8 @@ struct Inspection {
     partition: PartitionId,
     /// An audit archives even a few old records, and checks all three holders.
     is_audit: bool,
+    /// A full batch has just opened the connections, so even a small remainder follows it.
+    is_continuation: bool,
 }
 
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
@@ -94,7 +96,10 @@ async fn run_ticks(service: &Service) {
                 tick + u64::from(partition.select_shard(service.cluster.archive_shard_count));
             if tick.is_multiple_of(interval_ticks) {
                 let is_audit = tick.is_multiple_of(interval_ticks * INSPECTIONS_PER_AUDIT);
-                queue_inspection(service, Inspection { partition, is_audit });
+                queue_inspection(
+                    service,
+                    Inspection { partition, is_audit, is_continuation: false },
+                );
             }
         });
     }
@@ -121,7 +126,7 @@ async fn run_inspections(service: &Service) {
         let has_more = inspect_partition(service, inspection).await.unwrap_or(false);
         archiver.busy_partitions.borrow_mut().remove(&inspection.partition);
         if has_more {
-            queue_inspection(service, inspection);
+            queue_inspection(service, Inspection { is_continuation: true, ..inspection });
         }
     }
     archiver.runner_count.update(|count| count - 1);
@@ -160,7 +165,7 @@ fn get_partition(service: &Service, id: PartitionId) -> Result<Partition, Error>
 /// Returns the next batch if it is worth its connections and syncs, and whether it is full.
 fn plan_due_batch(
     service: &Service,
-    Inspection { partition: id, is_audit }: Inspection,
+    Inspection { partition: id, is_audit, is_continuation }: Inspection,
 ) -> Result<Option<(Manifest, bool)>, Error> {
     let now = service.host.get_time().wall;
     let cutoff = if get_partition(service, id)?.tail_payload_bytes > MAX_TAIL_PAYLOAD_BYTES {
@@ -171,7 +176,11 @@ fn plan_due_batch(
     let state = service.host.read_cell(id.cell)?;
     let plan = state.streams.plan_batch(id.number, cutoff, now);
     let account_bytes = state.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;
-    let due_bytes = if is_audit { 1 } else { account_bytes.clamp(MIN_DUE_BYTES, MAX_DUE_BYTES) };
+    let due_bytes = if is_audit || is_continuation {
+        1
+    } else {
+        account_bytes.clamp(MIN_DUE_BYTES, MAX_DUE_BYTES)
+    };
     let is_due = plan.is_full || plan.size_bytes >= due_bytes || !plan.manifest.erasures.is_empty();
     Ok(is_due.then_some((plan.manifest, plan.is_full)))
 }

@@ -16,6 +16,8 @@ mod memory_store;
 mod placement;
 mod reader;
 mod repair;
+#[cfg(test)]
+mod tests;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;

@@ -19,6 +19,8 @@ use crate::{CallOptions, Service, WorkerCall, WorkerReply};
 const MAX_RECORDS_PER_CALL: usize = 256;
 /// The next holder is asked once a reply is this much later than the round trip.
 const HEDGE_MARGIN: Duration = Duration::from_millis(100);
+/// Even the third holder's call ends before the request does, so the user learns the cause.
+const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
 
 /// The archived records that one read needs.
 #[derive(Default)]
@@ -99,9 +101,9 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     let mut holders = partition.list_holders(service);
     holders.sort_by_key(estimate_delay);
     let hedge_delay = estimate_delay(&holders[reply_count - 1]) * 2 + HEDGE_MARGIN;
-    let mut unsent_calls = holders
-        .into_iter()
-        .map(|holder| service.call_worker(holder, call.clone(), CallOptions::default()));
+    let options = CallOptions { timeout: QUERY_TIMEOUT, ..CallOptions::default() };
+    let mut unsent_calls =
+        holders.into_iter().map(|holder| service.call_worker(holder, call.clone(), options));
     let mut open_calls: FuturesUnordered<_> = unsent_calls.by_ref().take(reply_count).collect();
     service.archive.query_count.update(|count| count + 1);
     let mut replies = Vec::new();

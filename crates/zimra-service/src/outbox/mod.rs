@@ -9,6 +9,8 @@ mod envelope;
 mod pump;
 mod receiver;
 mod source;
+#[cfg(test)]
+mod tests;
 mod ticker;
 
 use std::time::Duration;

@@ -11,7 +11,7 @@ use super::{Record, RecordId, StreamId, Streams};
 use crate::{Shared, define_requests};
 
 /// Bounds the time for which trimming a batch occupies a worker.
-const MAX_BATCH_RECORDS: usize = 4096;
+const MAX_BATCH_RECORDS: usize = 2048;
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
 
 /// Consecutive records of one stream.

@@ -142,7 +142,7 @@ fn batch_takes_only_a_prefix_of_each_stream() {
 #[test]
 fn checkpoint_of_an_archived_stream_does_not_grow_with_its_history() {
     let mut streams = Streams::new(CELL);
-    for offset_ms in 0..4000 {
+    for offset_ms in 0..2000 {
         append_text(
             &mut streams,
             [ALICE, BOB][offset_ms as usize % 2],
@@ -152,7 +152,7 @@ fn checkpoint_of_an_archived_stream_does_not_grow_with_its_history() {
         .unwrap();
     }
     archive_tail(&mut streams);
-    assert_eq!(streams.get_archived_sequence(CHAT), 4000);
+    assert_eq!(streams.get_archived_sequence(CHAT), 2000);
     assert!(take_checkpoint(&streams).map(|chunk| chunk.len()).sum::<usize>() < 48);
 }
 
