@@ -115,3 +115,22 @@ fn stream_closes_with_a_retry_signal_when_its_home_cell_is_unreachable() {
     cluster.advance_time(Duration::from_secs(3));
     assert_eq!(stream.take_error(), Some(ErrorCode::Unavailable));
 }
+
+#[test]
+fn member_that_rejoined_while_its_cell_was_unreachable_gets_both_spans() {
+    let cluster = create_cluster();
+    let (admin, member, _) = create_far_pair(&cluster);
+    let conversation_id = admin.create_conversation(&[member], Some("Group")).unwrap();
+    let (stream, account_id) = (member.subscribe(None), member.id);
+    let satellite = cluster.get_holder(member.key.cell).address.satellite;
+    cluster.set_reachable(satellite, false);
+    admin.send_text(conversation_id, "while present").unwrap();
+    admin.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+    admin.send_text(conversation_id, "while absent").unwrap();
+    let addition = ConversationRequest::AddMember { conversation_id, account_id, role: None };
+    admin.execute(addition).unwrap();
+    cluster.advance_time(10 * DELIVERY_TIME);
+    cluster.set_reachable(satellite, true);
+    cluster.advance_time(10 * DELIVERY_TIME);
+    assert_eq!(list_sequences(&select_messages(&stream.take_events())), [1, 2, 4]);
+}
