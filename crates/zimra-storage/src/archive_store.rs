@@ -97,18 +97,17 @@ impl ArchiveStore {
 fn is_corruption(error: &fjall::Error) -> bool {
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(LsmError::Io(error)) => {
-            // A truncated or missing file, or the remains of an interrupted creation.
+            // A truncated or missing file, a corrupt offset, or an interrupted creation.
             matches!(
                 error.kind(),
                 ErrorKind::UnexpectedEof
                     | ErrorKind::InvalidData
+                    | ErrorKind::InvalidInput
                     | ErrorKind::NotFound
                     | ErrorKind::AlreadyExists
             )
         }
-        fjall::Error::Poisoned | fjall::Error::Locked | fjall::Error::InvalidVersion(Some(_)) => {
-            false
-        }
+        fjall::Error::Poisoned | fjall::Error::Locked => false,
         _ => true,
     }
 }

@@ -11,8 +11,6 @@ use zimra_protocol::codec::{self, DecodeError};
 use super::{PAGE_CAPACITY, encode_pages};
 use crate::checkpoint::{Encoder, Section, decode_entry};
 
-const SCAN_STRIDE: usize = PAGE_CAPACITY.isqrt();
-
 /// A copy-on-write map in key order. An empty table allocates nothing.
 ///
 /// It uses no hash, so users may choose its keys and replicated state may depend on its order.
@@ -161,14 +159,9 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
     {
         let page_index = self.separators.partition_point(|separator| separator.borrow() <= key);
         let page = self.pages.get(page_index).ok_or((0, 0))?;
-        // Unlike those of a binary search, the cache misses of a linear scan overlap.
-        let is_below = |other: &&K| (*other).borrow() < key;
-        let last_keys = page.keys.chunks_exact(SCAN_STRIDE).map(|keys| &keys[SCAN_STRIDE - 1]);
-        let start = last_keys.take_while(is_below).count() * SCAN_STRIDE;
-        let index = start + page.keys[start..].iter().take_while(is_below).count();
-        match page.keys.get(index) {
-            Some(other) if other.borrow() == key => Ok((page_index, index)),
-            _ => Err((page_index, index)),
+        match page.keys.binary_search_by(|other| other.borrow().cmp(key)) {
+            Ok(index) => Ok((page_index, index)),
+            Err(index) => Err((page_index, index)),
         }
     }
 

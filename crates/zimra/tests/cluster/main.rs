@@ -1,5 +1,6 @@
 //! Tests of real clusters of processes, through their public interfaces only.
 
+mod archive;
 mod authorization;
 mod bad_input;
 mod events;

@@ -1,0 +1,78 @@
+//! History on real archive stores, some of which are wiped or rolled back.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{Environment, wait_until};
+use crate::http::{Conversation, User};
+
+/// Returns the archive directories whose files contain `text`.
+fn find_archives(satellite_directories: &[PathBuf], text: &str) -> Vec<PathBuf> {
+    let has_text = |directory: &PathBuf| {
+        directory.exists()
+            && Command::new("grep").args(["-rqsF", text]).arg(directory).status().unwrap().success()
+    };
+    satellite_directories
+        .iter()
+        .map(|directory| directory.join("archive"))
+        .filter(has_text)
+        .collect()
+}
+
+fn copy_directory(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn r27_wiped_and_rolled_back_archives_are_not_believed_and_are_repaired() {
+    let environment = Environment::new();
+    environment.edit_file("profile.toml", "base_port", "archive_tail_age_s = 0\nbase_port");
+    let mut server = environment.start_cluster("");
+    let status = environment.get_status("");
+    let satellites = status["satellites"].as_array().unwrap().iter();
+    let directories: Vec<_> = satellites
+        .map(|satellite| environment.get_path(satellite["data_dir"].as_str().unwrap()))
+        .collect();
+    let mut user = User::sign_up(&server, "alice");
+    let mut conversation = Conversation::create(&user, &User::sign_up(&server, "bob"));
+    let archive_more_messages = |conversation: &mut Conversation, user: &User| {
+        let text = conversation.send_message(user)["text"].as_str().unwrap().to_owned();
+        wait_until("three holders have a new message", || {
+            (0..20).for_each(|_| conversation.send_message_with_retries(user));
+            find_archives(&directories, &text).len() == 3
+        });
+        text
+    };
+
+    let first_text = archive_more_messages(&mut conversation, &user);
+    server.stop(Signal::TERM);
+    let archives = find_archives(&directories, &first_text);
+    let old_copy = environment.get_path("old-archive");
+    copy_directory(&archives[0], &old_copy);
+    let restart_cluster = |user: &mut User| {
+        let server = environment.start_cluster("");
+        environment.expect_success("status --wait-healthy");
+        user.set_terminal(&server);
+        server
+    };
+    server = restart_cluster(&mut user);
+    let second_text = archive_more_messages(&mut conversation, &user);
+
+    server.stop(Signal::TERM);
+    archives[..2].iter().for_each(|directory| fs::remove_dir_all(directory).unwrap());
+    fs::rename(old_copy, &archives[0]).unwrap();
+    server = restart_cluster(&mut user);
+    conversation.check_history(&user);
+    wait_until("both holders are repaired", || {
+        (0..20).for_each(|_| conversation.send_message_with_retries(&user));
+        find_archives(&directories, &second_text).len() == 3
+    });
+
+    server.stop(Signal::TERM);
+    fs::remove_dir_all(&archives[2]).unwrap();
+    let _server = restart_cluster(&mut user);
+    conversation.check_history(&user);
+}
