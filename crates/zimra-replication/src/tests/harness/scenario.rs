@@ -173,6 +173,7 @@ impl Cluster {
             self.get_status(node).is_some_and(|status| {
                 (status.role, status.holder) == (expected_role, Some(placement.leader))
                     && !status.is_joint
+                    && status.voters.iter().all(|voter| placement.voters.contains(voter))
                     && self.count_commands(node) == self.count_commands(holder)
                     && self.nodes[node].pending_proposals.is_empty()
             })
