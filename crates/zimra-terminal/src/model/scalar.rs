@@ -8,7 +8,7 @@ macro_rules! define_opaque_strings {
     ($($(#[$documentation:meta])* $name:ident,)*) => {$(
         $(#[$documentation])*
         #[derive(Clone, Copy, ToSchema)]
-        #[schema(value_type = String)]
+        #[schema(value_type = String, pattern = "[A-Za-z0-9_-]{22}")]
         pub(crate) struct $name(pub(crate) zimra_client::$name);
 
         impl Serialize for $name {

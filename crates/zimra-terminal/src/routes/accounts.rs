@@ -42,7 +42,7 @@ impl std::str::FromStr for AccountSelector {
 #[serde(deny_unknown_fields)]
 struct SignUpBody {
     /// 3 to 30 of `a-z`, `0-9` and `_`, in any letter case.
-    #[schema(min_length = 3, example = "amara")]
+    #[schema(pattern = r"^\s*[A-Za-z0-9_]{3,30}\s*$", example = "amara")]
     handle: String,
     /// 8 to 1,024 bytes.
     #[schema(format = Password, max_length = 1024, example = "correct horse")]
@@ -76,7 +76,7 @@ async fn sign_up(
 
 #[derive(Deserialize, ToSchema)]
 struct SignInBody {
-    #[schema(example = "amara")]
+    #[schema(pattern = r"^\s*[A-Za-z0-9_]{3,30}\s*$", example = "amara")]
     handle: String,
     #[schema(format = Password, example = "correct horse")]
     password: String,
@@ -137,6 +137,7 @@ async fn get_profile(caller: Caller, Path(account_id): Path<AccountId>) -> Resul
 #[into_params(parameter_in = Query)]
 struct LookupQuery {
     /// A handle, in any letter case.
+    #[param(pattern = r"^\s*[A-Za-z0-9_]{3,30}\s*$")]
     handle: String,
 }
 
@@ -160,7 +161,7 @@ struct ProfileBody {
 
 /// Changes the given fields of the caller's profile.
 #[utoipa::path(
-    patch, path = "/v1/accounts/me", tag = "accounts", request_body = ProfileBody,
+    patch, path = "/v1/accounts/me", tag = "accounts", request_body = Option<ProfileBody>,
     responses((status = OK, description = "The changed profile.", body = Profile))
 )]
 async fn update_profile(caller: Caller, Body(body): Body<ProfileBody>) -> Result<Json<Profile>> {

@@ -28,7 +28,7 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 #[derive(Deserialize, ToSchema)]
 struct MessageBody {
     /// At most 16 KiB of UTF-8.
-    #[schema(min_length = 1, max_length = 16384)]
+    #[schema(min_length = 1)]
     text: String,
 }
 

@@ -30,7 +30,7 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 #[serde(deny_unknown_fields)]
 struct PostBody {
     /// At most 16 KiB of UTF-8.
-    #[schema(min_length = 1, max_length = 16384)]
+    #[schema(min_length = 1)]
     text: String,
     reply_to: Option<model::PostId>,
 }
