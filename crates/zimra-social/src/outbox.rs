@@ -219,12 +219,14 @@ pub(crate) fn apply_command(
 ) -> Outcome {
     match command {
         Command::ApplyNotices(ApplyNotices(notices)) => {
+            let mut publishing_notices = Vec::new();
             for notice in notices {
                 match notice {
                     Notice::Messaging(notice) => messaging::apply_notice(state, notice, effects),
-                    Notice::Publishing(notice) => publishing::apply_notice(state, notice, effects),
+                    Notice::Publishing(notice) => publishing_notices.push(notice),
                 }
             }
+            publishing::apply_notices(state, publishing_notices, effects);
             Outcome::ApplyNotices(())
         }
         Command::Settle(command) => {

@@ -14,6 +14,8 @@ mod pending;
 mod posts;
 mod readers;
 mod relations;
+#[cfg(test)]
+mod tests;
 mod warming;
 
 use std::cell::{Cell, RefCell};

@@ -23,6 +23,8 @@ use crate::{CallOptions, Service};
 const MAX_BATCH_READERS: usize = 128;
 const MAX_BATCH_BYTES: usize = 256 * 1024;
 const MAX_CONCURRENT_BATCHES: usize = 4;
+/// Bounds the table that a batch can make its receiver allocate, before that has the cell's state.
+const MAX_READER_INDEX: u32 = 1 << 22;
 
 /// The handoffs that this worker is preparing.
 #[derive(Default)]
@@ -156,13 +158,9 @@ async fn send_batch(
 pub(super) fn accept_batch(service: &Service, batch: &WarmCache) {
     let now = service.host.get_time().monotonic;
     let mut active_readers = service.publishing.readers.borrow_mut();
-    for readers in batch.readers.chunk_by(|(first, _), (second, _)| first.cell == second.cell) {
-        let state = service.host.peek_cell(readers[0].0.cell);
-        let account_count = state.map_or(0, |state| state.get_account_count());
-        for &(reader, remaining_s) in readers {
-            if reader.index < account_count {
-                active_readers.activate_reader(reader, remaining_s.min(ACTIVITY_S), now);
-            }
+    for &(reader, remaining_s) in &batch.readers {
+        if reader.index <= MAX_READER_INDEX {
+            active_readers.activate_reader(reader, remaining_s.min(ACTIVITY_S), now);
         }
     }
     cache_posts(service, batch.bodies.iter());

@@ -51,10 +51,13 @@ impl Design for CellState {
                 outbox::Notice::Publishing(Notice::Head(author, head))
             });
             self.execute_command(ApplyNotices(notices.collect()).into());
-            for (&author, pending) in std::mem::take(&mut self.publishing.pending_expansions).iter() {
+            for (&author, pending) in std::mem::take(&mut self.publishing.pending_expansions).iter()
+            {
                 let followers = self.publishing.feeds.list_followers(author).collect();
                 let head = pending.head.clone();
-                self.execute_command(zimra_social::publishing::DeliverHead { author, head, followers }.into());
+                self.execute_command(
+                    zimra_social::publishing::DeliverHead { author, head, followers }.into(),
+                );
             }
         }
     }
@@ -106,7 +109,8 @@ fn measure_lease<D: Design>(account_count: u32) {
         measure_time(&mut reading, || {
             for (index, is_full_page) in loads {
                 let boundary = &mut boundaries[index as usize];
-                let range = if is_full_page { FeedRange::Newest } else { FeedRange::Since(*boundary) };
+                let range =
+                    if is_full_page { FeedRange::Newest } else { FeedRange::Since(*boundary) };
                 let page = state.select_page(index, range);
                 *boundary = page.newer_boundary;
                 std::hint::black_box(&page.items).len().hash(&mut checksum);
@@ -129,14 +133,19 @@ fn measure_lease<D: Design>(account_count: u32) {
         ("first page of a lease", first_loads, workload.online_indexes.len(), 1.0),
         ("select a page", reading, load_count, 1.0),
     ] {
-        let cores = duration.as_secs_f64() * runs_per_lease / LEASE_S * FLEET_ACCOUNT_COUNT / f64::from(account_count);
-        println!("{name:<22}{:>7} ns{cores:>7.2} cores at peak", duration.as_nanos() / count as u128);
+        let cores = duration.as_secs_f64() * runs_per_lease / LEASE_S * FLEET_ACCOUNT_COUNT
+            / f64::from(account_count);
+        println!(
+            "{name:<22}{:>7} ns{cores:>7.2} cores at peak",
+            duration.as_nanos() / count as u128
+        );
     }
 }
 
 fn main() {
     let arguments: Vec<_> = std::env::args().collect();
-    let account_count = arguments.iter().find_map(|argument| argument.parse().ok()).unwrap_or(2_000);
+    let account_count =
+        arguments.iter().find_map(|argument| argument.parse().ok()).unwrap_or(2_000);
     if arguments.iter().any(|argument| argument == "merge") {
         measure_lease::<merge_on_read::MergingCell>(account_count);
     } else {

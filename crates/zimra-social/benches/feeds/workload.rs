@@ -53,7 +53,9 @@ impl Workload {
         Self {
             posting_weights: WeightedIndex::new(weights).unwrap(),
             newest_posts: authors.iter().map(|&author| PostKey { author, sequence: 0 }).collect(),
-            online_indexes: (0..account_count).filter(|_| random.random_bool(ONLINE_FRACTION)).collect(),
+            online_indexes: (0..account_count)
+                .filter(|_| random.random_bool(ONLINE_FRACTION))
+                .collect(),
             following,
             random,
         }

@@ -6,8 +6,7 @@
 //!
 //! Invariant: a source's entries, newest first, are its posts `sequence`, `sequence - 1` and so on.
 //! The one operation that skips sequence numbers, following an author again, hides all of that
-//! author's earlier entries. Entries never move and a source's `sequence` never falls, so a feed
-//! shows a post at one position only.
+//! author's earlier entries. So the ring holds a post at most once, and entries never move.
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -120,6 +119,11 @@ impl Feed {
         })
     }
 
+    /// Returns whether the feed has never had a source or an entry.
+    pub(super) fn is_empty(&self) -> bool {
+        self.sources.len() as u64 | self.newest_position == 0
+    }
+
     /// Returns the active sources with their slots, in slot order.
     pub fn list_active_sources(&self) -> impl Iterator<Item = (u16, Source)> {
         self.list_sources().filter(|(_, source)| source.is_active)
@@ -154,9 +158,10 @@ impl Feed {
             (self.allocate_slot(), Source { author, is_active: false, sequence: 0, revision: 0 })
         });
         let last_skipped = head.sequence.saturating_sub(BACKFILL_POST_COUNT);
-        if source.sequence < last_skipped {
+        let has_entries = self.list_entries(0).any(|entry| entry.slot == usize::from(slot));
+        if source.sequence < last_skipped || !has_entries {
             self.hide_entries(slot.into(), |_| true);
-            source.sequence = last_skipped;
+            source = Source { sequence: last_skipped, revision: 0, ..source };
         }
         self.sources.set(slot.into(), Source { is_active: true, ..source }.to_row());
         self.deliver_head(slot, author, head);
@@ -189,6 +194,12 @@ impl Feed {
         if revision > source.revision && !head.deleted_sequences.is_empty() {
             self.hide_entries(slot, |age| head.is_deleted(sequence.wrapping_sub(age)));
         }
+    }
+
+    /// Starts loading the rows that a delivery to `slot` writes.
+    pub(super) fn prefetch_delivery(&self, slot: u16) {
+        self.sources.prefetch_row(slot.into());
+        self.entries.prefetch_row(to_ring_index(self.newest_position + 1));
     }
 
     fn append_entries(&mut self, slot: usize, entry_count: u64) {

@@ -6,9 +6,8 @@
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use zimra_protocol::AccountKey;
-use zimra_protocol::codec::DecodeError;
+use zimra_protocol::codec::{self, DecodeError};
 
 use super::follower_index::FollowerIndex;
 use super::{AuthorHead, Effect, Feed, Follower, Publishing};
@@ -17,6 +16,9 @@ use crate::{DenseTable, Effects};
 
 /// A notice for more followers than this is expanded by separate commands.
 const MAX_INLINE_FOLLOWERS: usize = 128;
+/// So is one that would raise the deliveries of its command above this.
+const MAX_INLINE_DELIVERIES: usize = 2048;
+const PREFETCH_BATCH_LENGTH: usize = 64;
 
 /// Delivers a head to the listed followers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,15 +93,19 @@ impl Feeds {
         slot.inspect(|&slot| self.followers.remove(author, Follower { index, slot })).is_some()
     }
 
-    pub(super) fn deliver_head(
-        &mut self,
-        author: AccountKey,
-        head: &AuthorHead,
-        followers: &[Follower],
-    ) {
-        for follower in followers {
-            if let Some(feed) = self.feeds.get_mut(follower.index) {
-                feed.deliver_head(follower.slot, author, head);
+    /// A delivery's cost is mostly cache misses, so those of one batch are started together.
+    pub(super) fn deliver_heads(&mut self, deliveries: &[(Follower, AccountKey, &AuthorHead)]) {
+        for batch in deliveries.chunks(PREFETCH_BATCH_LENGTH) {
+            for (follower, ..) in batch {
+                std::hint::black_box(self.get_feed(follower.index).is_empty());
+            }
+            for (follower, ..) in batch {
+                self.get_feed(follower.index).prefetch_delivery(follower.slot);
+            }
+            for &(follower, author, head) in batch {
+                if let Some(feed) = self.feeds.get_mut(follower.index) {
+                    feed.deliver_head(follower.slot, author, head);
+                }
             }
         }
     }
@@ -113,32 +119,64 @@ impl Feeds {
     }
 }
 
+/// An entry is one feed. The first is preceded by the size of the index, so that loading splits no
+/// bucket.
 impl Section for Feeds {
     fn create_encoder(&self) -> Encoder {
-        self.feeds.create_encoder()
+        let mut encode_feed = self.feeds.create_encoder();
+        let mut edge_count = (!self.feeds.is_empty()).then_some(self.followers.len());
+        Box::new(move |buffer| {
+            edge_count.take().inspect(|count| codec::encode_into(count, buffer));
+            encode_feed(buffer)
+        })
     }
 
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        if self.feeds.is_empty() {
+            self.followers = FollowerIndex::with_capacity(decode_entry(input)?);
+        }
         self.insert_feed(self.feeds.len(), decode_entry(input)?);
         Ok(())
     }
 }
 
-pub(super) fn expand_head(
+pub(super) fn deliver_head(publishing: &mut Publishing, command: &DeliverHead) {
+    let DeliverHead { author, head, followers } = command;
+    let deliveries: Vec<_> = followers.iter().map(|&follower| (follower, *author, head)).collect();
+    publishing.feeds.deliver_heads(&deliveries);
+}
+
+/// Delivers each head to all followers of its author, now or as a pending expansion.
+pub(super) fn expand_heads(
     publishing: &mut Publishing,
-    author: AccountKey,
-    head: AuthorHead,
+    heads: &[(AccountKey, AuthorHead)],
     effects: &mut Effects,
 ) {
-    let followers: SmallVec<[_; 16]> =
-        publishing.feeds.list_followers(author).take(MAX_INLINE_FOLLOWERS + 1).collect();
-    if followers.len() <= MAX_INLINE_FOLLOWERS {
-        publishing.feeds.deliver_head(author, &head, &followers);
-        return;
+    for &(author, _) in heads {
+        publishing.feeds.followers.prefetch_followers(author);
     }
+    let mut deliveries = Vec::new();
+    for &(author, ref head) in heads {
+        let previous_count = deliveries.len();
+        let followers = publishing.feeds.list_followers(author).take(MAX_INLINE_FOLLOWERS + 1);
+        deliveries.extend(followers.map(|follower| (follower, author, head)));
+        if deliveries.len() > (previous_count + MAX_INLINE_FOLLOWERS).min(MAX_INLINE_DELIVERIES) {
+            deliveries.truncate(previous_count);
+            defer_expansion(publishing, author, head, effects);
+        }
+    }
+    publishing.feeds.deliver_heads(&deliveries);
+}
+
+fn defer_expansion(
+    publishing: &mut Publishing,
+    author: AccountKey,
+    head: &AuthorHead,
+    effects: &mut Effects,
+) {
     let pending = publishing.pending_expansions.get_or_default(author);
     if head.get_version() > pending.head.get_version() {
-        pending.head = head;
+        pending.head = head.clone();
     }
     publishing.expansion_version += 1;
     pending.version = publishing.expansion_version;

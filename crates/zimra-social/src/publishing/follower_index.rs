@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId};
 
 const MEAN_BUCKET_LENGTH: usize = 96;
+/// Bounds what a damaged checkpoint can allocate.
+const MAX_INITIAL_BUCKETS: usize = 1 << 19;
+const CACHE_LINE_BYTES: usize = 64;
 const SLOT_BITS: u32 = 14;
 /// The slot bits that share a word with the cell; the rest share one with the account index.
 const SLOT_HIGH_BITS: u32 = u32::BITS - CellId::BIT_COUNT;
@@ -65,7 +68,12 @@ impl Default for FollowerIndex {
 impl FollowerIndex {
     /// Returns an index that takes `edge_count` follows without splitting a bucket.
     pub(super) fn with_capacity(edge_count: usize) -> Self {
-        Self { buckets: vec![Vec::new(); edge_count / MEAN_BUCKET_LENGTH + 1], edge_count: 0 }
+        let bucket_count = (edge_count / MEAN_BUCKET_LENGTH + 1).min(MAX_INITIAL_BUCKETS);
+        Self { buckets: vec![Vec::new(); bucket_count], edge_count: 0 }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.edge_count
     }
 
     pub(super) fn insert(&mut self, author: AccountKey, follower: Follower) {
@@ -96,6 +104,14 @@ impl FollowerIndex {
             .iter()
             .filter(move |edge| edge.author_index == author.index && edge.get_author() == author)
             .map(|edge| edge.get_follower())
+    }
+
+    /// Starts loading the bucket of `author` into the processor's cache.
+    pub(super) fn prefetch_followers(&self, author: AccountKey) {
+        let edges = self.buckets[select_bucket(author, self.buckets.len())].iter();
+        for edge in edges.take(MEAN_BUCKET_LENGTH).step_by(CACHE_LINE_BYTES / size_of::<Edge>()) {
+            std::hint::black_box(edge.author_index);
+        }
     }
 
     fn split_bucket(&mut self) {

@@ -146,8 +146,8 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
             state.publishing.pending_reply_links.remove(&link);
             Outcome::FinishReplyLink(())
         }
-        Command::DeliverHead(DeliverHead { author, head, followers }) => {
-            state.publishing.feeds.deliver_head(author, &head, &followers);
+        Command::DeliverHead(command) => {
+            feeds::deliver_head(&mut state.publishing, &command);
             Outcome::DeliverHead(())
         }
         Command::FinishExpansion(command) => {
@@ -226,15 +226,17 @@ pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Not
     }
 }
 
-pub(crate) fn apply_notice(state: &mut CellState, notice: Notice, effects: &mut Effects) {
-    match notice {
-        Notice::Head(author, head) => {
-            feeds::expand_head(&mut state.publishing, author, head, effects);
+pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects: &mut Effects) {
+    let mut heads = Vec::with_capacity(notices.len());
+    for notice in notices {
+        match notice {
+            Notice::Head(author, head) => heads.push((author, head)),
+            Notice::FollowerCount(count) => follows::record_follower_count(state, count),
+            Notice::Block(notice) => blocks::record_block(state, notice),
+            Notice::Reply(link) => posts::record_reply_link(state, link, effects),
         }
-        Notice::FollowerCount(count) => follows::record_follower_count(state, count),
-        Notice::Block(notice) => blocks::record_block(state, notice),
-        Notice::Reply(link) => posts::record_reply_link(state, link, effects),
     }
+    feeds::expand_heads(&mut state.publishing, &heads, effects);
 }
 
 fn is_local_account(state: &CellState, account: AccountKey) -> bool {

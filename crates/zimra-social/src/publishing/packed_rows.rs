@@ -3,12 +3,13 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_bytes::{ByteArray, Bytes};
 
-/// The widest column. A value and its bit offset within a byte fit in one 64-bit word.
-const MAX_WIDTH_BITS: u8 = 56;
-const WORD_BYTES: usize = 8;
+const MAX_WIDTH_BITS: u8 = 63;
+/// A row and its bit offset within a byte fit in one 128-bit word.
+const MAX_ROW_BITS: usize = 120;
+const WORD_BYTES: usize = 16;
 
-/// Rows of `N` unsigned integers below 2^56. Each column is as wide as the largest value that it
-/// has held, and storing a wider value repacks all rows.
+/// Rows of `N` unsigned integers. Each column is as wide as its largest value, and storing a wider
+/// value repacks all rows. The ranges of the columns must add up to at most 120 bits.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct PackedRows<const N: usize> {
     bytes: Box<[u8]>,
@@ -22,15 +23,25 @@ impl<const N: usize> PackedRows<N> {
     }
 
     /// Returns the row at `index`, which must be below `len()`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn get(&self, index: usize) -> [u64; N] {
         debug_assert!(index < self.len());
-        let mut offset_bits = index * sum_widths(self.widths_bits);
-        self.widths_bits.map(|width_bits| {
-            let (start, shift) = self.locate_word(offset_bits);
-            offset_bits += usize::from(width_bits);
-            self.read_word(start).wrapping_shr(shift) & create_mask(width_bits)
-        })
+        let (start, shift) = self.locate_word(index);
+        let (mut row, mut bits) = ([0; N], self.read_word(start) >> shift);
+        for (value, &width_bits) in row.iter_mut().zip(&self.widths_bits) {
+            *value = bits as u64 & create_mask(width_bits);
+            bits >>= width_bits & MAX_WIDTH_BITS;
+        }
+        row
+    }
+
+    /// Starts loading the row at `index`, if there is one, into the processor's cache.
+    #[inline(always)]
+    pub(super) fn prefetch_row(&self, index: usize) {
+        let offset_bytes = index * sum_widths(self.widths_bits) / 8;
+        for offset_bytes in [offset_bytes, offset_bytes + WORD_BYTES - 1] {
+            std::hint::black_box(self.bytes.get(offset_bytes).copied());
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = [u64; N]> {
@@ -38,7 +49,7 @@ impl<const N: usize> PackedRows<N> {
     }
 
     /// Replaces the row at `index`, which must be below `len()`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn set(&mut self, index: usize, row: [u64; N]) {
         debug_assert!(index < self.len());
         if (0..N).all(|column| row[column] >> self.widths_bits[column] == 0) {
@@ -86,29 +97,30 @@ impl<const N: usize> PackedRows<N> {
         *self = Self::from_rows(&rows);
     }
 
-    #[inline]
+    #[inline(always)]
     fn write_row(&mut self, index: usize, row: [u64; N]) {
-        let mut offset_bits = index * sum_widths(self.widths_bits);
-        for (value, width_bits) in row.into_iter().zip(self.widths_bits) {
-            let (start, shift) = self.locate_word(offset_bits);
-            let mask = create_mask(width_bits).wrapping_shl(shift);
-            let word = self.read_word(start) & !mask | value.wrapping_shl(shift) & mask;
-            self.bytes[start..start + WORD_BYTES].copy_from_slice(&word.to_le_bytes());
-            offset_bits += usize::from(width_bits);
-        }
+        let columns = row.iter().zip(&self.widths_bits);
+        let bits = columns.rfold(0, |bits: u128, (&value, &width_bits)| {
+            bits << (width_bits & MAX_WIDTH_BITS) | u128::from(value & create_mask(width_bits))
+        });
+        let (start, shift) = self.locate_word(index);
+        let row_mask: u128 = (1 << sum_widths(self.widths_bits)) - 1;
+        let word = self.read_word(start) & !(row_mask << shift) | bits << shift;
+        self.bytes[start..start + WORD_BYTES].copy_from_slice(&word.to_le_bytes());
     }
 
-    /// Returns the first byte of a word that contains the value at `offset_bits`, and the value's
-    /// shift within that word.
-    #[inline]
-    fn locate_word(&self, offset_bits: usize) -> (usize, u32) {
+    /// Returns the first byte of a word that contains the row at `index`, and the row's shift
+    /// within that word.
+    #[inline(always)]
+    fn locate_word(&self, index: usize) -> (usize, u32) {
+        let offset_bits = index * sum_widths(self.widths_bits);
         let start = (offset_bits / 8).min(self.bytes.len() - WORD_BYTES);
         (start, (offset_bits - start * 8) as u32)
     }
 
-    #[inline]
-    fn read_word(&self, start: usize) -> u64 {
-        u64::from_le_bytes(*self.bytes[start..].first_chunk().expect("start is a word's start"))
+    #[inline(always)]
+    fn read_word(&self, start: usize) -> u128 {
+        u128::from_le_bytes(*self.bytes[start..].first_chunk().expect("start is a word's start"))
     }
 }
 
@@ -146,6 +158,7 @@ impl<'de, const N: usize> Deserialize<'de> for PackedRows<N> {
             <(u32, ByteArray<N>, &Bytes)>::deserialize(deserializer)?;
         let widths_bits = widths_bits.into_array();
         if widths_bits.iter().any(|&width_bits| width_bits > MAX_WIDTH_BITS)
+            || sum_widths(widths_bits) > MAX_ROW_BITS
             || bytes.len() != compute_size_bytes(row_count as usize, widths_bits)
         {
             return Err(de::Error::custom("packed rows do not match row_count and widths_bits"));
@@ -167,7 +180,8 @@ mod tests {
         for seed in 0..50 {
             let mut random = ChaCha8Rng::seed_from_u64(seed);
             let (mut packed, mut expected) = (PackedRows::<3>::default(), Vec::new());
-            let limits_bits: [u8; 3] = std::array::from_fn(|_| random.random_range(0..=56));
+            let limits_bits: [u8; 3] = [63, 25, 32]
+                .map(|limit_bits| random.random_range(0..=2 * limit_bits).min(limit_bits));
             for _ in 0..100 {
                 let row = limits_bits.map(|limit_bits| {
                     random.random::<u64>() & create_mask(random.random_range(0..=limit_bits))
@@ -190,7 +204,7 @@ mod tests {
 
     #[test]
     fn encoding_with_wrong_row_count_is_rejected() {
-        let mut bytes = codec::encode(&PackedRows::from_rows(&[[1 << 40]; 2])).to_vec();
+        let mut bytes = codec::encode(&PackedRows::from_rows(&[[1 << 60]; 2])).to_vec();
         bytes[0] = 3;
         assert!(codec::decode::<PackedRows<1>>(&bytes).is_err());
     }

@@ -1,0 +1,106 @@
+//! Imported accounts: many followers, many follows, and invalid imports.
+
+use zimra_protocol::import::{ImportBatch, ImportedAccount};
+use zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS;
+use zimra_protocol::{AccountKey, PostKey, SessionKey, Token};
+use zimra_social::publishing::FeedRange;
+
+use super::*;
+
+const AUTHOR: AccountKey = AccountKey { cell: CellId(1), index: 0 };
+const FOLLOWER_CELLS: [CellId; 2] = [CellId(2), CellId(3)];
+const FOLLOWERS_PER_CELL: u32 = 20_000;
+
+/// Imports `accounts`, and returns a session of the first.
+fn import_accounts(
+    cluster: &TestCluster,
+    cell: CellId,
+    mut accounts: Vec<ImportedAccount>,
+) -> Result<TestUser<'_>, ErrorCode> {
+    let (service, key) = (cluster.get_access_service(), AccountKey { cell, index: 0 });
+    let session_id = service.shared.cipher.encrypt_session(SessionKey { account: key, number: 0 });
+    let token = Token { session_id, secret: [7; 16] };
+    accounts[0].token_hashes.push(token.hash_secret());
+    let batch = ImportBatch { accounts, ..ImportBatch::default() };
+    cluster.block_on(service.import_batch(cell, batch)).map_err(|error| error.code)?;
+    Ok(TestUser { cluster, id: service.shared.cipher.encrypt_account(key), key, token })
+}
+
+/// Counts the feeds of `cell` that hold exactly the posts 2 and 1.
+fn count_complete_feeds(cluster: &TestCluster, cell: CellId) -> u32 {
+    let feeds = &cluster.get_state(cell).publishing.feeds;
+    let is_complete = |index: &u32| {
+        let page = feeds.get_feed(*index).select_page(FeedRange::Newest, 20).unwrap();
+        page.items.iter().map(|item| item.post.sequence).eq([2, 1])
+    };
+    (0..FOLLOWERS_PER_CELL).filter(is_complete).count() as u32
+}
+
+#[test]
+fn large_expansion_resumes_after_a_failover_and_waits_for_no_other_cell() {
+    let cluster = TestCluster::new();
+    let account = ImportedAccount {
+        posts: vec!["imported".into()],
+        follower_cells: FOLLOWER_CELLS.map(|cell| (cell, FOLLOWERS_PER_CELL)).into(),
+        ..ImportedAccount::default()
+    };
+    let author = import_accounts(&cluster, AUTHOR.cell, vec![account]).unwrap();
+    let [follower, _] = FOLLOWER_CELLS.map(|cell| {
+        let accounts = (0..FOLLOWERS_PER_CELL).map(|index| ImportedAccount {
+            index,
+            following: vec![(AUTHOR, 1)],
+            feed: vec![PostKey { author: AUTHOR, sequence: 1 }],
+            ..ImportedAccount::default()
+        });
+        import_accounts(&cluster, cell, accounts.collect()).unwrap()
+    });
+    let [reachable_cell, unreachable_cell] = FOLLOWER_CELLS;
+    cluster.set_reachable(get_satellite(&cluster, unreachable_cell), false);
+
+    create_post(author, "new");
+    let partial_count = (0..2000).find_map(|_| {
+        cluster.advance_time(Duration::from_millis(2));
+        Some(count_complete_feeds(&cluster, reachable_cell)).filter(|&count| count > 0)
+    });
+    assert!(partial_count.is_some_and(|count| count < FOLLOWERS_PER_CELL), "{partial_count:?}");
+    cluster.move_lease(reachable_cell);
+    wait_for_delivery(&cluster);
+    assert_eq!(count_complete_feeds(&cluster, reachable_cell), FOLLOWERS_PER_CELL);
+    assert_eq!(load_feed(follower), ["new", "imported"]);
+
+    cluster.move_lease(AUTHOR.cell);
+    cluster.set_reachable(get_satellite(&cluster, unreachable_cell), true);
+    wait_for_delivery(&cluster);
+    assert_eq!(count_complete_feeds(&cluster, unreachable_cell), FOLLOWERS_PER_CELL);
+    assert_eq!(get_profile(author).follower_count, 2 * u64::from(FOLLOWERS_PER_CELL));
+}
+
+#[test]
+fn follow_beyond_the_limit_is_refused() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let indexes = 1..MAX_FOLLOWED_ACCOUNTS as u32;
+    let following = indexes.map(|index| (AccountKey { index, ..AUTHOR }, 0)).collect();
+    let account = ImportedAccount { following, ..ImportedAccount::default() };
+    let user = import_accounts(&cluster, FOLLOWER_CELLS[0], vec![account]).unwrap();
+
+    set_following(user, alice, true).unwrap();
+    set_following(user, alice, true).unwrap();
+    assert_eq!(set_following(user, bob, true), Err(ErrorCode::LimitExceeded));
+    set_following(user, alice, false).unwrap();
+    set_following(user, bob, true).unwrap();
+    create_post(bob, "text");
+    wait_for_delivery(&cluster);
+    assert_eq!(load_feed(user), ["text"]);
+}
+
+#[test]
+fn import_of_a_feed_with_a_gap_is_refused() {
+    let account = ImportedAccount {
+        following: vec![(AUTHOR, 3)],
+        feed: [1, 3].map(|sequence| PostKey { author: AUTHOR, sequence }).into(),
+        ..ImportedAccount::default()
+    };
+    let error = import_accounts(&TestCluster::new(), FOLLOWER_CELLS[0], vec![account]).err();
+    assert_eq!(error, Some(ErrorCode::InvalidRequest));
+}

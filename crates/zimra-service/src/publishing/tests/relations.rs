@@ -1,0 +1,138 @@
+//! Follows and blocks.
+
+use zimra_social::outbox::{self, ApplyNotices};
+use zimra_social::publishing::{SetFollowing, Topic, build_notice};
+
+use super::*;
+
+/// Returns a function that commits the current notice of `topic`, as a delayed copy would.
+fn capture_notice(cluster: &TestCluster, cell: CellId, topic: Topic) -> impl Fn() {
+    let (notice, destinations) = build_notice(&cluster.get_state(cell), topic, u64::MAX);
+    move || {
+        let command = ApplyNotices(vec![outbox::Notice::Publishing(notice.clone())]);
+        let holder = cluster.get_holder(destinations[0]);
+        cluster.block_on(holder.propose_command(destinations[0], command)).unwrap();
+    }
+}
+
+#[test]
+fn follow_brings_in_the_latest_posts_once() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    create_posts(alice, 0..25);
+    set_following(bob, alice, true).unwrap();
+    assert_eq!(load_feed(bob), format_numbers((5..25).rev()));
+    assert_eq!((get_profile(alice).follower_count, get_profile(bob).following_count), (1, 1));
+
+    set_following(bob, alice, false).unwrap();
+    assert!(load_feed(bob).is_empty());
+    create_posts(alice, 25..28);
+    set_following(bob, alice, true).unwrap();
+    assert_eq!(load_feed(bob), format_numbers((5..28).rev()));
+}
+
+#[test]
+fn follow_from_a_stale_head_receives_what_it_missed() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let deleted_id = create_post(alice, "deleted");
+    let head = Some(cluster.get_state(alice.key.cell).publishing.get_head(alice.key.index));
+    delete_post(alice, deleted_id).unwrap();
+    create_post(alice, "missed");
+
+    let command =
+        SetFollowing { follower_index: bob.key.index, author: alice.key, head, fingerprint: None };
+    cluster
+        .block_on(cluster.get_holder(bob.key.cell).propose_command(bob.key.cell, command))
+        .unwrap();
+    wait_for_delivery(&cluster);
+    assert_eq!(load_feed(bob), ["missed"]);
+    assert_eq!(get_fetch_count(&cluster, bob.key.cell), 1, "the deletion arrived without a fetch");
+}
+
+#[test]
+fn r25_late_requests_and_notices_undo_no_follow_change() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let (mut requests, mut notices) = (Vec::new(), Vec::new());
+    for is_following in [true, false, true] {
+        let request =
+            bob.build_request(PostRequest::SetFollowing { account_id: alice.id, is_following });
+        cluster.execute_request(&request).unwrap();
+        requests.push(request);
+        notices.push(capture_notice(
+            &cluster,
+            bob.key.cell,
+            Topic::FollowerCount { author: alice.key },
+        ));
+        for (request, commit_notice) in requests.iter().zip(&notices).take(requests.len() - 1) {
+            cluster.execute_request(request).unwrap();
+            commit_notice();
+        }
+        assert_eq!(get_profile(alice).follower_count, u64::from(is_following));
+        create_post(alice, "text");
+        wait_for_delivery(&cluster);
+        assert_eq!(load_feed(bob).len(), if is_following { requests.len() } else { 0 });
+    }
+}
+
+#[test]
+fn r18_deletion_that_overtakes_its_post_hides_it() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    cluster.set_reachable(get_satellite(&cluster, alice.key.cell), false);
+    let topic = Topic::Head { author_index: alice.key.index };
+    let post_id = create_post(alice, "deleted");
+    let commit_post = capture_notice(&cluster, alice.key.cell, topic);
+    delete_post(alice, post_id).unwrap();
+    capture_notice(&cluster, alice.key.cell, topic)();
+    commit_post();
+    assert!(load_feed(bob).is_empty());
+}
+
+#[test]
+fn r18_block_after_delivery_ends_both_follows() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    for (user, other) in [(alice, bob), (bob, alice)] {
+        create_post(other, &other.id.to_string());
+        set_following(user, other, true).unwrap();
+    }
+    set_blocked(alice, bob, true).unwrap();
+    for (user, other) in [(alice, bob), (bob, alice)] {
+        assert_eq!(load_feed(user), [user.id.to_string()]);
+        assert_eq!(set_following(user, other, true), Err(ErrorCode::Blocked));
+    }
+    wait_for_delivery(&cluster);
+    assert_eq!([alice, bob].map(|user| get_profile(user).follower_count), [0, 0]);
+}
+
+#[test]
+fn late_block_notice_does_not_end_a_later_follow() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_blocked(alice, bob, true).unwrap();
+    let topic = Topic::Block { blocker_index: alice.key.index, target: bob.key };
+    let commit_block = capture_notice(&cluster, alice.key.cell, topic);
+    set_blocked(alice, bob, false).unwrap();
+    set_following(bob, alice, true).unwrap();
+    commit_block();
+    assert_eq!(load_list(bob, 20, |page| PostRequest::ListFollowing { page }), ["alice"]);
+}
+
+#[test]
+fn lists_page_through_other_accounts_only() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    create_post(alice, "own");
+    assert_eq!(set_following(alice, alice, true), Err(ErrorCode::InvalidRequest));
+    assert_eq!(set_blocked(alice, alice, true), Err(ErrorCode::InvalidRequest));
+    set_following(alice, alice, false).unwrap();
+    assert_eq!(load_feed(alice), ["own"]);
+
+    [bob, carol].into_iter().for_each(|other| set_following(alice, other, true).unwrap());
+    assert_eq!(load_list(alice, 1, |page| PostRequest::ListFollowing { page }), ["bob", "carol"]);
+    [bob, carol].into_iter().for_each(|other| set_blocked(alice, other, true).unwrap());
+    assert_eq!(load_list(alice, 1, |page| PostRequest::ListBlocks { page }), ["carol", "bob"]);
+}
