@@ -36,6 +36,7 @@ pub(crate) async fn run_client(
         location,
         worker: location.to_cell().select_worker(cluster.get_config().worker_count),
         connections: Vec::new(),
+        needs_poll: false,
     };
     let (schedule, seed) = (cluster.get_schedule().clone(), rand::random());
     let mut dispatcher =
@@ -64,7 +65,7 @@ pub(crate) async fn run_client(
         if timer.is_elapsed() || timeout < timer.deadline() {
             timer.as_mut().reset(timeout);
         }
-        if timer.as_mut().poll(context).is_ready() || dispatcher.get_network().has_send_error() {
+        if timer.as_mut().poll(context).is_ready() || dispatcher.get_network().needs_poll {
             context.waker().wake_by_ref();
         }
         Poll::Pending
@@ -91,6 +92,8 @@ struct Sockets {
     /// The worker that carries the cell of `location` on every satellite.
     worker: u8,
     connections: Vec<Connection>,
+    /// Whether a connection is new or has failed to send. Neither wakes the task by itself.
+    needs_poll: bool,
 }
 
 impl Sockets {
@@ -98,6 +101,7 @@ impl Sockets {
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<(SatelliteId, Result<ConnectionEvent, TransportError>)> {
+        self.needs_poll = false;
         for connection in &mut self.connections {
             if let Some(error) = connection.send_error.take() {
                 return Poll::Ready((connection.satellite, Err(error)));
@@ -110,10 +114,6 @@ impl Sockets {
             }
         }
         Poll::Pending
-    }
-
-    fn has_send_error(&self) -> bool {
-        self.connections.iter().any(|connection| connection.send_error.is_some())
     }
 }
 
@@ -130,6 +130,7 @@ impl Network for Sockets {
         };
         let events = handshake.try_flatten_stream().boxed();
         self.connections.push(Connection { satellite, events, sender: None, send_error: None });
+        self.needs_poll = true;
     }
 
     fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame) {
@@ -139,6 +140,7 @@ impl Network for Sockets {
             && let Err(error) = sender.send(frame)
         {
             connection.send_error = Some(error);
+            self.needs_poll = true;
         }
     }
 

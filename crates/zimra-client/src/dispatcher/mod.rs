@@ -137,6 +137,8 @@ pub(crate) struct Dispatcher<N> {
     context: Context<N>,
     requests: Requests,
     streams: Streams,
+    /// A probe that waits for its connection.
+    unsent_probe: Option<(SatelliteId, Token)>,
 }
 
 impl<N: Network> Dispatcher<N> {
@@ -153,7 +155,12 @@ impl<N: Network> Dispatcher<N> {
         let pool = Pool::new(network, status.clone());
         let context =
             Context { now, router, pool, rng, status, last_frame_id: 0, has_route_changed: false };
-        Self { context, requests: Requests::default(), streams: Streams::default() }
+        Self {
+            context,
+            requests: Requests::default(),
+            streams: Streams::default(),
+            unsent_probe: None,
+        }
     }
 
     pub(crate) fn get_network(&mut self) -> &mut N {
@@ -169,8 +176,11 @@ impl<N: Network> Dispatcher<N> {
         let now = self.context.now.monotonic;
         match command {
             Command::Execute { request, timeout, reply } => {
-                if let Some(token) = request.token {
-                    self.probe_owner(token);
+                let context = &mut self.context;
+                if let Some(token) = request.token
+                    && let Some(owner) = context.router.poll_probe(context.now, &mut context.rng)
+                {
+                    self.send_probe(owner, token);
                 }
                 self.requests.submit_request(request, now + timeout, reply, &mut self.context);
             }
@@ -186,6 +196,9 @@ impl<N: Network> Dispatcher<N> {
         self.context.pool.handle_connected(satellite, self.context.now.monotonic);
         self.requests.handle_connected(satellite, &mut self.context);
         self.streams.handle_connected(satellite, &mut self.context);
+        if let Some((_, token)) = self.unsent_probe.take_if(|(owner, _)| *owner == satellite) {
+            self.send_probe(satellite, token);
+        }
     }
 
     /// Handles a connection that failed or that the satellite closed.
@@ -236,13 +249,12 @@ impl<N: Network> Dispatcher<N> {
 
     /// Tests a suspected scheduled owner with a read that nobody waits for. A ping would not do: a
     /// satellite that is cut off from the others still answers it.
-    fn probe_owner(&mut self, token: Token) {
-        let context = &mut self.context;
-        if let Some(owner) = context.router.poll_probe(context.now, &mut context.rng) {
-            let operation = Operation::Account(AccountRequest::GetProfile { account_id: None });
-            let request = Request { token: Some(token), idempotency_key: None, operation };
-            let id = context.allocate_frame_id();
-            context.try_send(owner, &ClientFrame::Request { id, request });
+    fn send_probe(&mut self, owner: SatelliteId, token: Token) {
+        let operation = Operation::Account(AccountRequest::GetProfile { account_id: None });
+        let request = Request { token: Some(token), idempotency_key: None, operation };
+        let id = self.context.allocate_frame_id();
+        if !self.context.try_send(owner, &ClientFrame::Request { id, request }) {
+            self.unsent_probe = Some((owner, token));
         }
     }
 }

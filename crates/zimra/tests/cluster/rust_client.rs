@@ -4,15 +4,19 @@ use futures::TryStreamExt;
 use zimra_client::api::{EventBody, MessageContent, MessageRange, PageQuery, Role, SyncPosition};
 use zimra_client::{AccountId, Client, Cluster, Error, ErrorCode, Session, generate_key};
 
-use crate::harness::{Environment, LAGOS};
+use crate::harness::{Environment, LAGOS, wait_until};
 use crate::http::PASSWORD;
 
 const FIRST_PAGE: PageQuery = PageQuery { cursor: None, limit: 10 };
 const DHAKA: &str = "23.8,90.4";
 
-async fn sign_up(environment: &Environment, handle: &str, location: &str) -> (AccountId, Session) {
+fn create_client(environment: &Environment, location: &str) -> Client {
     let cluster = Cluster::open(environment.get_path("zimra-data")).unwrap();
-    let client = Client::new(&cluster, location.parse().unwrap()).unwrap();
+    Client::new(&cluster, location.parse().unwrap()).unwrap()
+}
+
+async fn sign_up(environment: &Environment, handle: &str, location: &str) -> (AccountId, Session) {
+    let client = create_client(environment, location);
     let credentials = client.sign_up(handle, PASSWORD).await.unwrap();
     (credentials.account_id, client.create_session(credentials.token))
 }
@@ -106,4 +110,15 @@ async fn oversized_request_leaves_connection_open() -> Result<(), Error> {
     ada.create_post("a", None, None).await?;
     assert_eq!(ada.get_client().get_connection_error(), None);
     Ok(())
+}
+
+#[test]
+fn client_connects_without_a_request_to_wake_it() {
+    let environment = Environment::new();
+    let _server = environment.start_cluster("--time-scale 0.001");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let client = create_client(&environment, LAGOS);
+    wait_until("the client is connected", || client.is_connected());
+    assert_eq!(client.get_statistics().failover_count, 0);
 }

@@ -71,6 +71,18 @@ fn client_leaves_cut_off_owner_that_reports_overload() {
 }
 
 #[test]
+fn one_request_is_enough_to_return_to_recovered_owner() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    for behaviour in [Behaviour::Dead, Behaviour::Healthy] {
+        harness.get_network().set_behaviour(owner, behaviour);
+        harness.execute_write().0.unwrap();
+        harness.run_for(10_000);
+    }
+    assert_eq!(harness.get_network().connections, BTreeSet::from([owner]));
+}
+
+#[test]
 fn dead_next_owner_is_skipped() {
     let mut harness = Harness::start(0);
     let next_owner = harness.next_owner;
