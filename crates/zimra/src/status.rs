@@ -75,7 +75,14 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
         ),
         format_row("cells", status.cell_count),
         format_row("outbox age", format_args!("{} ms", status.outbox_age_ms)),
-        format_row("disk use", format_args!("{} MiB", status.disk_used_bytes.div_ceil(1 << 20))),
+        format_row(
+            "disk use",
+            format_args!(
+                "{} MiB, {} disks full",
+                status.disk_used_bytes.div_ceil(1 << 20),
+                status.full_disk_count
+            ),
+        ),
     ];
     let errors = status
         .satellites

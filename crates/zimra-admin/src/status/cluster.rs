@@ -21,8 +21,8 @@ const MAX_HEALTHY_OUTBOX_AGE_MS: u64 = 10_000;
 pub struct ClusterStatus {
     /// The cluster's identity.
     pub cluster_id: String,
-    /// Whether every satellite answers, every group is served and has three reachable voters, and
-    /// no outbox entry is older than 10 s.
+    /// Whether every satellite answers, every group is served and has three reachable voters, no
+    /// disk is full, and no outbox entry is older than 10 s.
     pub healthy: bool,
     /// The number of cells with a reachable replica.
     pub cell_count: usize,
@@ -38,6 +38,8 @@ pub struct ClusterStatus {
     pub outbox_age_ms: u64,
     /// The size of all logs and archives.
     pub disk_used_bytes: u64,
+    /// The number of satellites that refuse writes for lack of space.
+    pub full_disk_count: u64,
     /// The satellites' metrics, summed.
     pub metrics: BTreeMap<String, u64>,
     /// All satellites, in order of id.
@@ -76,11 +78,14 @@ impl AdminClient {
             reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
         let outbox_age_ms = groups.iter().map(|group| group.outbox_age_ms).max().unwrap_or(0);
         let metrics = sum_metrics(&reports);
+        let get_metric = |name| metrics.get(name).copied().unwrap_or(0);
+        let full_disk_count = get_metric("full_disks");
         ClusterStatus {
             cluster_id: self.cluster.config.cluster_id.clone(),
             healthy: unreachable.is_empty()
                 && unavailable.is_empty()
                 && under_replicated.is_empty()
+                && full_disk_count == 0
                 && outbox_age_ms <= MAX_HEALTHY_OUTBOX_AGE_MS,
             cell_count: groups
                 .iter()
@@ -89,9 +94,10 @@ impl AdminClient {
             unreachable,
             unavailable,
             under_replicated,
-            late_handoffs: select_groups(&|group| self.is_handoff_late(group, start)),
+            late_handoffs: select_groups(&|group| self.is_handoff_late(group, start, &reports)),
             outbox_age_ms,
-            disk_used_bytes: metrics.get("disk_used_bytes").copied().unwrap_or(0),
+            disk_used_bytes: get_metric("disk_used_bytes"),
+            full_disk_count,
             metrics,
             satellites: reports.keys().map(|id| self.describe_satellite(*id, &reports)).collect(),
             groups,
@@ -124,14 +130,18 @@ impl AdminClient {
         groups.into_values().collect()
     }
 
-    /// Returns whether the holder, reported after `start`, is not a recently scheduled owner.
-    fn is_handoff_late(&self, group: &GroupStatus, start: Timestamp) -> bool {
+    /// Returns whether the holder, reported after `start`, is not a recently scheduled owner,
+    /// although those could serve.
+    fn is_handoff_late(&self, group: &GroupStatus, start: Timestamp, reports: &Reports) -> bool {
         let (GroupName::Cell(cell), Some(holder)) = (group.name, group.holder) else {
             return false;
         };
         let now = Timestamp::from(SystemTime::now());
         let tenures = self.cluster.schedule.list_tenures(cell, start - LATE_HANDOFF_THRESHOLD);
-        tenures.take_while(|tenure| tenure.start <= now).all(|tenure| tenure.owner != holder)
+        tenures.take_while(|tenure| tenure.start <= now).all(|tenure| {
+            tenure.owner != holder
+                && matches!(reports.get(&tenure.owner), Some(Ok(status)) if !status.is_draining)
+        })
     }
 }
 

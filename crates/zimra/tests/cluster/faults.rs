@@ -106,6 +106,20 @@ fn degraded_links_disks_and_clocks_lose_nothing() {
 }
 
 #[test]
+fn r1_successor_is_paused_just_before_its_handoff() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("--time-scale 3");
+    let user = User::sign_up(&server, "ada");
+    let mut conversation = Conversation::create(&user, &User::sign_up(&server, "chidi"));
+    environment.expect_success(&format!(
+        "fault pause --at {LAGOS} --successor --handoff-offset-ms -100 --duration-ms 600000"
+    ));
+    conversation.send_message_with_retries(&user);
+    conversation.check_history(&user);
+    assert_eq!(environment.run_command("status").status.code(), Some(3));
+}
+
+#[test]
 fn faults_are_refused_without_emulation() {
     let environment = Environment::new();
     environment.edit_file("profile.toml", "base_port", "emulation.enabled = false\nbase_port");
