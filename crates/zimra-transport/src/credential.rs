@@ -149,7 +149,7 @@ fn write_credentials(directory: &Path) -> Result<(), Cause> {
     let authority = generate_authority()?;
     let id_key: [u8; 16] = rand::random();
     for role in Role::ALL {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = describe_certificate(role)?.signed_by(&key, &authority)?;
         let mut sections = vec![
             Pem::new(CERTIFICATE_TAG, certificate.der().to_vec()),
@@ -168,6 +168,11 @@ fn write_credentials(directory: &Path) -> Result<(), Cause> {
     Ok(File::open(directory)?.sync_all()?)
 }
 
+/// Uses P-256, because rcgen's default, P-384, makes a handshake many times slower in ring.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn generate_authority() -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut parameters = CertificateParams::default();
     // With a unique name, another cluster's certificate fails as "unknown issuer" and not as "bad
@@ -176,7 +181,7 @@ fn generate_authority() -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Erro
     parameters.distinguished_name.push(DnType::CommonName, name);
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)
+    CertifiedIssuer::self_signed(parameters, generate_key()?)
 }
 
 fn describe_certificate(role: Role) -> Result<CertificateParams, rcgen::Error> {

@@ -27,6 +27,8 @@ impl TlsConfig {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/security.md")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            // The default prefers P-384, which is slow and stronger than the cipher suite.
+            kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
         let mut roots = RootCertStore::empty();
