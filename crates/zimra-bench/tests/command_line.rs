@@ -1,0 +1,78 @@
+//! Runs the tool on real satellite processes. It needs the `zimra` binary, which
+//! `cargo test --workspace` builds.
+
+use std::fs::{self, File};
+use std::io::{BufReader, BufWriter};
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use zimra_history::{HistoryReader, HistoryWriter, Record, Reply};
+
+/// The satellites of the `dev` profile, and one port that marks the range as reserved.
+const PORT_COUNT: u16 = 33;
+
+/// Returns a listener that reserves the ports above its own, which are free.
+fn reserve_ports() -> TcpListener {
+    let bind_port = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+    let mut ranges = (30_000..32_000).step_by(PORT_COUNT.into()).map(|it| it..it + PORT_COUNT);
+    let listeners = ranges.find_map(|range| range.map(bind_port).collect::<Option<Vec<_>>>());
+    listeners.expect("no free range of ports").swap_remove(0)
+}
+
+/// Runs the tool in `directory`, and checks its exit code and that it printed `expected_text`.
+#[track_caller]
+fn assert_command(directory: &Path, arguments: &str, expected_code: i32, expected_text: &str) {
+    fs::write(directory.join("smoke.toml"), include_str!("smoke.toml")).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_zimra-bench"));
+    let output =
+        command.args(arguments.split_whitespace()).current_dir(directory).output().unwrap();
+    let text = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(expected_code), "{text}");
+    assert!(text.contains(expected_text), "{text}");
+}
+
+/// Copies a history, with only one satellite in each receipt.
+fn remove_second_copies(input: &Path, output: &Path) {
+    let mut reader = HistoryReader::new(BufReader::new(File::open(input).unwrap())).unwrap();
+    let mut writer = HistoryWriter::new(BufWriter::new(File::create(output).unwrap())).unwrap();
+    while let Some(mut record) = reader.read_record().unwrap() {
+        if let Record::Operation(operation) = &mut record
+            && let Reply::Appended { receipt: Some(receipt), .. } = &mut operation.reply
+        {
+            receipt.stored_on.truncate(1);
+        }
+        writer.write_record(&record).unwrap();
+    }
+    writer.finish().unwrap();
+}
+
+#[test]
+fn run_keeps_the_promises_and_its_history_can_be_checked() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let arguments = format!("run smoke.toml --base-port {port} --report report --history valid");
+    assert_command(directory, &arguments, 0, "PASSED");
+    let report = fs::read(directory.join("report")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    assert!(report["history"]["read_back_write_count"].as_u64().unwrap() > 50);
+
+    assert_command(directory, "check valid", 0, "were kept");
+    remove_second_copies(&directory.join("valid"), &directory.join("invalid"));
+    assert_command(directory, "check invalid", 3, "P1 SingleCopy");
+}
+
+#[test]
+fn invalid_input_is_named_before_a_cluster_starts() {
+    let directory = tempfile::tempdir().unwrap();
+    let cases = [
+        ("run absent.toml", "absent.toml"),
+        ("run smoke.toml --set load.send_rate=1", "send_rate"),
+        ("run smoke.toml --set criteria.latency.maximum=1", "unknown metric `latency`"),
+        ("run smoke.toml --report absent/report.json", "absent/report.json"),
+        ("check smoke.toml", "not a Zimra history"),
+    ];
+    for (arguments, expected_text) in cases {
+        assert_command(directory.path(), arguments, 1, expected_text);
+    }
+}
