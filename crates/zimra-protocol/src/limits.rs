@@ -22,6 +22,9 @@ pub const MAX_BIO_BYTES: usize = 2048;
 pub const MAX_SESSIONS: usize = 128;
 /// The open event streams of one account.
 pub const MAX_EVENT_STREAMS: usize = 1024;
+/// The conversations in one account's list. A further one replaces the least recently changed, which
+/// keeps its messages and returns, as unread, with its next change.
+pub const MAX_LISTED_CONVERSATIONS: usize = 50_000;
 /// The members of a group.
 pub const MAX_GROUP_MEMBERS: usize = 1024;
 /// The accounts that one account follows, and those that it blocks.

@@ -130,6 +130,17 @@ impl ChangeLog {
         }
     }
 
+    /// Adjusts the entries after the row at `row_index` was removed. The log then starts after the
+    /// last entry of that row, so that a reader gets an error rather than a gap.
+    pub(super) fn remove_row(&mut self, row_index: u32) {
+        if let Some(index) = self.entries.iter().rposition(|entry| entry.row_index == row_index) {
+            self.entries.drain(..=index);
+        }
+        for entry in &mut self.entries {
+            entry.row_index -= u32::from(entry.row_index > row_index);
+        }
+    }
+
     /// Returns the changes after `position` in order, or `None` if it is outside the log.
     pub(super) fn list_changes(&self, position: u64) -> Option<impl Iterator<Item = LoggedChange>> {
         let change_count = self.last_position.checked_sub(position)?;

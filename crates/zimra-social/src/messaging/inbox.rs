@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::limits::MAX_LISTED_CONVERSATIONS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
 
 use super::change_log::{ChangeKind, ChangeLog};
@@ -240,7 +241,16 @@ impl Inbox {
         self.rows.binary_search_by_key(&key, |row| row.key)
     }
 
-    fn insert_row(&mut self, row_index: usize, key: RowKey) -> usize {
+    fn insert_row(&mut self, mut row_index: usize, key: RowKey) -> usize {
+        // Other accounts can add rows, and an inbox must fit in one frame of a checkpoint.
+        if self.rows.len() >= MAX_LISTED_CONVERSATIONS
+            && let Some(oldest_index) =
+                (0..self.rows.len()).min_by_key(|&index| self.rows[index].change_position)
+        {
+            self.rows.remove(oldest_index);
+            self.log.remove_row(oldest_index as u32);
+            row_index -= usize::from(oldest_index < row_index);
+        }
         self.log.shift_row_indexes(row_index as u32);
         let position = self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
         let row = Row {
@@ -298,5 +308,34 @@ impl Inbox {
             row.change_position =
                 self.log.push_change(row_index as u32, ChangeKind::Read, sequence);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::CellId;
+
+    use super::*;
+
+    #[test]
+    fn full_inbox_replaces_its_least_recently_changed_row() {
+        let owner = AccountKey { cell: CellId(1), index: 0 };
+        let to_group = |number| ConversationKey::Group { creator: owner, number };
+        let row_count = MAX_LISTED_CONVERSATIONS as u32;
+        let mut inboxes = Inboxes::default();
+        let rows = Vec::from_iter((0..row_count).map(|number| (to_group(number), 0)));
+        inboxes.import_rows(owner, &rows);
+        let progress = Progress { last_sequence: 1, deletion_count: 0 };
+        for conversation in [0, 5, row_count].map(to_group) {
+            let now = Timestamp(0);
+            let update =
+                Update { conversation, progress, deleted_sequence: None, sender: None, now };
+            inboxes.merge_update(owner, &[Span::ALL], &update);
+        }
+        assert_eq!(inboxes.get_inbox(owner).rows.len(), MAX_LISTED_CONVERSATIONS);
+        assert!(inboxes.get_row(owner, to_group(1)).is_none());
+        let changes = inboxes.list_changes(owner, row_count.into()).unwrap();
+        let expected = [0, 5, row_count, row_count].map(to_group);
+        assert_eq!(Vec::from_iter(changes.map(|change| change.conversation)), expected);
     }
 }
