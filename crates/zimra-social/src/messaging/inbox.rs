@@ -287,8 +287,9 @@ impl Inbox {
     fn merge_deletions(&mut self, row_index: usize, update: &Update) {
         let (row, row_index) = (&mut self.rows[row_index], row_index as u32);
         let is_count_new = update.progress.deletion_count > row.progress.deletion_count;
+        // A repeated notice is built from later state, so a new count does not prove it to be new.
         let new_deletion = update.deleted_sequence.filter(|&sequence| {
-            is_count_new || !self.log.contains_change(row_index, ChangeKind::Deleted, sequence)
+            !self.log.contains_change(row_index, ChangeKind::Deleted, sequence)
         });
         if let Some(sequence) = new_deletion {
             self.log.push_change(row_index, ChangeKind::Deleted, sequence);
@@ -316,6 +317,24 @@ mod tests {
     use zimra_protocol::CellId;
 
     use super::*;
+
+    #[test]
+    fn repeated_deletion_notice_with_a_higher_count_adds_no_event() {
+        let owner = AccountKey { cell: CellId(1), index: 0 };
+        let mut inboxes = Inboxes::default();
+        for deletion_count in [1, 2] {
+            let update = Update {
+                conversation: ConversationKey::Group { creator: owner, number: 0 },
+                progress: Progress { last_sequence: 8, deletion_count },
+                deleted_sequence: Some(8),
+                sender: None,
+                now: Timestamp(0),
+            };
+            inboxes.merge_update(owner, &[Span::ALL], &update);
+        }
+        let changes = inboxes.list_changes(owner, 0).unwrap();
+        assert_eq!(changes.filter(|change| change.kind == ChangeKind::Deleted).count(), 1);
+    }
 
     #[test]
     fn full_inbox_replaces_its_least_recently_changed_row() {
