@@ -1,0 +1,107 @@
+# Inboxes and event streams
+
+## The problem
+
+A conversation is ordered in one cell and read from many. Each member needs a conversation list
+that never goes backward, and an event stream that resumes with no gap and no duplicate. The design
+sets three constraints:
+
+- A cell is copied every 80 s, within 4 KiB an account for everything, feeds included.
+- A cursor holds 64 bits, so it cannot hold a sequence number for each conversation.
+- The outbox between cells delivers at least once and in any order.
+
+## The design
+
+An inbox has one row of numbers per conversation, and a log in which every event has a position.
+Consecutive messages of one conversation share a log entry: a million take 17 entries. An event
+stream is only a position, so a handoff moves no subscription.
+
+| Question | Chosen | Rejected by reasoning, not built |
+|---|---|---|
+| What a stream resumes from | The log: 128 entries at any age, and up to 16,384 for at least an hour | "Rows changed since the cursor" does not say which messages of a row are new. A fixed 256 entries expires after 256 interleaved messages. A fixed 1,024 costs an estimated 4-5 KiB for every active account. |
+| What a notice says | The current version, with all spans of each recipient | One notice per record needs a FIFO outbox. I designed for one before reading the outbox, and had to start again. |
+| Where a live event gets its text | An uncommitted attachment of the notice, in a small per-worker cache | Committing it writes the text to three more logs. Fetching it adds a round trip. |
+| How cached text learns of a deletion | A copy is tagged with the conversation's deletion count, and is void for a row with a higher count | An eviction message can be overtaken by a late duplicate of the attachment. |
+| State of a direct conversation | None apart from its stream and deletion count; its key names its members | An existence record costs a table lookup per send. |
+| A far send whose sender's cell is handed off meanwhile | Only the home commit goes to the next holder | Running the request again repeats the far round trip, exactly in the window that the handoff penalty measures. |
+| What a list or an event fetch commits | Only the records that it returns | Committing the newest version would put each subscriber of a busy group ahead of the notices, fetching for itself. |
+| Retry of a group creation | The group's number is probed from the key's hash | A key index per creator is more state for the same exact result. |
+
+## Measurements
+
+All figures are from a shared 32-core AMD EPYC machine with a load average of 40 to 430, so the
+times are upper bounds. The sizes are exact.
+
+`cargo bench -p zimra-social --bench messaging` decodes and applies sends of 60 bytes on one
+replica. The ranges cover three runs.
+
+| Case | Time per send | Inbox in a checkpoint |
+|---|---|---|
+| 1,000 accounts, 2 sends each | 2.7-3.0 us | 77 B |
+| 1,000 accounts, 20 sends each | 3.7-4.3 us | 304 B |
+| 1,000 accounts, 64 sends each (ten rows, about 128 log entries) | 4.4-5.6 us | 636 B |
+| 500,000 accounts, 1 send each | 10.7-11.8 us | 49 B |
+| One group of 8 local members | 1.0-1.6 us | |
+| One group of 1,024 local members | 37-47 us | |
+
+Selecting a page of 20 from 5,000 rows takes 17-31 us, so rows have no second index by position.
+The future of a waiting stream is 528 bytes, and that of a request 672.
+
+**The goal of 10 us for a whole send on three replicas is not met**: applying alone takes 8-17 us
+in a small cell. Updating eight cached inboxes is cheaper than updating two random ones, which
+points to cache misses. `perf` on the whole benchmark agrees: 17% in `Arc::make_mut` (the first
+access to a page or an inbox), 17% in ordered table searches, 8% in the key index and 4% in the row
+search. I tried two changes, alternating them with the base on the third case:
+
+| Variant | Three runs |
+|---|---|
+| Base | 4.3, 3.8, 2.8 us |
+| Inboxes inline in their page, with no `Arc` of their own | 4.1, 3.7, 7.8 us |
+| Linear search of up to 32 rows | 3.0, 6.3, 2.0 us |
+
+The noise exceeds any gain, so neither was kept. Both need another trial on an idle machine.
+
+Through HTTP on the `dev` profile with raised rate limits, from Lagos, with accounts in four cells
+(one run, with handoffs, no error response):
+
+| Request | Samples | Median | Maximum |
+|---|---|---|---|
+| Local send | 2,000 | 17.9 ms | 50.1 ms |
+| Its delivery | 2,000 | 18.2 ms | 51.7 ms |
+| Send to a group in Dhaka | 200 | 39.8 ms | 55.7 ms |
+| Create a group of 1,024 | 3 | 60.3 ms | 81.2 ms |
+| Get it with its members | 20 | 27.8 ms | 32.3 ms |
+| List 20 of 5,005 conversations | 20 | 26.3 ms | 30.1 ms |
+| List 200 of them | 20 | 29.1 ms | 31.9 ms |
+| Resume 5,000 messages in 5,000 conversations | 1 | 401 ms | |
+
+## What the tests found and missed
+
+The model test passed its 40 seeds at the first attempt, so I broke the code in four ways.
+
+| Deliberate defect | Caught by |
+|---|---|
+| No commit in the home cell | R12, R26, the model |
+| Cached text ignores its tag | its own test |
+| No deduplication of deletions | the model |
+| An inbox merges only the last span | nothing; it now has its own test |
+
+A longer sweep then found a real bug at seed 186: one deletion gave two events. I had skipped the
+search of the log when a notice carried a new deletion count. But a repeated notice is rebuilt from
+current state, so it can carry the count of a later deletion. With the shortcut removed, 3,000 seeds
+pass.
+
+Rereading found two more. A page was tagged with the deletion count after an archive read, although
+its tail records were copied before it. And rows had no bound, so strangers could have grown one
+inbox beyond a checkpoint frame; an inbox now keeps 50,000.
+
+## Known limits
+
+- A refusal is not remembered. A delayed copy of a refused write can succeed if the sender is added
+  or unblocked before it arrives.
+- A list page fails with a retry signal while the home cell of any of its conversations is
+  unreachable. So does a stream that needs a record from that cell.
+- A stream that is catching up on a far conversation fetches again whenever a deletion overtakes the
+  fetch, so continuous deletions there delay it.
+- A deletion notice that is repeated after its log entry expired gives a second event.
+- Group changes are deduplicated among the group's last 1,024, and a member keeps its last 32 spans.
