@@ -5,7 +5,7 @@ use std::rc::Rc;
 use futures::future::join;
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{GroupId, JobPool, LeaseNumber, SatelliteId};
+use zimra_protocol::{GroupId, JobPool, LeaseNumber};
 use zimra_replication::{Event, ProposalId};
 
 use crate::group_state::{GroupOutput, GroupState};
@@ -41,7 +41,7 @@ impl Worker {
                 self.acquire_lease(group, lease_number, by_transfer);
             }
             Event::Readable { group } => self.start_serving(group),
-            Event::LeaseReleased { group, successor, .. } => self.release_lease(group, successor),
+            Event::LeaseReleased { group, .. } => self.release_lease(group),
             Event::HolderChanged { group }
             | Event::MembershipChanged { group }
             | Event::ReplicaInstalled { group, .. } => self.track_replica(group),
@@ -141,7 +141,7 @@ impl Worker {
         }
     }
 
-    pub(crate) fn release_lease(&self, group: GroupId, successor: Option<SatelliteId>) {
+    pub(crate) fn release_lease(&self, group: GroupId) {
         self.replica_changed.notify(usize::MAX);
         let mut replicas = self.replicas.borrow_mut();
         replicas.leases.remove(&group);
@@ -149,7 +149,7 @@ impl Worker {
             replicas.served.remove(&group.into());
             drop(replicas);
             if let GroupId::Cell { cell, .. } = group {
-                self.get_service().handle_lease_released(cell, successor);
+                self.get_service().handle_lease_released(cell);
             }
         }
     }

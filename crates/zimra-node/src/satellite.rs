@@ -74,7 +74,7 @@ impl Satellite {
 
         let satellite = Arc::new(Self {
             id,
-            shared: SharedState::new(&cluster, id_key, archive),
+            shared: SharedState::new(id_key, archive),
             network: Arc::new(Network::new(&credential, cluster.clone(), schedule.clone(), id)),
             clock: Clock::new(cluster.get_emulation()),
             jobs: JobPools::new(threads.clone()),

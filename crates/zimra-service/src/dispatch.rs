@@ -134,8 +134,8 @@ impl Service {
         archive::handle_lease_acquired(self, cell);
     }
 
-    /// Drops the volatile state of `cell`. A planned handoff has a `successor`.
-    pub fn handle_lease_released(&self, cell: CellId, _successor: Option<SatelliteId>) {
+    /// Drops the volatile state of `cell`.
+    pub fn handle_lease_released(&self, cell: CellId) {
         messaging::handle_lease_released(self, cell);
         publishing::handle_lease_released(self, cell);
         outbox::handle_lease_released(self, cell);

@@ -235,3 +235,27 @@ pub(crate) fn apply_command(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn redelivery_does_not_remove_versions_that_were_deferred_meanwhile() {
+        let (cell, topic) =
+            (CellId(1), Topic::Publishing(publishing::Topic::Head { author_index: 0 }));
+        let mut queue = Queue::default();
+        let mut settle_entries = |deferred, redelivered| {
+            let (class, now) = (DeliveryClass::Bulk, Timestamp(0));
+            queue.settle_entries(Settle { class, end_position: 0, deferred, redelivered, now });
+            queue.list_backlog(cell).next().map(|(_, entry)| entry)
+        };
+        let [sent, merged] = [1, 2].map(|version| {
+            settle_entries(vec![(cell, topic, Versions { first: version, last: version })], vec![])
+                .unwrap()
+        });
+        assert_eq!(merged.versions, Versions { first: 1, last: 2 });
+        assert_eq!(settle_entries(vec![], vec![(cell, topic, sent.position)]), Some(merged));
+        assert_eq!(settle_entries(vec![], vec![(cell, topic, merged.position)]), None);
+    }
+}

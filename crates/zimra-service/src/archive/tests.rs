@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -209,6 +210,20 @@ fn r24_deleted_archived_message_is_erased_and_stays_deleted() {
 }
 
 #[test]
+fn slow_read_reflects_an_erasure_that_was_trimmed_meanwhile() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["secret"]);
+    let service = cluster.get_holder(chat.user.key.cell);
+    let conversation = service.shared.cipher.decrypt_conversation(chat.conversation_id).unwrap();
+    let mut read = Box::pin(service.read_record(StreamKey::Conversation(conversation), 1));
+    assert!(read.as_mut().now_or_never().is_none());
+    chat.delete_message(1).unwrap();
+    cluster.advance_time(Duration::from_secs(2));
+    assert_eq!(cluster.block_on(read).unwrap().unwrap().get_payload(), None);
+}
+
+#[test]
 fn r27_holder_that_missed_a_deletion_is_not_believed_until_repaired() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
@@ -301,8 +316,8 @@ fn one_read_spans_streams_partitions_and_batches() {
     let cluster = create_cluster();
     let cell = CellId(1);
     let list_posts = |index| {
-        (0..[2500, 0][usize::from(index % 2100 != 0)])
-            .map(move |number| format!("{index}/{number}"))
+        let post_count = if matches!(index, 0 | 2100) { 2500 } else { 0 };
+        (0..post_count).map(move |number| format!("{index}/{number}"))
     };
     let accounts = (0..=2100).map(|index| ImportedAccount {
         index,

@@ -131,7 +131,7 @@ impl World {
     pub(super) fn get_satellite(self: &Rc<Self>, id: SatelliteId) -> Rc<Satellite> {
         let create_satellite = || {
             let store = Arc::new(MemoryStore::default());
-            let shared = SharedState::new(&self.config, [7; 16], store.clone());
+            let shared = SharedState::new([7; 16], store.clone());
             let workers = (0..self.config.worker_count).map(|worker| {
                 let address = WorkerAddress { satellite: id, worker };
                 let host = Rc::new(TestHost { world: self.clone(), address });
@@ -204,7 +204,7 @@ impl World {
         let old_holder = std::mem::replace(&mut entry.holder, new_holder);
         entry.lease_number += 1;
         drop(cells);
-        self.get_service(old_holder).handle_lease_released(cell, Some(satellite));
+        self.get_service(old_holder).handle_lease_released(cell);
         self.get_service(new_holder).handle_lease_acquired(cell);
     }
 

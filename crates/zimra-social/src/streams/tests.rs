@@ -184,3 +184,13 @@ fn partitions_cover_consecutive_owners() {
         expected_start = last + 1;
     }
 }
+
+#[cfg(feature = "defects")]
+#[test]
+fn defect_stores_a_retry_again_after_a_checkpoint() {
+    crate::defects::set_defect(Some(crate::defects::Defect::DropIdempotencyKeys));
+    let mut streams = Streams::new(CELL);
+    append_text(&mut streams, ALICE, 5, "a").unwrap();
+    let outcome = append_text(&mut copy_by_checkpoint(&streams), ALICE, 5, "a");
+    assert_eq!(outcome, Ok(AppendOutcome::Appended(2)));
+}
