@@ -17,9 +17,6 @@ use crate::outbox::Outbox;
 /// time for which the schedule names a satellite, so that suspicion does not flap.
 const SUSPICION_RETENTION: Duration = Duration::from_secs(600);
 
-/// The number of consecutive unanswered heartbeats up to which a peer counts as responsive.
-const MAX_RESPONSIVE_UNANSWERED_COUNT: u32 = 2;
-
 const MAX_NOTICES_PER_HEARTBEAT: usize = 4096;
 
 /// How much each response may raise the estimate of the shortest round trip, as routes change.
@@ -40,6 +37,7 @@ pub(crate) struct Peer {
     min_round_trip: Option<Duration>,
     /// Counting heartbeats, rather than time, keeps a pause of this process from causing suspicion.
     unanswered_count: u32,
+    unanswered_since: Option<MonotonicTime>,
     is_unreachable: bool,
     unused_since: Option<MonotonicTime>,
     notices: BTreeMap<GroupId, PendingNotice>,
@@ -55,10 +53,11 @@ impl Peer {
             || self.response.is_some_and(|last| last.is_disk_stalled || !last.is_accepting_replicas)
     }
 
-    /// Returns whether the peer has answered very recently, and with a working disk.
-    pub(crate) fn is_responsive(&self) -> bool {
+    /// Returns whether the peer has a working disk and no overdue heartbeat response.
+    pub(crate) fn is_responsive(&self, config: &Config, now: MonotonicTime) -> bool {
+        let timeout = self.get_response_timeout(config);
         !self.is_unreachable
-            && self.unanswered_count <= MAX_RESPONSIVE_UNANSWERED_COUNT
+            && self.unanswered_since.is_none_or(|since| now - since <= timeout)
             && self.response.is_some_and(|last| !last.is_disk_stalled)
     }
 
@@ -70,8 +69,9 @@ impl Peer {
         now < self.promise_expires_at && self.has_epoch(epoch)
     }
 
-    pub(crate) fn get_round_trip(&self) -> Duration {
-        self.min_round_trip.unwrap_or_default()
+    /// Returns the time after which a response of this peer is overdue.
+    pub(crate) fn get_response_timeout(&self, config: &Config) -> Duration {
+        self.min_round_trip.unwrap_or_default() + config.max_replication_lag
     }
 
     /// Returns the latest known reading of the peer's own clock.
@@ -92,13 +92,15 @@ impl Peer {
         {
             return false;
         }
-        let was_steady = self.is_responsive() && self.has_promise(now, Some(response.epoch));
+        let was_steady =
+            self.is_responsive(config, now) && self.has_promise(now, Some(response.epoch));
         self.response = Some(response);
         self.promise_expires_at = response.sent_at + config.get_lease_duration();
         self.min_round_trip = Some(
             self.min_round_trip.map_or(round_trip, |old| round_trip.min(old + ROUND_TRIP_DRIFT)),
         );
         self.unanswered_count = 0;
+        self.unanswered_since = None;
         self.is_unreachable = false;
         self.notices
             .retain(|_, pending| pending.sent_since.is_none_or(|since| since > response.sent_at));
@@ -107,6 +109,7 @@ impl Peer {
 
     fn build_heartbeat(&mut self, now: MonotonicTime) -> Message {
         self.unanswered_count = self.unanswered_count.saturating_add(1);
+        self.unanswered_since.get_or_insert(now);
         let mut notices = Vec::new();
         for (&group, pending) in &mut self.notices {
             if notices.len() < MAX_NOTICES_PER_HEARTBEAT {

@@ -16,7 +16,7 @@ use crate::disk::Completion;
 use crate::log::{Entry, Payload, Position, Term};
 use crate::membership::Member;
 use crate::message::{AppendResponse, Notice};
-use crate::peers::{Peer, Peers};
+use crate::peers::Peers;
 use crate::tombstones::History;
 use crate::{Defect, Event, Placement, ProposalId, ProposeError};
 
@@ -329,7 +329,10 @@ impl<M: StateMachine> Replica<M> {
         };
         let is_healthy_follower = |voter: Member| {
             is_live_follower(voter)
-                && context.peers.get(voter.satellite).is_some_and(Peer::is_responsive)
+                && context
+                    .peers
+                    .get(voter.satellite)
+                    .is_some_and(|peer| peer.is_responsive(&context.config, context.now))
         };
         if context.is_disk_stalled() && membership.has_quorum(is_healthy_follower) {
             return true;

@@ -123,9 +123,9 @@ impl Progress {
     ) -> bool {
         let Some(peer) = context.peers.get(self.satellite) else { return false };
         let current_lag = self.lag_sample.map_or(Duration::ZERO, |(_, since)| context.now - since);
-        let max_lag = peer.get_round_trip() + context.config.max_replication_lag;
+        let max_lag = peer.get_response_timeout(&context.config);
         self.mode == Mode::Replicating
-            && peer.is_responsive()
+            && peer.is_responsive(&context.config, context.now)
             && peer.has_promise(context.now, self.epoch)
             && (self.match_index >= commit_index || self.lag.max(current_lag) <= max_lag)
     }
@@ -308,7 +308,7 @@ impl Progress {
         }
         let peer = context.peers.get_or_add(self.satellite);
         let timeout = match self.mode {
-            Mode::Replicating => peer.get_round_trip() + context.config.max_replication_lag,
+            Mode::Replicating => peer.get_response_timeout(&context.config),
             Mode::Queued | Mode::Installing { .. } => STAGING_PROBE_INTERVAL,
         };
         if peer.is_reachable()

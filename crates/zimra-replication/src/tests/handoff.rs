@@ -93,6 +93,16 @@ fn r1_holder_keeps_serving_while_the_successor_lags_or_is_dead() {
 }
 
 #[test]
+fn r1_idle_group_is_not_transferred_after_one_missed_heartbeat() {
+    let mut cluster = Cluster::start();
+    cluster.crash(1);
+    cluster.run_for(from_ms(160));
+    cluster.set_placement(build_placement(1, [0, 1, 2], &[]));
+    assert!(!cluster.run_until(from_ms(3000), |cluster| !cluster.is_readable(0)));
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
 fn r1_successor_dies_during_the_transfer() {
     let mut cluster = Cluster::start();
     cluster.set_placement(build_placement(1, [0, 1, 2], &[]));
