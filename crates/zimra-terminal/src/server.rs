@@ -77,7 +77,7 @@ impl Terminal {
                 let result = RustlsConfig::from_pem_file(&files.certificate_path, &files.key_path);
                 Some(result.await.map_err(|error| BindError::Tls(files, error))?)
             }
-            None if address.ip().to_canonical().is_loopback() => None,
+            None if permits_plaintext(address) => None,
             None => return Err(BindError::TlsRequired(address)),
         };
         let (address, listener) = TcpListener::bind(address)
@@ -113,6 +113,10 @@ impl Terminal {
     }
 }
 
+fn permits_plaintext(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
 fn add_middleware(router: Router, monitor: Monitor) -> Router {
     let set_default_header =
         |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
@@ -128,4 +132,19 @@ fn add_middleware(router: Router, monitor: Monitor) -> Router {
         .layer(set_default_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
         .layer(CompressionLayer::new().compress_when(is_compressible))
         .layer(middleware::from_fn_with_state(monitor, monitoring::record_request))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::permits_plaintext;
+
+    #[test]
+    fn only_loopback_permits_plaintext() {
+        for address in ["127.0.0.1:80", "[::1]:80", "[::ffff:127.0.0.1]:80"] {
+            assert!(permits_plaintext(address.parse().unwrap()), "{address}");
+        }
+        for address in ["0.0.0.0:80", "[::]:80", "192.0.2.1:80"] {
+            assert!(!permits_plaintext(address.parse().unwrap()), "{address}");
+        }
+    }
 }
