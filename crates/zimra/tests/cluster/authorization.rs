@@ -47,7 +47,7 @@ const CASES: &str = r#"
 403 404 404 404 403 401 401  POST /v1/conversations/$direct/messages {"text": "text"}
 200 200 200 404 404 401 401  GET /v1/conversations/$group/messages
 200 404 404 404 200 401 401  GET /v1/conversations/$direct/messages
-204 403 403 404 404 401 401  DELETE /v1/conversations/$group/messages/1
+204 403 403 404 404 401 401  DELETE /v1/conversations/$group/messages/$sequence
 204 204 204 404 404 401 401  PUT /v1/conversations/$group/read {"sequence": 1}
 204 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$guest
 403 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$blocked
@@ -89,6 +89,7 @@ impl Fixture {
             ("$guest", guest.account_id),
             ("$group", group),
             ("$direct", direct),
+            ("$sequence", "1".to_owned()),
             ("$session", owner.add_device().1),
             ("$post", get_text(&owner.post("/v1/posts", "1", json!({"text": "text"})), "post_id")),
             ("$password_change", password_change.to_string()),
