@@ -16,6 +16,7 @@ use super::format::{self, Checksum, Entry};
 use super::retention::Retention;
 use super::segments::{Segment, Segments, delete_segment, get_segment_path, list_segment_numbers};
 use crate::StorageError;
+use crate::directory::sync_parent;
 use crate::error::IoContext;
 
 /// What a log held at start-up.
@@ -52,7 +53,7 @@ pub(super) fn replay_log(directory: &Path) -> Result<(Segments, Retention, Repla
     if let Some(segment) = segments.back() {
         let path = get_segment_path(directory, segment.number);
         fs::File::open(&path).and_then(|file| file.sync_data()).describe_error("sync", &path)?;
-        crate::directory::sync_parent(&path)?;
+        sync_parent(&path)?;
     }
     let (retention, records) = collect_records(groups);
     let last_checksum = last_checksum.unwrap_or_else(|| Checksum(rand::random()));

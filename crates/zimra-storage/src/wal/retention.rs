@@ -40,9 +40,11 @@ impl Retention {
         self.live_bytes
     }
 
-    /// Returns each group with the number of the oldest segment that it needs.
-    pub(super) fn list_oldest_segments(&self) -> impl Iterator<Item = (u64, GroupId)> {
-        self.extents.iter().map(|(group, extent)| (extent.start.segment, *group))
+    /// Returns the groups that need `segment` or an older one, each with its live bytes.
+    pub(super) fn list_groups_needing(&self, segment: u64) -> impl Iterator<Item = (GroupId, u64)> {
+        let extents =
+            self.extents.iter().filter(move |(_, extent)| extent.start.segment <= segment);
+        extents.map(|(group, extent)| (*group, extent.end.offset_bytes - extent.start.offset_bytes))
     }
 
     /// Applies an operation that is about to be written to `segment`, and returns its stored form.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
 use zimra_protocol::GroupId;
 
 use super::WalEvent;
@@ -22,7 +23,8 @@ const MAX_SEGMENT_BYTES: u64 = 64 * MIB;
 /// Checkpoints are requested while the log is longer than this many times its live bytes, plus
 /// `MIN_SEGMENT_BYTES`. Each checkpointed byte then frees at least two bytes of garbage on average.
 const MAX_SPACE_AMPLIFICATION: u64 = 3;
-const MAX_CHECKPOINT_REQUEST_COUNT: usize = 4;
+/// No further checkpoint is requested while those of groups of this total size are outstanding.
+const MAX_REQUESTED_BYTES: u64 = 4 * MIB;
 const CHECKPOINT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The disk counts as full below this much free space, which is left for handing cells off, and
 /// until twice as much is free again.
@@ -52,13 +54,6 @@ impl Metrics {
     }
 }
 
-/// A request that is outstanding while the group's oldest segment is unchanged.
-struct CheckpointRequest {
-    oldest_segment: u64,
-    group: GroupId,
-    deadline: Instant,
-}
-
 pub(super) struct Writer {
     segments: Segments,
     retention: Retention,
@@ -67,7 +62,8 @@ pub(super) struct Writer {
     on_event: Box<dyn Fn(WalEvent) + Send>,
     /// Whether a truncation or a sealed segment may have made a segment deletable.
     may_have_garbage: bool,
-    checkpoint_requests: Vec<CheckpointRequest>,
+    /// The groups that were asked to free the oldest segment, and when to ask each again.
+    checkpoint_requests: FxHashMap<GroupId, Instant>,
     next_space_check: Instant,
     is_space_low: bool,
     is_reported_full: bool,
@@ -88,7 +84,7 @@ impl Writer {
             metrics,
             on_event,
             may_have_garbage: true,
-            checkpoint_requests: Vec::new(),
+            checkpoint_requests: FxHashMap::default(),
             next_space_check: Instant::now(),
             is_space_low: false,
             is_reported_full: false,
@@ -178,38 +174,32 @@ impl Writer {
             return Ok(());
         }
         let Some(oldest) = self.segments.get_oldest_sealed() else { return Ok(()) };
-        if self.retention.list_oldest_segments().all(|(needed, _)| needed > oldest.number) {
+        if self.retention.list_groups_needing(oldest.number).next().is_none() {
+            self.checkpoint_requests.clear();
             self.may_have_garbage = true;
             return self.segments.delete_oldest_sealed();
         }
         if self.segments.get_total_bytes()
             > MAX_SPACE_AMPLIFICATION * live_bytes + MIN_SEGMENT_BYTES
         {
-            self.request_checkpoints();
+            self.request_checkpoints(oldest.number);
         }
         Ok(())
     }
 
-    /// Asks the groups that need the oldest segments, a few at a time.
-    fn request_checkpoints(&mut self) {
-        let (now, current) = (Instant::now(), self.segments.get_current().number);
-        let groups = self.retention.list_oldest_segments();
-        let mut groups: Vec<_> = groups.filter(|(segment, _)| *segment < current).collect();
-        groups.sort_unstable();
-        groups.truncate(MAX_CHECKPOINT_REQUEST_COUNT);
-        self.checkpoint_requests.retain(|request| {
-            request.deadline > now && groups.contains(&(request.oldest_segment, request.group))
-        });
-        for (oldest_segment, group) in groups {
-            if self.checkpoint_requests.iter().all(|request| request.group != group) {
-                let deadline = now + CHECKPOINT_REQUEST_TIMEOUT;
-                self.checkpoint_requests.push(CheckpointRequest {
-                    oldest_segment,
-                    group,
-                    deadline,
-                });
+    /// Asks the groups that need `oldest_segment`: many small ones at once, or one large one.
+    fn request_checkpoints(&mut self, oldest_segment: u64) {
+        let (now, mut requested_bytes) = (Instant::now(), 0);
+        for (group, live_bytes) in self.retention.list_groups_needing(oldest_segment) {
+            let next_request = self.checkpoint_requests.entry(group).or_insert(now);
+            if *next_request <= now {
+                *next_request = now + CHECKPOINT_REQUEST_TIMEOUT;
                 self.metrics.checkpoint_request_count.fetch_add(1, Relaxed);
                 (self.on_event)(WalEvent::CheckpointRequested(group));
+            }
+            requested_bytes += live_bytes;
+            if requested_bytes >= MAX_REQUESTED_BYTES {
+                break;
             }
         }
     }

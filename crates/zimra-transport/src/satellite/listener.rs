@@ -50,14 +50,14 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Listens on the satellite's port: on loopback if its host is a loopback address or
+    /// Listens on the satellite's port: at its host's address if the host is an IP address or
     /// `localhost`, and otherwise on all interfaces.
     pub fn bind(network: Arc<Network>) -> io::Result<Self> {
         let (host, port) = network.cluster.get_address(&network.schedule, network.satellite);
         // A machine's own name often resolves to loopback there, while other machines can reach it.
-        let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let is_exact = host == "localhost" || host.parse::<IpAddr>().is_ok();
         let interface = match resolve_host(host)? {
-            address if is_local => address,
+            address if is_exact => address,
             IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
