@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::TaskTracker;
 use zimra_history::{Record, Translator};
@@ -34,6 +34,8 @@ use crate::population::Population;
 use crate::samples::{Sample, TerminalMove};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the backlog of a generator that cannot keep up, whose run would measure only itself.
+const MAX_LAG: Duration = Duration::from_secs(5);
 
 /// A generator's running totals.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -63,7 +65,7 @@ struct Generator {
     last_account: Cell<Option<AccountKey>>,
     progress: Cell<Progress>,
     write_log: RefCell<WriteLog>,
-    /// The first write error replaces the outputs, and fails the generator.
+    /// A fatal error replaces the outputs, which ends the generator.
     outputs: RefCell<Result<Outputs>>,
 }
 
@@ -87,7 +89,7 @@ async fn run_generator(plan: RunPlan, index: u16, report: impl Fn(Progress)) -> 
         () = run_stages => {}
         () = report_progress => {}
     }
-    let mut outputs = generator.outputs.replace(Err(anyhow::anyhow!("the outputs are closed")))?;
+    let mut outputs = generator.outputs.replace(Err(anyhow!("the outputs are closed")))?;
     outputs.history.finish()?;
     outputs.samples.flush()?;
     Ok(outputs.terminal_moves.flush()?)
@@ -140,6 +142,13 @@ impl Generator {
     }
 
     fn write_sample(&self, sample: &Sample) {
+        if sample.generator_lag > MAX_LAG {
+            *self.outputs.borrow_mut() = Err(anyhow!(
+                "generator {} is over {MAX_LAG:?} behind its schedule: lower --scale, raise \
+                 `generator_count` or use a machine with more idle cores",
+                self.index
+            ));
+        }
         if self.measurement.contains(&sample.scheduled_at) {
             self.write_output(|outputs| {
                 Ok(postcard::to_io(sample, &mut outputs.samples).map(drop)?)

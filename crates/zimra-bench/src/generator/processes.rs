@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
@@ -17,10 +18,12 @@ use crate::population::Population;
 use crate::scenario::Scenario;
 use crate::{clock, progress};
 
-/// Leaves room for three sockets a terminal within 20,000 descriptors.
-const TERMINALS_PER_GENERATOR: usize = 6000;
-/// About 10,000 operations a second at the default rates, which keeps a generator mostly idle.
-const SESSIONS_PER_GENERATOR: usize = 12_000;
+/// All terminals of a generator must be able to reconnect at once within the client's timeouts.
+const TERMINALS_PER_GENERATOR: usize = 1000;
+/// About 3,000 operations a second at the default rates, which keeps a generator mostly idle.
+const SESSIONS_PER_GENERATOR: usize = 4000;
+/// Without a terminal, progress is printed once in this many intervals.
+const INTERVALS_PER_LINE: u64 = 10;
 
 pub(crate) fn select_generator_count(scenario: &Scenario, population: &Population) -> u16 {
     let terminal_count = terminal::list_terminals(scenario, population).len();
@@ -64,26 +67,29 @@ async fn run_child(plan: &RunPlan, index: u16, total: &Cell<Progress>) -> Result
 async fn show_progress(plan: &RunPlan, totals: &[Cell<Progress>]) -> ! {
     let measurement = plan.get_measurement();
     let stages = [("warming up", plan.load_start..measurement.start), ("measuring", measurement)];
-    let mut previous_count = 0;
-    let mut describe_totals = || {
+    let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
+    let (mut tick_count, mut previous_count) = (0, 0);
+    let mut show_next_totals = async |bar: &ProgressBar| {
+        ticks.tick().await;
+        tick_count += 1;
         let count: u64 = totals.iter().map(|total| total.get().operation_count).sum();
         let error_count: u64 = totals.iter().map(|total| total.get().error_count).sum();
         let rate = count - std::mem::replace(&mut previous_count, count);
-        format!("{rate} requests/s, {error_count} errors")
+        bar.set_message(format!("{rate} requests/s, {error_count} errors"));
+        if bar.is_hidden() && tick_count % INTERVALS_PER_LINE == 0 {
+            eprintln!("  {}", bar.message());
+        }
     };
-    let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
     for (name, interval) in stages {
         let bar = progress::start_stage(name, (interval.end - interval.start).as_secs());
         while clock::get_time() < interval.end {
-            ticks.tick().await;
+            show_next_totals(&bar).await;
             bar.set_position((clock::get_time() - interval.start).as_secs());
-            bar.set_message(describe_totals());
         }
     }
     let bar = progress::start_stage("reading every write back", 1);
     loop {
-        ticks.tick().await;
-        bar.set_message(describe_totals());
+        show_next_totals(&bar).await;
     }
 }
 

@@ -19,8 +19,10 @@ use super::{Generator, Terminal, celebrities};
 use crate::clock;
 
 /// For all generators together.
-const MAX_CONCURRENT_WRITERS: usize = 4096;
+const MAX_CONCURRENT_WRITERS: usize = 2048;
 const MAX_CONCURRENT_FOLLOWERS_PER_CELL: usize = 16;
+/// After this many failed reads, each of which may wait for its timeout, the rest are skipped.
+const MAX_ERRORS: u64 = 100;
 
 /// The sequence numbers of each account's acknowledged appends.
 #[derive(Default)]
@@ -36,7 +38,9 @@ impl WriteLog {
 
 pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Terminal>]) {
     let concurrency = MAX_CONCURRENT_WRITERS.div_ceil(generator.plan.generator_count.into());
+    let error_limit = generator.progress.get().error_count + MAX_ERRORS;
     stream::iter(generator.write_log.take().0.into_values())
+        .take_while(|_| std::future::ready(generator.progress.get().error_count < error_limit))
         .map(|(device, streams)| generator.tasks.spawn_local(read_streams(device, streams)))
         .buffer_unordered(concurrency)
         .count()

@@ -49,7 +49,7 @@ impl Default for Scenario {
             seed: 1,
             scale: Quantity(0.01),
             profile: "full".to_owned(),
-            warmup_s: Seconds(20.0),
+            warmup_s: Seconds(60.0),
             duration_s: Seconds(300.0),
             generator_count: None,
             enforce_targets: true,
