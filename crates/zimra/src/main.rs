@@ -1,5 +1,6 @@
 //! The `zimra` command line. Each subcommand has a module with its arguments and its output.
 
+mod allocator;
 mod arguments;
 mod fault;
 mod init;
