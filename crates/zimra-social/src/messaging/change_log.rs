@@ -14,8 +14,9 @@ use zimra_protocol::Timestamp;
 /// The entries that are kept at any age.
 const MIN_ENTRY_COUNT: usize = 128;
 const MAX_ENTRY_COUNT: usize = 16_384;
-/// The least time for which an entry is kept, unless the log reaches `MAX_ENTRY_COUNT`.
-const RETENTION: Duration = Duration::from_secs(3600);
+/// The least time for which an entry is kept, unless the log reaches `MAX_ENTRY_COUNT`. The log
+/// of a busy account grows for twice this time, and every handoff copies it.
+const RETENTION: Duration = Duration::from_secs(600);
 
 /// What happened to a conversation at one position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
