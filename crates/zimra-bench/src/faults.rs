@@ -11,6 +11,7 @@ use serde::Serialize;
 use zimra_admin::{AdminClient, FaultKind};
 use zimra_orbit::Schedule;
 use zimra_protocol::{CellId, SatelliteId, Timestamp};
+use zimra_service::select_first_archive_shard;
 
 use crate::clock;
 use crate::monitor::Monitor;
@@ -134,6 +135,10 @@ fn plan_fault(
     let satellite = match source.target {
         FaultTarget::Owner => tenure.owner,
         FaultTarget::Successor => schedule.get_tenure(cell, tenure.end).owner,
+        FaultTarget::ArchiveHolder => {
+            let shard = select_first_archive_shard(cell, schedule.get_archive_shard_count());
+            schedule.get_archive_satellites(shard)[random.random_range(0..3)]
+        }
         FaultTarget::Random => SatelliteId(random.random_range(0..satellite_count)),
     };
     let start = source.handoff_offset_ms.map_or(time, |offsets_ms| {

@@ -21,6 +21,16 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RATE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_POLLS: usize = 16;
 
+/// The space that one satellite used at one poll.
+#[derive(Clone, Copy)]
+pub(crate) struct Footprint {
+    pub(crate) time: Timestamp,
+    pub(crate) memory_bytes: u64,
+    /// Every file outside the archive, which is mostly the write-ahead log.
+    pub(crate) log_bytes: u64,
+    pub(crate) archive_bytes: u64,
+}
+
 /// What one satellite reported, over all of its processes.
 #[derive(Default)]
 pub(crate) struct SatelliteLog {
@@ -29,6 +39,7 @@ pub(crate) struct SatelliteLog {
     pub(crate) totals: BTreeMap<String, u64>,
     /// The highest value of each gauge, and the highest increase a second of each counter.
     pub(crate) peaks: BTreeMap<String, f64>,
+    pub(crate) footprints: Vec<Footprint>,
     pub(crate) restart_count: usize,
     last_status: Option<(Timestamp, NodeStatus)>,
 }
@@ -82,12 +93,23 @@ impl Monitor {
     }
 }
 
+impl Footprint {
+    fn new(time: Timestamp, status: &NodeStatus) -> Self {
+        let [memory_bytes, disk_bytes, archive_bytes] =
+            ["private_memory_bytes", "disk_used_bytes", "archive_disk_bytes"]
+                .map(|name| status.metrics.get(name).copied().unwrap_or(0));
+        let log_bytes = disk_bytes.saturating_sub(archive_bytes);
+        Self { time, memory_bytes, log_bytes, archive_bytes }
+    }
+}
+
 impl SatelliteLog {
     fn get_last_event_time(&self) -> Timestamp {
         self.lease_events.last().map_or(Timestamp(0), |(time, _)| *time)
     }
 
     fn add_status(&mut self, time: Timestamp, status: NodeStatus) {
+        self.footprints.push(Footprint::new(time, &status));
         let previous = self.last_status.replace((time, status.clone()));
         let Some((previous_time, mut previous)) = previous else { return };
         if previous.pid != status.pid {

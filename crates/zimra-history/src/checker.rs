@@ -47,6 +47,10 @@ pub struct Statistics {
     pub acknowledged_write_count: u64,
     /// Those of them that their writer read after [`Call::StartReadBack`].
     pub read_back_write_count: u64,
+    /// The preloaded messages and posts.
+    pub import_count: u64,
+    /// Those of them that a read returned with the right text.
+    pub read_import_count: u64,
     /// The receipts.
     pub receipt_count: u64,
     /// The distinct leases in receipts and lease records.
@@ -119,6 +123,7 @@ impl Checker {
             checks::check_account(&history, &mut streams, &relations, &mut findings);
         }
         streams.check_order(timing, &mut findings.violations);
+        streams.count_imports(&mut findings.statistics);
         leases.check_stale_writes(timing, &mut findings);
         findings
     }

@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::satellite::ARCHIVE_DIRECTORY;
+
 const MIN_DESCRIPTOR_LIMIT: u64 = 512;
 
 /// Raises the descriptor limit to the hard limit, because every connection needs a descriptor.
@@ -31,6 +33,7 @@ pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static s
         ("cpu_time_us_total", cpu_time.map(|time| time.as_micros() as u64)),
         ("private_memory_bytes", measure_private_memory_bytes()),
         ("disk_used_bytes", measure_directory_bytes(directory)),
+        ("archive_disk_bytes", measure_directory_bytes(&directory.join(ARCHIVE_DIRECTORY))),
     ];
     metrics.into_iter().filter_map(|(name, value)| Some((name, value?)))
 }

@@ -18,6 +18,9 @@ use crate::lease_events::LeaseEvents;
 use crate::threads::Threads;
 use crate::{admin, worker};
 
+/// The subdirectory of a satellite's disk that holds its archive store.
+pub(crate) const ARCHIVE_DIRECTORY: &str = "archive";
+
 /// A thread that starts when it is first needed.
 struct LazyThread<M> {
     mailbox: Arc<Mailbox<M>>,
@@ -61,7 +64,7 @@ impl Satellite {
         let id_key = credential.get_id_key().context("the host credential has no id key")?;
         let path = data_directory.get_satellite_directory(id);
         let directory = SatelliteDirectory::open(&path, &cluster.cluster_id, id)?;
-        let archive = Arc::new(ArchiveStore::new(directory.get_path().join("archive")));
+        let archive = Arc::new(ArchiveStore::new(directory.get_path().join(ARCHIVE_DIRECTORY)));
 
         let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyThread::new()).collect();
         let is_disk_full = Arc::<AtomicBool>::default();

@@ -36,6 +36,11 @@ impl Schedule {
         self.select_replicas(nearest_first, |_| true)
     }
 
+    /// Returns the number of archive shards.
+    pub fn get_archive_shard_count(&self) -> u16 {
+        self.parameters.archive_shard_count
+    }
+
     /// Returns the satellites of archive shard `shard`, by rendezvous hash: in three planes, and
     /// on distinct hosts if there are three.
     pub fn get_archive_satellites(&self, shard: u16) -> [SatelliteId; 3] {

@@ -25,7 +25,7 @@ mod service;
 mod testing;
 mod validation;
 
-pub use archive::MemoryStore;
+pub use archive::{MemoryStore, select_first_archive_shard};
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput};
 pub use service::{Service, SharedState};

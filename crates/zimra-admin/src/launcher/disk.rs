@@ -29,8 +29,11 @@ pub(super) fn save_disk(disk: &Path) -> Result<()> {
         let target = copy.join(entry.path().strip_prefix(disk)?);
         if entry.file_type().is_dir() {
             fs::create_dir(target)?;
-        } else {
-            fs::copy(entry.path(), target)?;
+        } else if let Err(error) = fs::copy(entry.path(), target)
+            // The running satellite may have deleted the file.
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            return Err(error.into());
         }
     }
     Ok(())

@@ -20,6 +20,7 @@ use crate::clock;
 
 /// For all generators together.
 const MAX_CONCURRENT_WRITERS: usize = 2048;
+const MAX_CONCURRENT_PRELOAD_READERS: usize = 256;
 const MAX_CONCURRENT_FOLLOWERS_PER_CELL: usize = 16;
 /// After this many failed reads, each of which may wait for its timeout, the rest are skipped.
 const MAX_ERRORS: u64 = 100;
@@ -45,8 +46,41 @@ pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Term
         .buffer_unordered(concurrency)
         .count()
         .await;
+    if generator.plan.scenario.read_back_preload {
+        stream::iter(list_preloaded_devices(generator, terminals))
+            .map(|device| generator.tasks.spawn_local(read_preload(device)))
+            .buffer_unordered(MAX_CONCURRENT_PRELOAD_READERS)
+            .count()
+            .await;
+    }
     terminals.iter().for_each(|it| drop(generator.tasks.spawn_local(read_feeds(it.clone()))));
     generator.tasks.wait().await;
+}
+
+/// Returns a device for each ordinary account of this generator's share of the cells.
+fn list_preloaded_devices(
+    generator: &Generator,
+    terminals: &[Rc<Terminal>],
+) -> impl Iterator<Item = Device> {
+    let cells = generator.population.cells.iter().skip(generator.index.into());
+    cells.step_by(generator.plan.generator_count.into()).flat_map(move |cell| {
+        let terminal = terminals.iter().find(|it| it.cell == cell.id).or(terminals.first());
+        (0..cell.accounts.len() as u32).filter_map(move |index| {
+            Some(Device::new(terminal?, AccountKey { cell: cell.id, index }))
+        })
+    })
+}
+
+/// Reads the account's posts, and the preloaded messages of the conversations whose first member it is.
+async fn read_preload(device: Device) {
+    let population = &device.get_generator().population;
+    for conversation in population.list_conversations(device.account) {
+        if conversation.members[0] == device.account {
+            let sequences = Vec::from_iter(1..=population.count_messages(conversation.key).into());
+            read_messages(&device, conversation.key, &sequences).await;
+        }
+    }
+    read_posts(&device, 1).await;
 }
 
 async fn read_streams(device: Device, streams: BTreeMap<StreamKey, Vec<u64>>) {

@@ -22,6 +22,8 @@ struct Handoffs {
     releases: FxHashMap<CellId, (Timestamp, SatelliteId)>,
     /// The time of each planned handoff, and the sessions of its cell.
     transfers: Vec<(Timestamp, u32)>,
+    /// The planned handoffs of each cell of the scope.
+    transfer_counts: FxHashMap<CellId, u32>,
     election_count: u64,
     in_plane_pause: Distribution,
     cross_plane_pause: Distribution,
@@ -38,12 +40,16 @@ pub(super) fn write_metrics(
     let mut events = observations.list_lease_events();
     events.retain(|(time, ..)| measurement.contains(time));
     for (region, prefix) in observations.list_scopes() {
-        let mut handoffs = Handoffs::default();
+        let cells = observations.population.list_cell_ids().into_iter();
+        let cells = cells
+            .filter(|it| region.is_none() || region == observations.population.find_region(*it));
+        let transfer_counts = cells.map(|cell| (cell, 0)).collect();
+        let mut handoffs = Handoffs { transfer_counts, ..Handoffs::default() };
         for &(time, satellite, event) in &events {
             let (LeaseEvent::Acquired { cell, .. }
             | LeaseEvent::Released { cell, .. }
             | LeaseEvent::Staged { cell, .. }) = event;
-            if region.is_none() || region == observations.population.find_region(cell) {
+            if handoffs.transfer_counts.contains_key(&cell) {
                 handoffs.add_event((time, satellite, event), observations, timeline);
             }
         }
@@ -75,6 +81,7 @@ impl Handoffs {
             LeaseEvent::Released { .. } => {}
             LeaseEvent::Acquired { cell, by_transfer, .. } => {
                 if by_transfer {
+                    *self.transfer_counts.entry(cell).or_default() += 1;
                     let cell = observations.population.find_cell(cell);
                     self.transfers.push((time, cell.map_or(0, |cell| cell.session_count)));
                 } else {
@@ -106,6 +113,7 @@ impl Handoffs {
         let staged_bytes = self.staged_bytes as f64;
         let values = [
             ("total", self.transfers.len() as f64),
+            ("minimum_per_cell", self.transfer_counts.values().min().map_or(0.0, |it| *it as f64)),
             ("elections", self.election_count as f64),
             ("bytes_per_account", staged_bytes / self.staged_account_count as f64),
             ("gbit_per_s", staged_bytes * 8e-9 / duration_s),

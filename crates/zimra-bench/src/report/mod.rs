@@ -1,6 +1,7 @@
 //! Turns everything that a run observed into named metrics, and judges them.
 
 mod criteria;
+mod growth;
 mod handoffs;
 mod latency;
 mod metrics;
@@ -146,7 +147,9 @@ fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
     stalls.write_metrics(&mut metrics);
     handoffs::write_metrics(observations, &timeline, &mut metrics);
     resources::write_metrics(observations, &mut metrics);
+    growth::write_metrics(observations, &mut metrics);
     write_feed_lag(findings, &mut metrics);
+    write_read_back(&findings.statistics, &mut metrics);
     write_population(observations.population, &mut metrics);
     Ok(metrics)
 }
@@ -159,6 +162,17 @@ fn write_feed_lag(Findings { feed_lag, .. }: &Findings, metrics: &mut Metrics) {
     for (name, lag) in estimates.into_iter().chain([("maximum", feed_lag.get_maximum())]) {
         let lag_ms = (sample_count > 0).then_some(lag.as_secs_f64() * 1e3);
         metrics.set_value(format!("feed_lag.{name}_ms"), lag_ms);
+    }
+}
+
+fn write_read_back(statistics: &Statistics, metrics: &mut Metrics) {
+    for (name, total_count, read_count) in [
+        ("writes", statistics.acknowledged_write_count, statistics.read_back_write_count),
+        ("preload", statistics.import_count, statistics.read_import_count),
+    ] {
+        metrics.set_value(format!("read_back.{name}.total"), total_count as f64);
+        metrics
+            .set_value(format!("read_back.{name}.missing"), total_count as f64 - read_count as f64);
     }
 }
 

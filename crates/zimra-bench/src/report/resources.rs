@@ -8,6 +8,7 @@ use crate::monitor::SatelliteLog;
 
 const CPU_TIME_US: &str = "cpu_time_us_total";
 const PRIVATE_MEMORY_BYTES: &str = "private_memory_bytes";
+const REPAIRED_BATCHES: &str = "archive_repaired_batches_total";
 const LINK_BYTES: [&str; 2] = ["peer_sent_bytes_total", "peer_received_bytes_total"];
 
 /// Requires the metric `operations.total`.
@@ -37,6 +38,9 @@ pub(super) fn write_metrics(observations: &Observations<'_>, metrics: &mut Metri
     let median_percent = get_median(&cpu_times_s).map(|time_s| 100.0 * time_s / duration_s);
     metrics.set_value("median_satellite.core_percent", median_percent);
     metrics.set_value("median_satellite.memory_mb", get_median(&memory_mb));
+
+    let repair_counts = satellites.values().filter_map(|log| log.totals.get(REPAIRED_BATCHES));
+    metrics.set_value("archive.repaired_batches", repair_counts.sum::<u64>() as f64);
 
     let crash_counts = satellites.iter().map(|(id, log)| {
         let restarts = faults.iter().filter(|fault| fault.satellite == *id && fault.is_restart());

@@ -38,6 +38,8 @@ pub(crate) enum FaultTarget {
     Owner,
     /// The owner after that.
     Successor,
+    /// One of the three satellites that store the cell's archived records.
+    ArchiveHolder,
     /// Any satellite, most of which are idle.
     Random,
 }

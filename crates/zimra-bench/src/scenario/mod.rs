@@ -34,6 +34,8 @@ pub(crate) struct Scenario {
     pub(crate) generator_count: Option<NonZeroU16>,
     /// Whether the latency targets are pass criteria.
     pub(crate) enforce_targets: bool,
+    /// Whether the final reads also cover every preloaded message and post.
+    pub(crate) read_back_preload: bool,
     /// Keys of `cluster.toml` that replace those of the profile.
     pub(crate) cluster: toml::Table,
     pub(crate) population: PopulationParameters,
@@ -53,6 +55,7 @@ impl Default for Scenario {
             duration_s: Seconds(300.0),
             generator_count: None,
             enforce_targets: true,
+            read_back_preload: false,
             cluster: toml::Table::new(),
             population: PopulationParameters::default(),
             load: Load::default(),

@@ -13,7 +13,7 @@ use zimra_protocol::{AccountKey, CellId, LeaseNumber, PostKey, Timestamp};
 use super::{Leases, Timing};
 use crate::display::{format_account, format_time};
 use crate::{
-    Call, Content, Digest, Entry, Findings, Fingerprint, Operation, Reply, StreamKey,
+    Call, Content, Digest, Entry, Findings, Fingerprint, Operation, Reply, Statistics, StreamKey,
     ViolationKind, Violations,
 };
 
@@ -47,6 +47,8 @@ pub(super) struct StoredEntry {
 #[derive(Default)]
 pub(super) struct Stream {
     imported: Vec<Digest>,
+    /// Whether a read has returned each imported entry.
+    is_import_read: Vec<bool>,
     /// Sorted by digest after [`Streams::index_writes`].
     writes: Vec<Write>,
     entries: BTreeMap<u64, StoredEntry>,
@@ -56,6 +58,7 @@ pub(super) struct Stream {
 
 static EMPTY_STREAM: Stream = Stream {
     imported: Vec::new(),
+    is_import_read: Vec::new(),
     writes: Vec::new(),
     entries: BTreeMap::new(),
     deletions: BTreeMap::new(),
@@ -70,7 +73,17 @@ impl Streams {
     }
 
     pub(crate) fn add_import(&mut self, key: StreamKey, digests: Vec<Digest>) {
-        self.0.entry(key).or_default().imported = digests;
+        let stream = self.0.entry(key).or_default();
+        stream.is_import_read = vec![false; digests.len()];
+        stream.imported = digests;
+    }
+
+    /// Counts the imported entries, and those of them that a checked read has returned.
+    pub(crate) fn count_imports(&self, statistics: &mut Statistics) {
+        for &is_read in self.0.values().flat_map(|stream| &stream.is_import_read) {
+            statistics.import_count += 1;
+            statistics.read_import_count += u64::from(is_read);
+        }
     }
 
     pub(crate) fn add_operation(&mut self, operation: &Operation, violations: &mut Violations) {
@@ -268,7 +281,9 @@ impl Stream {
         }
         if let Some(stored) = self.entries.get_mut(&entry.sequence) {
             stored.observed_at = stored.observed_at.min(read.end);
-        } else if self.get_imported(entry.sequence).is_none() {
+        } else if self.get_imported(entry.sequence).is_some() {
+            self.is_import_read[entry.sequence as usize - 1] = true;
+        } else {
             self.store_unacknowledged_entry(entry, read)?;
         }
         Ok(())

@@ -27,6 +27,7 @@ pub(crate) use calls::handle_worker_call;
 pub(crate) use calls::{WorkerCall, WorkerReply};
 pub(crate) use holder::Holder;
 pub use memory_store::MemoryStore;
+pub use placement::select_first_archive_shard;
 pub(crate) use reader::{ArchiveRead, find_key};
 
 use crate::Service;

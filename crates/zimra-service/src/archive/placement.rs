@@ -16,6 +16,11 @@ pub(super) struct PartitionId {
     pub(super) number: u32,
 }
 
+/// Returns the archive shard of the first partition of `cell`, which is a small cell's only one.
+pub fn select_first_archive_shard(cell: CellId, shard_count: u16) -> u16 {
+    PartitionId { cell, number: 0 }.select_shard(shard_count)
+}
+
 impl PartitionId {
     /// Most cells are small and a satellite holds neighbouring cells, so the first partitions of a
     /// region share a shard and its connections. A large cell's further partitions are scattered.
