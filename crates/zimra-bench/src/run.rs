@@ -32,6 +32,9 @@ pub(crate) struct Arguments {
     /// Write the report as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Plot latency and handoffs over time as SVG, for the first region if there is one
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
     /// Keep the history, for `zimra-bench check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -78,6 +81,7 @@ impl Arguments {
         report::validate_criteria(plan, population, schedule)?;
         // A path that cannot be written must fail before the run, not after it.
         let report_file = self.report.as_deref().map(history_files::create_file).transpose()?;
+        let plot_file = self.plot.as_deref().map(history_files::create_file).transpose()?;
         let history_file =
             self.history.as_deref().map(history_files::create_history).transpose()?;
 
@@ -85,8 +89,13 @@ impl Arguments {
         let (satellites, faults) = run_until_signal(run)?;
         let paths = list_histories(plan, &satellites)?;
         let findings = history_files::check_histories(&paths, options, history_file)?;
-        let report =
-            Report::new(Observations { plan, population, schedule, satellites, faults, findings })?;
+        let observations =
+            Observations { plan, population, schedule, satellites, faults, findings };
+        if let Some(mut file) = plot_file {
+            file.write_all(report::render_plot(&observations)?.as_bytes())?;
+            file.flush()?;
+        }
+        let report = Report::new(observations)?;
         if let Some(mut file) = report_file {
             serde_json::to_writer_pretty(&mut file, &report)?;
             file.flush()?;
