@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use rustix::time::{ClockId, clock_gettime};
 use zimra_protocol::{MonotonicTime, Now};
 
-fn tk() -> u64 { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_TICK").map_or(1000, |v| v.parse().unwrap())); *V }
+pub(crate) const TICK_US: u64 = 1000;
 
 /// Reads the machine's clocks, without an emulated offset. The monotonic clock keeps running while
 /// the machine is suspended, so that a read lease expires then too.
@@ -20,15 +20,15 @@ pub fn read_clocks() -> Now {
 
 /// Returns the first tick that is not before `time`.
 pub(crate) fn round_up_to_tick(time: MonotonicTime) -> MonotonicTime {
-    MonotonicTime(time.0.div_ceil(tk()).saturating_mul(tk()))
+    MonotonicTime(time.0.div_ceil(TICK_US).saturating_mul(TICK_US))
 }
 
 /// Returns one of the two ticks around `time`, such that the mean error is zero wherever in the
 /// interval `time` lies. The function is monotonic, so it reorders nothing.
 pub(crate) fn dither_to_tick(time: MonotonicTime) -> MonotonicTime {
-    let (tick_index, remainder_us) = (time.0 / tk(), time.0 % tk());
-    let threshold_us = (tick_index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % tk();
-    MonotonicTime((tick_index + u64::from(remainder_us > threshold_us)).saturating_mul(tk()))
+    let (tick_index, remainder_us) = (time.0 / TICK_US, time.0 % TICK_US);
+    let threshold_us = (tick_index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % TICK_US;
+    MonotonicTime((tick_index + u64::from(remainder_us > threshold_us)).saturating_mul(TICK_US))
 }
 
 #[cfg(test)]
@@ -39,7 +39,7 @@ mod tests {
     fn dithering_is_monotonic_and_unbiased_at_every_phase() {
         assert!((0..50_000).map(|time_us| dither_to_tick(MonotonicTime(time_us))).is_sorted());
         for phase_us in [0, 100, 499, 501, 900] {
-            let times_us = (0..10_000).map(|tick_index| tick_index * tk() + phase_us);
+            let times_us = (0..10_000).map(|tick_index| tick_index * TICK_US + phase_us);
             let errors_us = times_us
                 .map(|time_us| dither_to_tick(MonotonicTime(time_us)).0 as i64 - time_us as i64);
             let mean_error_us = errors_us.sum::<i64>() / 10_000;

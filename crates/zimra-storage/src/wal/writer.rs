@@ -98,17 +98,9 @@ impl Writer {
     }
 
     fn serve_queue(&mut self) -> Result<(), StorageError> {
-        let mut submissions = Vec::new(); let mut gap = Duration::from_secs(1); let mut last = Instant::now();
+        let mut submissions = Vec::new();
         while let Some(faults) = self.queue.take_submissions(&mut submissions, self.get_timeout()) {
-            let began = Instant::now();
             self.commit_submissions(&mut submissions, faults)?;
-            let iv: u64 = { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_WAL").map_or(0, |v| v.parse().unwrap())); *V };
-            if iv > 0 && !submissions.is_empty() {
-                gap = (gap * 7 + (began - last).min(Duration::from_micros(iv * 8))) / 8; last = began;
-                if gap < Duration::from_micros(iv * 3 / 2) {
-                    std::thread::sleep(Duration::from_micros(iv).saturating_sub(began.elapsed()));
-                }
-            }
             submissions.clear();
             self.reclaim_space()?;
             self.check_free_space(faults)?;

@@ -58,14 +58,7 @@ impl Poller {
     /// Waits for events until the first tick at or after `deadline`. It may return earlier.
     pub(super) fn wait_until(&mut self, deadline: Option<MonotonicTime>) -> io::Result<()> {
         let now = read_clocks().monotonic;
-        let mut is_due = deadline.is_some_and(|deadline| deadline <= now);
-        let pace: u64 = { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_PACE").map_or(0, |v| v.parse().unwrap())); *V };
-        let next = round_up_to_tick(MonotonicTime(now.0 + 1));
-        if pace > 0 && !is_due && deadline.is_some_and(|d| d <= next) {
-            self.blocking_wait_count += 1;
-            std::thread::sleep(next - now);
-            is_due = true;
-        }
+        let is_due = deadline.is_some_and(|deadline| deadline <= now);
         if !is_due {
             self.blocking_wait_count += 1;
             if let Some(tick) = deadline.map(round_up_to_tick)
