@@ -5,9 +5,11 @@
 //! [`monitor`] polls the satellites. Last, the history is checked and a [`report`] is built.
 
 mod clock;
+mod compare;
 mod faults;
 mod generator;
 mod history_files;
+mod local_cluster;
 mod monitor;
 mod plan;
 mod population;
@@ -54,6 +56,8 @@ enum Command {
         #[arg(required = true)]
         history: Vec<PathBuf>,
     },
+    /// Measure the CPU cost of sends and feed pages beside Valkey and NATS
+    Compare(compare::Arguments),
     /// Run one generator, for `run`
     #[command(hide = true)]
     Generate,
@@ -66,6 +70,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Run(arguments) => arguments.run_scenario(options),
         Command::Check { history } => check_history(&history, options),
+        Command::Compare(arguments) => arguments.compare_systems().map(|()| Outcome::Passed),
         Command::Generate => generator::serve_coordinator().map(|()| Outcome::Passed),
     };
     match result {

@@ -119,7 +119,7 @@ impl Arguments {
 }
 
 /// Cancels `task` on SIGINT or SIGTERM, so that its processes and files are cleaned up.
-fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+pub(crate) fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     use tokio::signal::unix::{SignalKind, signal};
     tokio::runtime::Runtime::new()?.block_on(async {
         let mut termination = signal(SignalKind::terminate())?;
@@ -163,7 +163,7 @@ async fn run_cluster(
     Ok((monitor.into_logs(), faults))
 }
 
-async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {
+pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {
     let _progress = progress::start_stage(stage, 1);
     let status = admin.wait_for_status(HEALTH_TIMEOUT, |status| status.healthy).await;
     ensure!(

@@ -16,7 +16,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const BATCH_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
-pub(super) struct BatchSender<'a> {
+pub(crate) struct BatchSender<'a> {
     admin: &'a AdminClient,
     cell: CellId,
     batch: ImportBatch,
@@ -24,25 +24,25 @@ pub(super) struct BatchSender<'a> {
 }
 
 impl<'a> BatchSender<'a> {
-    pub(super) fn new(admin: &'a AdminClient, cell: CellId, created_at: Timestamp) -> Self {
+    pub(crate) fn new(admin: &'a AdminClient, cell: CellId, created_at: Timestamp) -> Self {
         let batch = ImportBatch { created_at, ..ImportBatch::default() };
         Self { admin, cell, batch, batch_bytes: 0 }
     }
 
-    pub(super) async fn push_account(&mut self, account: ImportedAccount) -> Result<()> {
+    pub(crate) async fn push_account(&mut self, account: ImportedAccount) -> Result<()> {
         self.reserve_bytes(codec::measure_size(&account)).await?;
         self.batch.accounts.push(account);
         Ok(())
     }
 
-    pub(super) async fn push_conversation(&mut self, item: ImportedConversation) -> Result<()> {
+    pub(crate) async fn push_conversation(&mut self, item: ImportedConversation) -> Result<()> {
         self.reserve_bytes(codec::measure_size(&item)).await?;
         self.batch.conversations.push(item);
         Ok(())
     }
 
     /// Sends the collected items to the cell's scheduled owner. An import is idempotent.
-    pub(super) async fn send_batch(&mut self) -> Result<()> {
+    pub(crate) async fn send_batch(&mut self) -> Result<()> {
         let empty = Self::new(self.admin, self.cell, self.batch.created_at);
         let Self { admin, cell, batch, .. } = mem::replace(self, empty);
         let request = AdminRequest::Core(CoreRequest::Import { cell, batch });

@@ -16,7 +16,7 @@ use zimra_history::{Digest, Record, StreamKey};
 use zimra_protocol::import::{ImportedAccount, ImportedConversation};
 use zimra_protocol::{AccountKey, CellId, IdCipher};
 
-use self::batches::BatchSender;
+pub(crate) use self::batches::BatchSender;
 use self::followers::FollowerIndex;
 use crate::history_files::{self, HistoryFile};
 use crate::population::{Conversation, Population, derive_token};

@@ -1,0 +1,176 @@
+//! Zimra: a `dev` cluster with one worker a satellite, link emulation, and the archive running.
+//!
+//! Each key is an account, which sends to the account of the next key. The CPU time is that of all
+//! 32 satellites.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::rngs::SmallRng;
+use zimra_admin::list_processes;
+use zimra_client::{Acknowledged, FromResponse, generate_key};
+use zimra_orbit::Location;
+use zimra_protocol::api::{
+    ClientFrame, ConversationRequest, Message, MessageContent, Operation as ApiOperation, Post,
+    PostRequest, Request, Response, ServerFrame, SyncPage, SyncPosition,
+};
+use zimra_protocol::import::ImportedAccount;
+use zimra_protocol::{AccountKey, CellId, ConversationKey, IdCipher, PostKey, WorkerAddress};
+use zimra_transport::{FrameReceiver, FrameSender, Role};
+
+use super::load::{Connection, Measurement};
+use super::servers::get_stat_path;
+use super::workload::{PAGE_POST_COUNT, TEXT_BYTES, Workload};
+use super::{Operation, Trial};
+use crate::clock;
+use crate::local_cluster::LocalCluster;
+use crate::population::derive_token;
+use crate::preload::BatchSender;
+use crate::run::wait_until_healthy;
+
+/// The cells within this grid distance of Lagos number 91.
+const MAX_GRID_DISTANCE: u32 = 5;
+
+pub(super) async fn measure_cluster(
+    trial: &Trial<'_>,
+    cell_count: usize,
+) -> Result<Vec<Measurement>> {
+    let mut config = LocalCluster::build_config(trial.arguments.base_port);
+    // Without phase offsets, neighbouring cells have the same owner.
+    (config.worker_count, config.phase_offsets) = (1, false);
+    let start = LocalCluster::start(config, &trial.arguments.temp_dir);
+    let local = trial.cores.start_servers(start).await?;
+    let centre = h3o::CellIndex::try_from(Location::LAGOS.to_cell().to_h3())?;
+    let cells = centre.grid_disk::<Vec<_>>(MAX_GRID_DISTANCE).into_iter().take(cell_count);
+    let cells = cells.map(|cell| CellId::from_h3(cell.into())).collect();
+    let accounts = Arc::new(Accounts { cells, cipher: local.cipher.clone() });
+    let imports = (0..cell_count).map(|index| accounts.import_cell(&local, &trial.workload, index));
+    futures::future::try_join_all(imports).await?;
+    wait_until_healthy(&local.admin, "waiting for replication").await?;
+
+    let cluster = local.admin.get_cluster();
+    let connector = cluster.create_connector(Role::Terminal)?;
+    let satellite = cluster.schedule.get_tenure(accounts.cells[0], clock::get_time()).owner;
+    let open_connection = async || {
+        let address = WorkerAddress { satellite, worker: 0 };
+        let (sender, receiver) = connector.connect_terminal(address, Location::LAGOS).await?;
+        Ok(Client { sender, receiver, accounts: accounts.clone() })
+    };
+    let pids = list_processes(cluster, 0).await?.satellites.into_values();
+    trial.measure_load(&Vec::from_iter(pids.map(get_stat_path)), open_connection).await
+}
+
+/// Maps keys to accounts, round-robin over `cells`.
+struct Accounts {
+    cells: Vec<CellId>,
+    cipher: IdCipher,
+}
+
+impl Accounts {
+    fn get_account(&self, key: u32) -> AccountKey {
+        let cell_count = self.cells.len() as u32;
+        AccountKey { cell: self.cells[(key % cell_count) as usize], index: key / cell_count }
+    }
+
+    async fn import_cell(
+        &self,
+        local: &LocalCluster,
+        workload: &Workload,
+        cell_index: usize,
+    ) -> Result<()> {
+        let mut sender = BatchSender::new(&local.admin, self.cells[cell_index], clock::get_time());
+        for key in (cell_index as u32..workload.key_count).step_by(self.cells.len()) {
+            let mut account = local.build_account(self.get_account(key));
+            if workload.operation == Operation::Page {
+                self.add_feed(workload, key, &mut account);
+            }
+            sender.push_account(account).await?;
+        }
+        sender.send_batch().await
+    }
+
+    fn add_feed(&self, workload: &Workload, key: u32, account: &mut ImportedAccount) {
+        let mut following = workload.list_following(key);
+        // Sorting scatters the page's authors over the list, as in a feed that grew naturally.
+        following.sort_unstable();
+        account.following = following.into_iter().map(|key| (self.get_account(key), 1)).collect();
+        let authors = workload.get_page(key).into_iter().rev().map(|key| self.get_account(key));
+        account.feed = authors.map(|author| PostKey { author, sequence: 1 }).collect();
+        account.posts = vec![workload.get_post(key)[..TEXT_BYTES].to_owned()];
+    }
+
+    fn build_request(&self, workload: &Workload, key: u32, random: &mut SmallRng) -> Request {
+        let account = self.get_account(key);
+        let operation: ApiOperation = match workload.operation {
+            Operation::Send => {
+                let peer = self.get_account((key + 1) % workload.key_count);
+                let conversation = ConversationKey::from_pair(account, peer);
+                let conversation_id = self.cipher.encrypt_conversation(conversation);
+                let text = workload.sample_text(random).to_owned();
+                ConversationRequest::SendMessage { conversation_id, text }.into()
+            }
+            Operation::Page => {
+                let limit = PAGE_POST_COUNT as u32;
+                PostRequest::GetFeed { position: SyncPosition::Newest, limit }.into()
+            }
+        };
+        let idempotency_key = operation.is_write().then(generate_key);
+        Request { token: Some(derive_token(&self.cipher, account)), idempotency_key, operation }
+    }
+}
+
+/// A terminal's connection without the Rust client's retries, so any error fails the run.
+struct Client {
+    sender: FrameSender<ClientFrame>,
+    receiver: FrameReceiver<ServerFrame>,
+    accounts: Arc<Accounts>,
+}
+
+impl Connection for Client {
+    async fn execute_batch(
+        &mut self,
+        workload: &Workload,
+        keys: &[u32],
+        random: &mut SmallRng,
+    ) -> Result<()> {
+        let requests = keys.iter().map(|&key| self.accounts.build_request(workload, key, random));
+        let mut pending: Vec<_> = (0..).zip(requests).collect();
+        for (id, request) in pending.clone() {
+            self.sender.send(&ClientFrame::Request { id, request })?;
+        }
+        while !pending.is_empty() {
+            let ServerFrame::Response { id, result } = self.receiver.receive().await? else {
+                bail!("expected a response frame");
+            };
+            let index = pending.iter().position(|(pending_id, _)| *pending_id == id);
+            let (_, request) = pending.swap_remove(index.context("a response has an unknown id")?);
+            check_response(workload, keys[id as usize], request, result?)?;
+        }
+        Ok(())
+    }
+}
+
+fn check_response(
+    workload: &Workload,
+    key: u32,
+    request: Request,
+    response: Response,
+) -> Result<()> {
+    if let ApiOperation::Conversation(ConversationRequest::SendMessage { conversation_id, text }) =
+        request.operation
+    {
+        let Acknowledged::<Message> { value, receipt } = Acknowledged::from_response(response)?;
+        let expected = (conversation_id, MessageContent::Text(text), request.idempotency_key);
+        let is_expected = (value.conversation_id, value.content, value.idempotency_key) == expected;
+        ensure!(is_expected, "conversation {key} acknowledged another message");
+        let copy_count = receipt.map_or(0, |receipt| receipt.stored_on.len());
+        ensure!(copy_count >= 2, "a message was acknowledged with {copy_count} synced copies");
+        workload.record_sequence(key, value.sequence);
+    } else {
+        let posts = SyncPage::<Post>::from_response(response)?.items;
+        let expected =
+            workload.get_page(key).map(|author| &workload.get_post(author)[..TEXT_BYTES]);
+        ensure!(posts.iter().map(|post| &*post.text).eq(expected), "feed {key} has other posts");
+    }
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! [`LocalCluster`]: a temporary `dev` cluster for the benchmarks that measure single operations.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+use zimra_admin::{AdminClient, Cluster, Launcher};
+use zimra_config::{ClusterConfig, RateLimit};
+use zimra_protocol::import::ImportedAccount;
+use zimra_protocol::{AccountKey, IdCipher};
+
+use crate::plan::load_cipher;
+use crate::population::derive_token;
+use crate::run::wait_until_healthy;
+
+/// The rate limiters run, but refuse nothing.
+const UNLIMITED_RATE: RateLimit = RateLimit { per_second: 1e6, burst: 1_000_000 };
+
+/// Dropping it stops the satellites and deletes their data.
+pub(crate) struct LocalCluster {
+    pub(crate) admin: AdminClient,
+    pub(crate) cipher: IdCipher,
+    _launcher: Launcher,
+    _directory: TempDir,
+}
+
+impl LocalCluster {
+    /// Returns the `dev` profile with a lease of 1,000 s, so that no measurement has a handoff.
+    pub(crate) fn build_config(base_port: u16) -> ClusterConfig {
+        let mut config = ClusterConfig { base_port, time_scale: 0.01, ..ClusterConfig::load_dev() };
+        config.limits.account_writes = UNLIMITED_RATE;
+        config.limits.account_new_conversations = UNLIMITED_RATE;
+        config.limits.terminal_sign_ups = UNLIMITED_RATE;
+        config
+    }
+
+    pub(crate) async fn start(config: ClusterConfig, temp_directory: &Path) -> Result<Self> {
+        let directory = tempfile::tempdir_in(temp_directory).context("invalid --temp-dir")?;
+        let cluster = Cluster::create(directory.path(), config)?;
+        let launcher = Launcher::start(&cluster, 0, &find_executable()?)?;
+        let admin = AdminClient::new(&cluster)?;
+        wait_until_healthy(&admin, "waiting for the cluster").await?;
+        let cipher = load_cipher(&cluster)?;
+        Ok(Self { admin, cipher, _launcher: launcher, _directory: directory })
+    }
+
+    /// Returns an account without data, whose token is [`derive_token`].
+    pub(crate) fn build_account(&self, account: AccountKey) -> ImportedAccount {
+        ImportedAccount {
+            index: account.index,
+            handle: format!("u{:05}", account.index),
+            token_hashes: vec![derive_token(&self.cipher, account).hash_secret()],
+            ..ImportedAccount::default()
+        }
+    }
+}
+
+/// Returns the path of the `zimra` binary.
+pub(crate) fn find_executable() -> Result<PathBuf> {
+    Ok(std::env::current_exe()?.with_file_name("zimra"))
+}
