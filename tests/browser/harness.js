@@ -22,12 +22,13 @@ const FIRST_BASE_PORT = 17_500;
 
 const runProgram = promisify(execFile);
 
-/** Starts the `dev` profile. Returns its URL and a function that runs `zimra` against it. */
-export async function startCluster(test) {
+/** Starts the `dev` profile. Returns its URLs and a function that runs `zimra` against it. */
+export async function startCluster(test, extraArguments = []) {
   const directory = await mkdtemp(join(tmpdir(), "zimra-browser-"));
   const env = { ...process.env, ZIMRA_DATA_DIR: directory };
   const basePort = await findBasePort();
-  const child = spawn(ZIMRA_BINARY, ["up", "--http", "127.0.0.1:0", "--base-port", basePort], {
+  const options = ["--http", "127.0.0.1:0", "--base-port", basePort, ...extraArguments];
+  const child = spawn(ZIMRA_BINARY, ["up", ...options], {
     env,
     stdio: ["ignore", "pipe", "inherit"],
   });
@@ -40,7 +41,8 @@ export async function startCluster(test) {
   const runCommand = async (command) =>
     (await runProgram(ZIMRA_BINARY, command.split(" "), { env })).stdout;
   for await (const line of createInterface(child.stdout)) {
-    if (line.startsWith("ready")) return { url: line.split(" ")[1], runCommand };
+    const [label, mapUrl] = line.split(/ +/);
+    if (label === "map") return { url: new URL(mapUrl).origin, mapUrl, runCommand };
   }
   assert.fail("zimra up exited before it was ready");
 }

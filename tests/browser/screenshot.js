@@ -1,11 +1,11 @@
-// Regenerates docs/images/web-client.png: `node screenshot.js`.
+// Regenerates web-client.png and map.png in docs/images: `node screenshot.js`.
 
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { openPage, startBrowser, startCluster } from "./harness.js";
 
-const IMAGE_PATH = join(import.meta.dirname, "../../docs/images/web-client.png");
+const IMAGE_DIRECTORY = join(import.meta.dirname, "../../docs/images");
 const VIEWPORT = { width: 380, height: 740 };
 const USERS = {
   amara: { name: "Amara Okafor", latitude: 6.52, longitude: 3.38 },
@@ -26,7 +26,17 @@ const MESSAGES = [
   ["amara", "See you then."],
 ];
 
-test("screenshot", async (context) => {
+test("map", async (context) => {
+  const browser = await startBrowser(context);
+  const { mapUrl } = await startCluster(context, ["--demo"]);
+  const options = { viewport: { width: 1440, height: 820 }, deviceScaleFactor: 1.5 };
+  const page = await openPage(browser, mapUrl, [], options);
+  await page.getByText("changed satellites 5 times").waitFor({ timeout: 90_000 });
+  await page.waitForTimeout(2000);
+  await page.screenshot({ path: join(IMAGE_DIRECTORY, "map.png") });
+});
+
+test("web client", async (context) => {
   const browser = await startBrowser(context);
   const { url } = await startCluster(context);
   const credentials = await createSampleData(url);
@@ -51,7 +61,7 @@ test("screenshot", async (context) => {
     body { display: inline-flex; gap: 28px; margin: 0; padding: 28px; background: #dfe2f5 }
     img { width: ${VIEWPORT.width}px; border-radius: 22px; box-shadow: 0 4px 14px #1b1f4b33 }
   </style>${images.join("")}`);
-  await page.locator("body").screenshot({ path: IMAGE_PATH });
+  await page.locator("body").screenshot({ path: join(IMAGE_DIRECTORY, "web-client.png") });
 });
 
 /** Returns the credentials of `amara`. */

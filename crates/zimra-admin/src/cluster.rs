@@ -89,6 +89,13 @@ impl Cluster {
     /// Replaces `cluster.toml` with `config`. A satellite reads it when it next starts.
     pub fn update_config(&self, config: ClusterConfig) -> Result<Self> {
         self.check_compatible(&config)?;
+        ensure!(
+            config.restore_generation >= self.config.restore_generation,
+            "`restore_generation` is {}, but {} has the newer {}: use that file on every host",
+            config.restore_generation,
+            self.directory.get_config_path().display(),
+            self.config.restore_generation
+        );
         let updated = Self::new(self.directory.get_root(), config)?;
         updated.save_config()?;
         Ok(updated)
@@ -117,21 +124,25 @@ impl Cluster {
 
     /// Records the fixed keys beside the satellites' data at the first start, and compares them at
     /// every later one, which detects an edited or replaced `cluster.toml`.
-    pub(crate) fn check_satellite_data(&self) -> Result<()> {
+    pub fn check_satellite_data(&self) -> Result<()> {
         let directory = self.directory.get_satellites_directory();
         let path = directory.join("fixed-keys.json");
-        if !path.exists() {
-            fs::create_dir_all(directory)?;
-            return write_atomically(&path, &serde_json::to_vec(&list_fixed_keys(&self.config))?);
-        }
-        let recorded = serde_json::from_slice(&fs::read(&path)?)
-            .with_context(|| format!("cannot parse {}", path.display()))?;
-        compare_fixed_keys(&recorded, &self.config).with_context(|| {
+        let keys = list_fixed_keys(&self.config);
+        if path.exists() {
+            let recorded: FixedKeys = serde_json::from_slice(&fs::read(&path)?)
+                .with_context(|| format!("cannot parse {}", path.display()))?;
+            if keys == recorded {
+                return Ok(());
+            }
+            compare_fixed_keys(&recorded, &self.config).with_context(|| {
             format!(
                 "cluster.toml does not match the data in {} (restore it, or use a new --data-dir)",
                 directory.display()
             )
-        })
+        })?;
+        }
+        fs::create_dir_all(directory)?;
+        write_atomically(&path, &serde_json::to_vec(&keys)?)
     }
 
     fn new(root: &Path, config: ClusterConfig) -> Result<Self> {
@@ -179,7 +190,11 @@ fn list_fixed_keys(config: &ClusterConfig) -> FixedKeys {
         ("constellation.phasing", constellation.phasing.to_string()),
         ("constellation.inclination_degrees", constellation.inclination_degrees.to_string()),
     ];
-    entries.map(|(key, value)| (key.to_owned(), value)).into()
+    // A replaced host has a new name, and so a new key. A name that remains must keep its index.
+    let host_indexes = config.hosts.iter().enumerate().map(|(index, name)| {
+        (format!("hosts.{}", name.to_ascii_lowercase()), format!("index {index}"))
+    });
+    entries.into_iter().map(|(key, value)| (key.to_owned(), value)).chain(host_indexes).collect()
 }
 
 fn compare_fixed_keys(recorded: &FixedKeys, config: &ClusterConfig) -> Result<()> {

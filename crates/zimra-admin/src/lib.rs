@@ -16,4 +16,6 @@ pub use client::AdminClient;
 pub use cluster::Cluster;
 pub use fault::{CutoffDirection, FaultKind, FaultTarget};
 pub use launcher::{Launcher, ProcessList, list_processes, raise_descriptor_limit};
-pub use status::{CellState, CellStatus, ClusterStatus, GroupName, GroupStatus, SatelliteStatus};
+pub use status::{
+    CellState, CellStatus, ClusterStatus, GroupName, GroupStatus, SatelliteStatus, serialize_cell,
+};

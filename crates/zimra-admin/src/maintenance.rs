@@ -1,6 +1,6 @@
-//! Operator procedures: draining and replacing hosts, overriding recovery, suspending accounts.
+//! Operator procedures: draining and replacing hosts, restores, overriding recovery, suspensions.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{self, Instant};
@@ -78,6 +78,19 @@ impl AdminClient {
             config.hosts[host]
         );
         config.hosts[host] = new_name.trim().to_owned();
+        self.cluster.update_config(config)
+    }
+
+    /// Raises `restore_generation` in this machine's `cluster.toml`. The cluster must be stopped.
+    pub async fn mark_restored(&self) -> Result<Cluster> {
+        let reports = self.fetch_reports(self.list_satellites(), ReplicaFilter::None).await;
+        if let Some(report) = reports.values().flatten().next() {
+            bail!("satellite {} is running: stop every host first", report.satellite);
+        }
+        let mut config = (*self.cluster.config).clone();
+        // A counter would repeat a generation when one backup is restored twice.
+        let now_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        config.restore_generation = now_unix_ms.max(config.restore_generation + 1);
         self.cluster.update_config(config)
     }
 

@@ -52,5 +52,6 @@ impl RunPlan {
 /// Loads the cipher with which the ids and tokens of preloaded accounts are computed.
 pub(crate) fn load_cipher(cluster: &Cluster) -> Result<IdCipher> {
     let key = cluster.load_credential(Role::Admin)?.get_id_key();
-    Ok(IdCipher::new(key.context("the admin credential has no id key")?))
+    let cipher = IdCipher::new(key.context("the admin credential has no id key")?);
+    Ok(cipher.with_restore_generation(cluster.config.restore_generation))
 }

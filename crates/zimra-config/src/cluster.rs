@@ -17,6 +17,9 @@ pub struct ClusterConfig {
     /// A random name given to the cluster when it is created. It is empty in a profile.
     #[serde(default)]
     pub cluster_id: String,
+    /// Rises with each restore from a backup, which invalidates all earlier cursors and ids.
+    #[serde(default)]
+    pub restore_generation: u64,
     /// The wall time at which orbit time is `start_offset_s`: by default the time of creation.
     #[serde(default)]
     pub epoch_unix_ms: u64,

@@ -171,6 +171,7 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
         pid: std::process::id(),
         data_directory: path.display().to_string(),
         is_draining: satellite.is_draining(),
+        restore_generation: satellite.cluster.restore_generation,
         replicas: Vec::new(),
         metrics: [("full_disks".to_owned(), satellite.is_disk_full().into())].into(),
     };

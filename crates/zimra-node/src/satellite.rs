@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_core::{Input, NodeCore, SharedState};
 use zimra_orbit::Schedule;
-use zimra_protocol::{LogRecord, SatelliteId, WorkerAddress};
+use zimra_protocol::{IdCipher, LogRecord, SatelliteId, WorkerAddress};
 use zimra_storage::{ArchiveStore, SatelliteDirectory, Wal, WalEvent};
 use zimra_transport::{Credential, Network, Role};
 
@@ -62,6 +62,7 @@ impl Satellite {
         let (schedule, cluster) = (Arc::new(cluster.build_schedule()?), Arc::new(cluster));
         let credential = Credential::load(&data_directory.get_credentials_directory(), Role::Host)?;
         let id_key = credential.get_id_key().context("the host credential has no id key")?;
+        let cipher = IdCipher::new(id_key).with_restore_generation(cluster.restore_generation);
         let path = data_directory.get_satellite_directory(id);
         let directory = SatelliteDirectory::open(&path, &cluster.cluster_id, id)?;
         let archive = Arc::new(ArchiveStore::new(directory.get_path().join(ARCHIVE_DIRECTORY)));
@@ -77,7 +78,7 @@ impl Satellite {
 
         let satellite = Arc::new(Self {
             id,
-            shared: SharedState::new(id_key, archive),
+            shared: SharedState::new(cipher, archive),
             network: Arc::new(Network::new(&credential, cluster.clone(), schedule.clone(), id)),
             clock: Clock::new(cluster.get_emulation()),
             jobs: JobPools::new(threads.clone()),

@@ -118,6 +118,8 @@ pub struct NodeStatus {
     pub data_directory: String,
     /// Whether the satellite is giving away its cells.
     pub is_draining: bool,
+    /// The `restore_generation` of the satellite's configuration.
+    pub restore_generation: u64,
     /// The replicas that the filter selected.
     pub replicas: Vec<ReplicaStatus>,
     /// Metrics by name, summed over workers. A counter's name ends in `_total`.

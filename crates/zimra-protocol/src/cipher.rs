@@ -3,13 +3,17 @@
 //! An id is one AES-128 block: an 8-bit type tag, a 54-bit account key and a 64-bit value. The
 //! permutation hides the home cell, and decryption rejects a block with another tag or with a value
 //! out of range. An id grants no access by itself.
+//!
+//! A cluster that is restored from a backup assigns the lost keys and positions again. So that an
+//! old id or cursor cannot name the new data, the block is XORed with the restore generation. Session
+//! ids are exempt: they are part of tokens, whose secret already distinguishes a reassigned session.
 
 use aes::Aes128;
 use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
 
 use crate::{
-    AccountId, AccountKey, CellId, ConversationId, ConversationKey, Cursor, PostId, PostKey,
-    SessionId, SessionKey,
+    AccountId, AccountKey, CellId, ConversationId, ConversationKey, Cursor, ErrorCode, PostId,
+    PostKey, SessionId, SessionKey,
 };
 
 const ACCOUNT_TAG: u8 = 1;
@@ -37,12 +41,20 @@ pub enum CursorKind {
 
 /// The cluster's secret permutation between keys and ids.
 #[derive(Clone)]
-pub struct IdCipher(Aes128);
+pub struct IdCipher {
+    permutation: Aes128,
+    restore_generation: u64,
+}
 
 impl IdCipher {
     /// Creates the cipher from the cluster's id key.
     pub fn new(key: [u8; 16]) -> Self {
-        Self(Aes128::new(&key.into()))
+        Self { permutation: Aes128::new(&key.into()), restore_generation: 0 }
+    }
+
+    /// Sets the `restore_generation` of the cluster's configuration.
+    pub fn with_restore_generation(self, restore_generation: u64) -> Self {
+        Self { restore_generation, ..self }
     }
 
     /// Returns the id of an account.
@@ -105,27 +117,36 @@ impl IdCipher {
         Cursor(self.encrypt(kind as u8, owner, position))
     }
 
-    /// Returns the position of a cursor that was issued for the list `kind` of `owner`.
+    /// Returns the position of a cursor that was issued for the list `kind` of `owner`. In a
+    /// restored cluster, any other cursor may be of an earlier generation, and so counts as expired.
     pub fn decrypt_cursor(
         &self,
         kind: CursorKind,
         owner: AccountKey,
         cursor: Cursor,
-    ) -> Option<u64> {
-        let (account, position) = self.decrypt(kind as u8, cursor.0)?;
-        (account == owner).then_some(position)
+    ) -> Result<u64, ErrorCode> {
+        match self.decrypt(kind as u8, cursor.0) {
+            Some((account, position)) if account == owner => Ok(position),
+            _ if self.restore_generation == 0 => Err(ErrorCode::InvalidCursor),
+            _ => Err(ErrorCode::CursorExpired),
+        }
+    }
+
+    fn apply_generation(&self, tag: u8, block: [u8; 16]) -> [u8; 16] {
+        let generation = if tag == SESSION_TAG { 0 } else { self.restore_generation };
+        (u128::from_le_bytes(block) ^ u128::from(generation)).to_le_bytes()
     }
 
     fn encrypt(&self, tag: u8, account: AccountKey, value: u64) -> [u8; 16] {
         let header = u64::from(tag) << 56 | pack_account(account);
         let mut block = (u128::from(header) << 64 | u128::from(value)).to_le_bytes().into();
-        self.0.encrypt_block(&mut block);
-        block.into()
+        self.permutation.encrypt_block(&mut block);
+        self.apply_generation(tag, block.into())
     }
 
     fn decrypt(&self, expected_tag: u8, ciphertext: [u8; 16]) -> Option<(AccountKey, u64)> {
-        let mut block = ciphertext.into();
-        self.0.decrypt_block(&mut block);
+        let mut block = self.apply_generation(expected_tag, ciphertext).into();
+        self.permutation.decrypt_block(&mut block);
         let plaintext = u128::from_le_bytes(block.into());
         // Another tag leaves high bits set, which `unpack_account` rejects.
         let account = unpack_account((plaintext >> 64) as u64 ^ u64::from(expected_tag) << 56)?;
@@ -175,8 +196,14 @@ mod tests {
     fn cursor_is_bound_to_its_list_and_owner() {
         let cipher = IdCipher::new([1; 16]);
         let cursor = cipher.encrypt_cursor(CursorKind::Feed, FIRST, 9);
-        assert_eq!(cipher.decrypt_cursor(CursorKind::Feed, FIRST, cursor), Some(9));
-        assert_eq!(cipher.decrypt_cursor(CursorKind::Inbox, FIRST, cursor), None);
-        assert_eq!(cipher.decrypt_cursor(CursorKind::Feed, SECOND, cursor), None);
+        assert_eq!(cipher.decrypt_cursor(CursorKind::Feed, FIRST, cursor), Ok(9));
+        assert_eq!(
+            cipher.decrypt_cursor(CursorKind::Inbox, FIRST, cursor),
+            Err(ErrorCode::InvalidCursor)
+        );
+        assert_eq!(
+            cipher.decrypt_cursor(CursorKind::Feed, SECOND, cursor),
+            Err(ErrorCode::InvalidCursor)
+        );
     }
 }

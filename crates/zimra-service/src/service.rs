@@ -24,9 +24,9 @@ pub struct SharedState {
 }
 
 impl SharedState {
-    /// Creates the state from the cluster's secret `id_key` and the satellite's `archive` store.
-    pub fn new(id_key: [u8; 16], archive: Arc<dyn KeyValueStore>) -> Self {
-        Self { cipher: IdCipher::new(id_key), archive: Arc::new(archive::Holder::new(archive)) }
+    /// Creates the state from the cluster's `cipher` and the satellite's `archive` store.
+    pub fn new(cipher: IdCipher, archive: Arc<dyn KeyValueStore>) -> Self {
+        Self { cipher, archive: Arc::new(archive::Holder::new(archive)) }
     }
 }
 

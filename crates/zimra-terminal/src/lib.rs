@@ -13,6 +13,7 @@ mod routes;
 mod server;
 mod web;
 
+pub use monitoring::encode_registry;
 pub use problem::Problem;
 pub use server::{BindError, Terminal, TlsFiles};
 pub use web::serve_static_file;

@@ -122,8 +122,13 @@ async fn check_readiness(State(monitor): State<Monitor>) -> Result<&'static str>
     Err(Error::new(ErrorCode::Unavailable, format!("no satellite is connected: {cause}")).into())
 }
 
-async fn encode_metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
+async fn encode_metrics(State(monitor): State<Monitor>) -> Response {
+    encode_registry(&monitor.registry)
+}
+
+/// Returns the metrics of `registry` in the OpenMetrics text format.
+pub fn encode_registry(registry: &Registry) -> Response {
     let mut body = String::new();
-    text::encode(&mut body, &monitor.registry).expect("writing to a string cannot fail");
-    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], body)
+    text::encode(&mut body, registry).expect("writing to a string cannot fail");
+    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], body).into_response()
 }

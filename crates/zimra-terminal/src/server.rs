@@ -92,9 +92,9 @@ impl Terminal {
         format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.address)
     }
 
-    /// Adds routes, which get the same compression, limits and metrics as the API.
-    pub fn merge_routes(self, routes: Router) -> Self {
-        Self { router: self.router.merge(routes), ..self }
+    /// Changes the routes. Added ones get the same compression, limits and metrics as the API.
+    pub fn map_router(self, change: impl FnOnce(Router) -> Router) -> Self {
+        Self { router: change(self.router), ..self }
     }
 
     /// Accepts connections until the future is dropped.

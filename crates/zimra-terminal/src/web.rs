@@ -12,6 +12,8 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
+/// Expands to the URL path and content of each listed file of the calling crate's `web/`.
+#[macro_export]
 macro_rules! embed_files {
     ($($path:literal),* $(,)?) => {
         &[$(($path, include_str!(concat!("../web", $path)))),*]

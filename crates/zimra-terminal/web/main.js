@@ -1,5 +1,6 @@
 // Starts the web client, and shows the screen that the URL's fragment names.
 
+import { callApi, retryCall } from "./api.js";
 import { getElement, showToast } from "./dom.js";
 import {
   connectivityChanged,
@@ -52,6 +53,15 @@ function showUnreadCount() {
   document.title = count ? `(${count}) Zimra` : "Zimra";
 }
 
+/**
+ * Restoring the cluster from a backup changes every id, but no token.
+ * @param {Credentials} stored
+ */
+async function refreshAccountId(stored) {
+  const { account_id } = await retryCall(() => callApi("GET", "/accounts/me"));
+  if (account_id !== stored.account_id) replaceCredentials({ ...stored, account_id });
+}
+
 // Every failed action ends here, so no screen needs its own error display.
 addEventListener("unhandledrejection", (event) => {
   const { name, code, message } = event.reason;
@@ -68,6 +78,7 @@ if (credentials) {
   showScreen();
   resumeOutbox();
   followEvents();
+  refreshAccountId(credentials);
 } else {
   getElement("screen").replaceChildren(renderSignIn());
 }

@@ -2,24 +2,30 @@
 
 use std::{env, fmt, io};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use tracing::{Event, Subscriber};
 use tracing_subscriber::filter::Targets;
-use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::format::{self, JsonFields, Writer};
 use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
+use tracing_subscriber::fmt::{FmtContext, FormatEvent};
 use tracing_subscriber::prelude::*;
+use tracing_subscriber::registry::LookupSpan;
 use zimra_protocol::SatelliteId;
 
-/// Installs the process's subscriber, with the filter in `ZIMRA_LOG`.
+/// Installs the process's subscriber, as `ZIMRA_LOG` and `ZIMRA_LOG_FORMAT` configure it.
 pub(crate) fn install_subscriber(satellite: Option<SatelliteId>) -> Result<()> {
     let filter: Targets = env::var("ZIMRA_LOG")
         .as_deref()
         .unwrap_or("warn")
         .parse()
         .context("ZIMRA_LOG must be a filter such as `info` or `warn,zimra_core=debug`")?;
-    let output = tracing_subscriber::fmt::layer()
-        .with_ansi(false)
-        .with_timer(LinePrefix(satellite))
-        .with_writer(io::stderr);
+    let output = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(io::stderr);
+    let format_name = env::var("ZIMRA_LOG_FORMAT").unwrap_or_default();
+    let output = match format_name.trim().to_lowercase().as_str() {
+        "" | "text" => output.with_timer(LinePrefix(satellite)).boxed(),
+        "json" => output.json().event_format(JsonLine(satellite)).boxed(),
+        _ => bail!("ZIMRA_LOG_FORMAT must be `text` or `json`, but is {format_name:?}"),
+    };
     Ok(tracing_subscriber::registry().with(filter).with(output).try_init()?)
 }
 
@@ -30,5 +36,24 @@ impl FormatTime for LinePrefix {
     fn format_time(&self, writer: &mut Writer<'_>) -> fmt::Result {
         SystemTime.format_time(writer)?;
         self.0.map_or(Ok(()), |satellite| write!(writer, " satellite={satellite}"))
+    }
+}
+
+/// The library's JSON object, with the satellite as its first member.
+struct JsonLine(Option<SatelliteId>);
+
+impl<S: Subscriber + for<'a> LookupSpan<'a>> FormatEvent<S, JsonFields> for JsonLine {
+    fn format_event(
+        &self,
+        context: &FmtContext<'_, S, JsonFields>,
+        mut writer: Writer<'_>,
+        event: &Event<'_>,
+    ) -> fmt::Result {
+        let mut line = String::new();
+        format::json().format_event(context, Writer::new(&mut line), event)?;
+        if let Some(satellite) = self.0 {
+            line.insert_str("{".len(), &format!("\"satellite\":{satellite},"));
+        }
+        writer.write_str(&line)
     }
 }

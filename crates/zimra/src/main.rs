@@ -2,6 +2,7 @@
 
 mod allocator;
 mod arguments;
+mod demo;
 mod fault;
 mod init;
 mod logging;
@@ -37,6 +38,8 @@ enum Command {
     Drain(maintenance::DrainArguments),
     /// Give the satellites of a lost host to another machine
     Replace(maintenance::ReplaceArguments),
+    /// Invalidate old cursors and ids in a data directory that was restored from a backup
+    MarkRestored(maintenance::MarkRestoredArguments),
     /// Override a recovery that waits for a lost satellite
     Recover(maintenance::RecoverArguments),
     /// Suspend or reinstate an account
@@ -70,6 +73,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Drain(arguments) => run_async(arguments.run())?,
         Command::Replace(arguments) => run_async(arguments.run())?,
+        Command::MarkRestored(arguments) => run_async(arguments.run())?,
         Command::Recover(arguments) => run_async(arguments.run())?,
         Command::Suspend(arguments) => run_async(arguments.run())?,
         Command::Fault(arguments) => run_async(arguments.run())?,

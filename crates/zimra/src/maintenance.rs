@@ -1,4 +1,4 @@
-//! `zimra drain`, `replace`, `recover` and `suspend`.
+//! `zimra drain`, `replace`, `mark-restored`, `recover` and `suspend`.
 
 use std::time::Duration;
 
@@ -66,6 +66,25 @@ impl ReplaceArguments {
             self.host,
             path.display()
         );
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct MarkRestoredArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+impl MarkRestoredArguments {
+    pub(crate) async fn run(self) -> Result<()> {
+        let cluster = self.cluster.create_admin_client()?.mark_restored().await?;
+        let path = cluster.directory.get_config_path();
+        let generation = cluster.config.restore_generation;
+        println!("Set restore_generation to {generation} in {}.", path.display());
+        if cluster.config.hosts.len() > 1 {
+            println!("Copy that file to every host before starting any.");
+        }
         Ok(())
     }
 }

@@ -88,9 +88,13 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
         .satellites
         .iter()
         .filter_map(|satellite| Some(format!("{}, {}", satellite.host, satellite.error.as_ref()?)));
+    let mismatches = status.misconfigured.iter().map(|id| {
+        format!("satellite {id} has another `restore_generation`: use the newest cluster.toml")
+    });
     let describe_groups = |groups: &[GroupStatus]| groups.iter().map(describe_group).collect();
     for (label, problems) in [
         ("unreachable", errors.collect::<Vec<_>>()),
+        ("misconfigured", mismatches.collect()),
         ("unavailable", describe_groups(&status.unavailable)),
         ("under-replicated", describe_groups(&status.under_replicated)),
         ("late handoffs", describe_groups(&status.late_handoffs)),

@@ -2,11 +2,13 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 use zimra_admin::Cluster;
 use zimra_client::Client;
+use zimra_console::{Console, Site};
 use zimra_orbit::Location;
 use zimra_terminal::{Terminal, TlsFiles};
 
@@ -45,6 +47,7 @@ impl HttpArguments {
         &self,
         cluster: &Cluster,
         location: Location,
+        console: Option<&Arc<Console>>,
     ) -> Result<Terminal> {
         find_covered_cell(cluster, location)?;
         let client =
@@ -52,7 +55,11 @@ impl HttpArguments {
         let tls_paths = self.tls_certificate.clone().zip(self.tls_key.clone());
         let tls =
             tls_paths.map(|(certificate_path, key_path)| TlsFiles { certificate_path, key_path });
-        Ok(Terminal::bind(client, self.http, tls).await?)
+        let terminal = Terminal::bind(client, self.http, tls).await?;
+        Ok(match console {
+            Some(console) => console.attach_terminal(terminal, location),
+            None => terminal,
+        })
     }
 }
 
@@ -60,12 +67,23 @@ impl Arguments {
     pub(crate) async fn run(self) -> Result<()> {
         run_until_signal(async {
             let location = Location::new(self.latitude, self.longitude)?;
-            let terminal = self.http.bind_terminal(&self.cluster.open_cluster()?, location).await?;
-            println!("ready {}", terminal.get_url());
+            let cluster = self.cluster.open_cluster()?;
+            let console = Console::open(&cluster, vec![Site { name: "This terminal", location }])?;
+            let terminal = self.http.bind_terminal(&cluster, location, console.as_ref()).await?;
+            let url = terminal.get_url();
+            let mut lines = vec![format!("ready {url}")];
+            lines.extend(console.map(|console| format!("map   {}", console.build_link(&url))));
+            print_lines(&lines);
             Ok(terminal.serve().await?)
         })
         .await
     }
+}
+
+/// Prints `lines` with one write, because a script may close the pipe after reading the first.
+pub(crate) fn print_lines(lines: &[String]) {
+    let text = lines.join("\n") + "\n";
+    print!("{text}");
 }
 
 /// Runs `service` until it ends, or drops it at SIGINT or SIGTERM.

@@ -7,12 +7,14 @@ use std::{env, future};
 use anyhow::{Context, Result, ensure};
 use zimra_admin::{AdminClient, Cluster, Launcher};
 use zimra_config::{ClusterConfig, DataDirectory};
+use zimra_console::Console;
 use zimra_orbit::Location;
 use zimra_protocol::Timestamp;
 
 use crate::arguments::DATA_DIRECTORY_VARIABLE;
+use crate::demo::{self, Demo};
 use crate::init::ProfileArguments;
-use crate::terminal::{HttpArguments, run_until_signal};
+use crate::terminal::{HttpArguments, print_lines, run_until_signal};
 
 const BASE_START_TIMEOUT: Duration = Duration::from_secs(20);
 const START_TIMEOUT_PER_SATELLITE: Duration = Duration::from_millis(50);
@@ -33,6 +35,9 @@ pub(crate) struct Arguments {
     /// Run satellites only
     #[arg(long, conflicts_with = "HttpArguments")]
     no_terminal: bool,
+    /// Add demo accounts and light traffic in several cities
+    #[arg(long, conflicts_with = "no_terminal")]
+    demo: bool,
 }
 
 impl Arguments {
@@ -45,26 +50,39 @@ impl Arguments {
         let host = self.find_host(&config)?;
         Launcher::check_stopped(&cluster, host)?;
         let cluster = self.update_config(cluster, config)?;
-        let terminal = if self.no_terminal {
-            None
-        } else {
-            Some(self.http.bind_terminal(&cluster, Location::LAGOS).await?)
-        };
-        let url = terminal.as_ref().map(|terminal| format!(" {}", terminal.get_url()));
-        let launcher = Launcher::start(&cluster, host, &env::current_exe()?)?;
-        let announce_ready = async {
+        if self.no_terminal {
+            let launcher = Launcher::start(&cluster, host, &env::current_exe()?)?;
             wait_until_ready(&cluster, &launcher).await?;
-            println!(
-                "ready{} ({} satellites, data in {})",
-                url.unwrap_or_default(),
-                cluster.list_host_satellites(host).len(),
-                cluster.directory.get_root().display()
-            );
+            println!("ready {}", describe_host(&cluster, host));
+            return future::pending().await;
+        }
+        self.run_with_terminal(&cluster, host).await
+    }
+
+    async fn run_with_terminal(&self, cluster: &Cluster, host: usize) -> Result<()> {
+        let sites = demo::list_sites().filter(|site| self.demo || site.location == Location::LAGOS);
+        let console = Console::open(cluster, sites.collect())?;
+        ensure!(
+            !self.demo || cluster.config.emulation.enabled && console.is_some(),
+            "--demo creates accounts with a public password, so it needs `emulation.enabled = true` \
+             and credentials/admin.pem"
+        );
+        let terminal = self.http.bind_terminal(cluster, Location::LAGOS, console.as_ref()).await?;
+        let url = terminal.get_url();
+        let mut lines = vec![format!("ready {url} {}", describe_host(cluster, host))];
+        lines.extend(console.iter().map(|console| format!("map   {}", console.build_link(&url))));
+        let launcher = Launcher::start(cluster, host, &env::current_exe()?)?;
+        let announce_ready = async {
+            wait_until_ready(cluster, &launcher).await?;
+            match console.filter(|_| self.demo) {
+                Some(console) => run_demo(cluster, &console, lines).await?,
+                None => print_lines(&lines),
+            }
             future::pending().await
         };
         tokio::select! {
             result = announce_ready => result,
-            Some(result) = async { Some(terminal?.serve().await) } => Ok(result?),
+            result = terminal.serve() => Ok(result?),
         }
     }
 
@@ -111,6 +129,7 @@ impl Arguments {
             let cluster_id = cluster.config.cluster_id.clone();
             let profile = ClusterConfig {
                 cluster_id,
+                restore_generation: cluster.config.restore_generation,
                 epoch_unix_ms,
                 start_offset_s,
                 base_port,
@@ -153,6 +172,25 @@ impl Arguments {
         }
         cluster.update_config(updated)
     }
+}
+
+fn describe_host(cluster: &Cluster, host: usize) -> String {
+    let satellite_count = cluster.list_host_satellites(host).len();
+    format!("({satellite_count} satellites, data in {})", cluster.directory.get_root().display())
+}
+
+/// Prints `ready_lines` once the demo accounts exist, and then generates their traffic.
+async fn run_demo(
+    cluster: &Cluster,
+    console: &Console,
+    mut ready_lines: Vec<String>,
+) -> Result<()> {
+    let cluster = zimra_client::Cluster::open(cluster.directory.get_root())?;
+    let demo = Demo::create_accounts(&cluster).await?;
+    ready_lines.push(format!("demo  sign in as demo_lagos_1, password {}", demo::PASSWORD));
+    print_lines(&ready_lines);
+    demo.generate_traffic(console.get_recorder()).await;
+    Ok(())
 }
 
 fn check_profile(cluster: &Cluster, profile: &ClusterConfig) -> Result<()> {

@@ -21,13 +21,15 @@ const MAX_HEALTHY_OUTBOX_AGE_MS: u64 = 10_000;
 pub struct ClusterStatus {
     /// The cluster's identity.
     pub cluster_id: String,
-    /// Whether every satellite answers, every group is served and has three reachable voters, no
-    /// disk is full, and no outbox entry is older than 10 s.
+    /// Whether every satellite answers and none is misconfigured, every group is served and has
+    /// three reachable voters, no disk is full, and no outbox entry is older than 10 s.
     pub healthy: bool,
     /// The number of cells with a reachable replica.
     pub cell_count: usize,
     /// The satellites that did not answer.
     pub unreachable: Vec<SatelliteId>,
+    /// The satellites whose `restore_generation` differs from this machine's.
+    pub misconfigured: Vec<SatelliteId>,
     /// The groups that no satellite serves.
     pub unavailable: Vec<GroupStatus>,
     /// The served groups with fewer than three reachable voters.
@@ -76,6 +78,10 @@ impl AdminClient {
             select_groups(&|group| group.is_available() && group.is_under_replicated());
         let unreachable: Vec<_> =
             reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
+        let generation = self.cluster.config.restore_generation;
+        let misconfigured =
+            reports.values().flatten().filter(|report| report.restore_generation != generation);
+        let misconfigured: Vec<_> = misconfigured.map(|report| report.satellite).collect();
         let outbox_age_ms = groups.iter().map(|group| group.outbox_age_ms).max().unwrap_or(0);
         let metrics = sum_metrics(&reports);
         let get_metric = |name| metrics.get(name).copied().unwrap_or(0);
@@ -83,6 +89,7 @@ impl AdminClient {
         ClusterStatus {
             cluster_id: self.cluster.config.cluster_id.clone(),
             healthy: unreachable.is_empty()
+                && misconfigured.is_empty()
                 && unavailable.is_empty()
                 && under_replicated.is_empty()
                 && full_disk_count == 0
@@ -92,6 +99,7 @@ impl AdminClient {
                 .filter(|group| matches!(group.name, GroupName::Cell(_)))
                 .count(),
             unreachable,
+            misconfigured,
             unavailable,
             under_replicated,
             late_handoffs: select_groups(&|group| self.is_handoff_late(group, start, &reports)),

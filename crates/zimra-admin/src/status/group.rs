@@ -40,10 +40,7 @@ impl fmt::Display for GroupName {
 }
 
 /// Writes `cell` as its H3 index in hexadecimal.
-pub(super) fn serialize_cell<S: Serializer>(
-    cell: &CellId,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
+pub fn serialize_cell<S: Serializer>(cell: &CellId, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(cell)
 }
 

@@ -5,7 +5,7 @@ mod cluster;
 mod group;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use zimra_protocol::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaFilter};
@@ -13,7 +13,7 @@ use zimra_protocol::{Error, ErrorCode, SatelliteId};
 
 pub use self::cell::{CellState, CellStatus};
 pub use self::cluster::ClusterStatus;
-pub use self::group::{GroupName, GroupStatus};
+pub use self::group::{GroupName, GroupStatus, serialize_cell};
 use crate::AdminClient;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +33,10 @@ pub struct SatelliteStatus {
     pub plane: u16,
     /// Its index in that plane.
     pub slot: u16,
+    /// The latitude of the point below it, in degrees.
+    pub latitude: f64,
+    /// The longitude of that point, in degrees.
+    pub longitude: f64,
     /// The machine that runs it.
     pub host: String,
     /// Its process id, if it answered.
@@ -44,6 +48,9 @@ pub struct SatelliteStatus {
     /// Why it did not answer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// Its metrics by name, if it answered.
+    #[serde(skip)]
+    pub metrics: BTreeMap<String, u64>,
 }
 
 impl AdminClient {
@@ -66,15 +73,19 @@ impl AdminClient {
         let config = &self.cluster.config;
         let report = reports.get(&id).map(Result::as_ref);
         let status = report.and_then(Result::ok);
+        let position = self.cluster.schedule.get_position(id, SystemTime::now().into());
         SatelliteStatus {
             id,
             plane: config.constellation.get_plane(id),
             slot: config.constellation.get_slot(id),
+            latitude: position.latitude,
+            longitude: position.longitude,
             host: config.get_address(&self.cluster.schedule, id).0.to_owned(),
             pid: status.map(|status| status.pid),
             data_dir: status.map(|status| status.data_directory.clone()),
             is_draining: status.is_some_and(|status| status.is_draining),
             error: report.and_then(Result::err).map(|error| error.detail.to_string()),
+            metrics: status.map(|status| status.metrics.clone()).unwrap_or_default(),
         }
     }
 }

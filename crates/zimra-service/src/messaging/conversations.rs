@@ -207,5 +207,5 @@ pub(super) fn decrypt_cursor(
     cursor: Cursor,
 ) -> Result<u64, Error> {
     let position = service.shared.cipher.decrypt_cursor(CursorKind::Inbox, owner, cursor);
-    position.ok_or_else(|| Error::from(ErrorCode::InvalidCursor).with_field(field))
+    position.map_err(|code| Error::from(code).with_field(field))
 }

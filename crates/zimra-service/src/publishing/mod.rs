@@ -25,7 +25,7 @@ use futures::future::AbortHandle;
 use rustc_hash::FxHashMap;
 use zimra_config::ClusterConfig;
 use zimra_protocol::api::{PostRequest, Request, Response};
-use zimra_protocol::{AccountKey, CellId, Cursor, CursorKind, Error, ErrorCode, MonotonicTime};
+use zimra_protocol::{AccountKey, CellId, Cursor, CursorKind, Error, MonotonicTime};
 use zimra_social::define_requests;
 use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
@@ -210,7 +210,7 @@ fn decrypt_cursor(
     field: &'static str,
 ) -> Result<u64, Error> {
     let position = service.shared.cipher.decrypt_cursor(kind, owner, cursor);
-    position.ok_or_else(|| Error::from(ErrorCode::InvalidCursor).with_field(field))
+    position.map_err(|code| Error::from(code).with_field(field))
 }
 
 /// Inserts `posts` into the cache, and makes sure that they will expire.

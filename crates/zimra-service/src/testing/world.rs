@@ -20,7 +20,7 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, LeaseNumber, MonotonicTime, Now, SatelliteId,
+    AccountKey, CellId, Error, ErrorCode, IdCipher, LeaseNumber, MonotonicTime, Now, SatelliteId,
     StateMachine, Timestamp, WorkerAddress, codec,
 };
 use zimra_social::{CellState, Outcome};
@@ -131,7 +131,7 @@ impl World {
     pub(super) fn get_satellite(self: &Rc<Self>, id: SatelliteId) -> Rc<Satellite> {
         let create_satellite = || {
             let store = Arc::new(MemoryStore::default());
-            let shared = SharedState::new([7; 16], store.clone());
+            let shared = SharedState::new(IdCipher::new([7; 16]), store.clone());
             let workers = (0..self.config.worker_count).map(|worker| {
                 let address = WorkerAddress { satellite: id, worker };
                 let host = Rc::new(TestHost { world: self.clone(), address });

@@ -1,12 +1,12 @@
 //! History on real archive stores, some of which are wiped or rolled back.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::harness::{Environment, wait_until};
+use crate::harness::{Environment, copy_directory, wait_until};
 use crate::http::{Conversation, User};
 
 /// Returns the archive directories whose files contain `text`.
@@ -20,10 +20,6 @@ fn find_archives(satellite_directories: &[PathBuf], text: &str) -> Vec<PathBuf> 
         .map(|directory| directory.join("archive"))
         .filter(has_text)
         .collect()
-}
-
-fn copy_directory(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 #[test]

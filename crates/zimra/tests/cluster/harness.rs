@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -64,10 +64,12 @@ impl Environment {
     pub(crate) fn start_server(&self, arguments: &str) -> Server {
         let mut command = self.build_command(&format!("{arguments} --http 127.0.0.1:0"));
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
-        let mut line = String::new();
-        BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
-        let server = Server { child, url: line.split_whitespace().nth(1).unwrap_or("").to_owned() };
-        assert!(line.starts_with("ready http://"), "`zimra {arguments}` printed {line:?}");
+        // The `ready` line and those after it are one write.
+        let mut reader = BufReader::new(child.stdout.as_mut().unwrap());
+        let output = String::from_utf8_lossy(reader.fill_buf().unwrap()).into_owned();
+        let url = output.split_whitespace().nth(1).unwrap_or("").to_owned();
+        let server = Server { child, url, output: output.clone() };
+        assert!(output.starts_with("ready http://"), "`zimra {arguments}` printed {output:?}");
         server
     }
 
@@ -109,7 +111,7 @@ impl Environment {
             .collect()
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub(crate) fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_zimra"));
         command.args(arguments.split_whitespace()).current_dir(self.directory.path());
         command.env_remove("ZIMRA_DATA_DIR");
@@ -121,9 +123,14 @@ impl Environment {
 pub(crate) struct Server {
     child: Child,
     pub(crate) url: String,
+    output: String,
 }
 
 impl Server {
+    pub(crate) fn get_console_token(&self) -> &str {
+        self.output.lines().find_map(|line| line.split_once("#token=")).unwrap().1
+    }
+
     pub(crate) fn stop(mut self, signal: Signal) -> ExitStatus {
         send_signal(self.child.id().into(), signal);
         self.child.wait().unwrap()
@@ -134,6 +141,10 @@ impl Drop for Server {
     fn drop(&mut self) {
         self.child.kill().and_then(|()| self.child.wait()).unwrap();
     }
+}
+
+pub(crate) fn copy_directory(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 pub(crate) fn send_signal(pid: u64, signal: Signal) {

@@ -11,7 +11,7 @@ pub(crate) const PASSWORD: &str = "correct horse";
 #[derive(Clone)]
 pub(crate) struct User {
     pub(crate) account_id: String,
-    token: String,
+    pub(crate) token: String,
     url: String,
     agent: Agent,
 }

@@ -3,6 +3,7 @@
 mod archive;
 mod authorization;
 mod bad_input;
+mod compatibility;
 mod events;
 mod faults;
 mod handoffs;
@@ -10,5 +11,7 @@ mod harness;
 mod http;
 mod launcher;
 mod maintenance;
+mod monitoring;
+mod restore;
 mod rust_client;
 mod terminal;

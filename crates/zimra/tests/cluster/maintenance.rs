@@ -1,7 +1,7 @@
 //! Clusters on several hosts, and the operator's commands.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -23,12 +23,64 @@ fn list_voter_hosts(environment: &Environment) -> BTreeSet<String> {
     voters.map(|voter| get_text(voter, "host")).collect()
 }
 
-#[test]
-fn host_is_drained_and_replaced_without_losing_a_message() {
+fn create_three_host_cluster() -> Environment {
     let environment = Environment::new();
     environment.expect_success(
         "init --profile profile.toml --hosts 127.0.0.1,127.0.0.2,127.0.0.3 --output zimra-data",
     );
+    environment
+}
+
+#[test]
+fn rolling_restart_shows_users_no_error() {
+    let environment = create_three_host_cluster();
+    let hosts = [1, 2, 3].map(|number| (number, start_host(&environment, number)));
+    environment.expect_success("status --wait-healthy");
+    let lagos = environment.start_server("terminal --latitude 6.5244 --longitude 3.3792");
+    let dhaka = environment.start_server("terminal --latitude 23.81 --longitude 90.41");
+    let users = [User::sign_up(&lagos, "ada"), User::sign_up(&dhaka, "rafi")];
+    let mut conversation = Conversation::create(&users[0], &users[1]);
+    let restart_host = |(number, host): (u8, Server)| {
+        environment.expect_success(&format!("drain --host 127.0.0.{number} --timeout 60"));
+        assert!(host.stop(Signal::TERM).success());
+        let host = start_host(&environment, number);
+        environment.expect_success("status --wait-healthy");
+        host
+    };
+    let _hosts = thread::scope(|scope| {
+        let restart = scope.spawn(|| hosts.map(restart_host));
+        for user in users.iter().cycle().take_while(|_| !restart.is_finished()) {
+            let text = get_text(&conversation.send_message(user), "text");
+            user.post("/v1/posts", &text, json!({"text": text}));
+            assert_eq!(user.get("/v1/feed")["items"][0]["text"], text);
+            user.get("/v1/accounts/lookup?handle=ada");
+        }
+        restart.join().unwrap()
+    });
+    users.iter().for_each(|user| conversation.check_history(user));
+}
+
+#[test]
+fn satellite_refuses_data_that_another_placement_wrote() {
+    let environment = create_three_host_cluster();
+    environment.start_server("up --host 127.0.0.1").stop(Signal::TERM);
+    for (old, new, expected) in [
+        (r#"1", "127.0.0.2""#, r#"2", "127.0.0.1""#, "`hosts.127.0.0.1` is index 1"),
+        (r#""127.0.0.3""#, r#""127.0.0.3", "127.0.0.4""#, "`hosts` is a list of 4"),
+        ("slots_per_plane = 8", "slots_per_plane = 9", "`constellation.slots_per_plane` is 9"),
+        ("archive_shard_count = 8", "archive_shard_count = 9", "`archive_shard_count` is 9"),
+        ("directory_shard_count = 2", "directory_shard_count = 3", "`directory_shard_count` is 3"),
+    ] {
+        environment.edit_file("zimra-data/cluster.toml", old, new);
+        environment.expect_error("node --satellite 0", expected);
+        environment.expect_error("up --host 127.0.0.1 --no-terminal", expected);
+        environment.edit_file("zimra-data/cluster.toml", new, old);
+    }
+}
+
+#[test]
+fn host_is_drained_and_replaced_without_losing_a_message() {
+    let environment = create_three_host_cluster();
     environment.expect_error("up --profile zimra-data/cluster.toml --no-terminal", "pass --host");
     let [first, second, third] = [1, 2, 3].map(|number| start_host(&environment, number));
     environment.expect_success("status --wait-healthy");

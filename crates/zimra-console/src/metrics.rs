@@ -1,0 +1,93 @@
+//! The cluster's health and every satellite's metrics, for Prometheus. No label names a cell.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::Response;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use zimra_admin::{ClusterStatus, SatelliteStatus};
+
+use crate::Console;
+
+pub(crate) async fn get_metrics(State(console): State<Arc<Console>>) -> Response {
+    let (status, _) = console.poller.lock().await.get_status().await;
+    let mut registry = Registry::with_prefix("zimra");
+    let cluster_collector = Box::new(ClusterCollector(status.clone()));
+    registry.sub_registry_with_prefix("cluster").register_collector(cluster_collector);
+    let satellite_collector = Box::new(SatelliteCollector(status));
+    registry.sub_registry_with_prefix("satellite").register_collector(satellite_collector);
+    zimra_terminal::encode_registry(&registry)
+}
+
+#[derive(Debug)]
+struct ClusterCollector(Arc<ClusterStatus>);
+
+impl Collector for ClusterCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let status = &self.0;
+        let mut encode_gauge = |name, help, value: f64| {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+        };
+        for (name, help, count) in [
+            ("healthy", "Whether `zimra status` succeeds", status.healthy.into()),
+            ("cells", "Cells with a reachable replica", status.cell_count),
+            ("unavailable_groups", "Groups that no satellite serves", status.unavailable.len()),
+            ("under_replicated_groups", "Groups that lack a voter", status.under_replicated.len()),
+            ("late_handoffs", "Cells whose handoff is overdue", status.late_handoffs.len()),
+        ] {
+            encode_gauge(name, help, count as f64)?;
+        }
+        let outbox_age_s = status.outbox_age_ms as f64 / 1e3;
+        encode_gauge("outbox_age_seconds", "Age of the oldest undelivered entry", outbox_age_s)
+    }
+}
+
+#[derive(Debug)]
+struct SatelliteCollector(Arc<ClusterStatus>);
+
+impl Collector for SatelliteCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let encoder = &mut encoder;
+        self.encode_family(encoder, "up", |satellite| Some(satellite.error.is_none().into()))?;
+        self.encode_family(encoder, "draining", |satellite| Some(satellite.is_draining.into()))?;
+        let names = self.0.satellites.iter().flat_map(|satellite| satellite.metrics.keys());
+        BTreeSet::from_iter(names).into_iter().try_for_each(|name| {
+            self.encode_family(encoder, name, |satellite| satellite.metrics.get(name).copied())
+        })
+    }
+}
+
+impl SatelliteCollector {
+    /// Encodes the metric `name` of each satellite for which `get_value` returns a value.
+    fn encode_family(
+        &self,
+        encoder: &mut DescriptorEncoder,
+        name: &str,
+        get_value: impl Fn(&SatelliteStatus) -> Option<u64>,
+    ) -> fmt::Result {
+        let (name, metric_type) = match name.strip_suffix("_total") {
+            Some(name) => (name, MetricType::Counter),
+            None => (name, MetricType::Gauge),
+        };
+        let help = name.replace('_', " ");
+        let mut family = encoder.encode_descriptor(name, &help, None, metric_type)?;
+        for satellite in &self.0.satellites {
+            let Some(value) = get_value(satellite) else { continue };
+            let id = satellite.id.to_string();
+            let labels = [("satellite", id.as_str()), ("host", satellite.host.as_str())];
+            let series = family.encode_family(&labels)?;
+            match metric_type {
+                MetricType::Counter => ConstCounter::new(value).encode(series)?,
+                _ => ConstGauge::new(value).encode(series)?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+// What the page knows about the cluster: the last polled state, and the recent history.
+
+/** @import { Cell, Handoff, Layout, MapState, Sample, Site } from "./types" */
+
+const MAX_HISTORY_ITEM_COUNT = 50_000;
+/** Responses are delayed by varying amounts, so only a larger decrease of the offset is a clock step. */
+const CLOCK_STEP_US = 2e6;
+
+export class Model {
+  /** @type {Map<string, Cell>} */
+  cells = new Map();
+  /** @type {Handoff[]} */
+  handoffs = [];
+  /** @type {Sample[]} */
+  samples = [];
+  /** @type {Map<string, { owner: number, lease_number: number }>} */
+  #newestLeases = new Map();
+  #clockOffsetUs = 0;
+
+  /** @param {Layout} layout */
+  constructor(layout) {
+    const { plane_count, slots_per_plane } = layout.constellation;
+    this.layout = layout;
+    /** @type {Site} */
+    this.selection = layout.sites[0];
+    /** @type {string[]} Each satellite's most important role, as the name of a colour. */
+    this.roles = Array(plane_count * slots_per_plane).fill("idle");
+  }
+
+  /** Returns the terminal's time, which the browser's clock may differ from. */
+  getTimeUs() {
+    return performance.now() * 1000 + this.#clockOffsetUs;
+  }
+
+  /** @param {MapState} state */
+  applyState(state) {
+    const errorUs = state.time_us - this.getTimeUs();
+    if (errorUs > 0 || errorUs < -CLOCK_STEP_US) this.#clockOffsetUs += errorUs;
+    this.cells = new Map(state.cells.map((cell) => [cell.cell, cell]));
+    for (const handoff of state.handoffs.items) handoff.previousOwner = this.#recordLease(handoff);
+    for (const cell of state.cells) {
+      this.#recordLease(cell);
+      // Handoffs are polled after cells, so they can be newer.
+      const newest = this.#newestLeases.get(cell.cell);
+      if (newest && newest.lease_number > cell.lease_number) Object.assign(cell, newest);
+    }
+    const horizonUs = state.time_us - this.layout.history_length_us;
+    this.handoffs = [...this.handoffs, ...state.handoffs.items]
+      .filter((handoff) => handoff.time_us > horizonUs)
+      .slice(-MAX_HISTORY_ITEM_COUNT);
+    this.samples = [...this.samples, ...state.samples.items]
+      .filter((sample) => sample.start_us > horizonUs)
+      .slice(-MAX_HISTORY_ITEM_COUNT);
+    this.#assignRoles(state);
+  }
+
+  /** Returns the handoffs and the latency samples of the selected cell, oldest first. */
+  getSelectedHistory() {
+    return {
+      handoffs: this.handoffs.filter((handoff) => handoff.cell === this.selection.cell),
+      samples: this.samples.filter((sample) => sample.cell === this.selection.cell),
+    };
+  }
+
+  /**
+   * Returns the previous owner, if the lease is new.
+   * @param {Cell | Handoff} lease
+   */
+  #recordLease({ cell, owner, lease_number }) {
+    const previous = this.#newestLeases.get(cell);
+    if (owner === null || lease_number <= (previous?.lease_number ?? 0)) return undefined;
+    this.#newestLeases.set(cell, { owner, lease_number });
+    return previous?.owner;
+  }
+
+  /** @param {MapState} state */
+  #assignRoles({ cells, unreachable }) {
+    this.roles.fill("idle");
+    for (const [role, satellites] of Object.entries({
+      staging: cells.flatMap((cell) => cell.learners),
+      replica: cells.flatMap((cell) => cell.voters),
+      owner: cells.flatMap((cell) => cell.owner ?? []),
+      failure: unreachable,
+    })) {
+      for (const satellite of satellites) this.roles[satellite] = role;
+    }
+  }
+}

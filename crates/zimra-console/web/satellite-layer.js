@@ -1,0 +1,142 @@
+// The animated layer: satellites, their links to the named and the selected cells, and handoffs.
+
+import { COLORS, drawDot, drawLabel, drawLine, resetCanvas } from "./canvas.js";
+import { computePosition } from "./orbit.js";
+
+/** @import { Model } from "./model.js" */
+/** @import { Cell, Point, Site } from "./types" */
+/** @import { Viewport } from "./viewport.js" */
+/** @typedef {{ context: CanvasRenderingContext2D, model: Model, viewport: Viewport, timeUs: number }} Frame */
+
+const HANDOFF_ANIMATION_US = 4e6;
+/** The share of a tenure that a satellite's trail spans. */
+const TRAIL_TENURE_SHARE = 0.45;
+/** With more satellites or cells than this, they are drawn smaller and with less detail. */
+const MAX_DETAILED_COUNT = 200;
+
+/**
+ * @param {Model} model
+ * @param {Viewport} viewport
+ */
+export function drawSatelliteLayer(model, viewport) {
+  const frame = { context: resetCanvas("satellites"), model, viewport, timeUs: model.getTimeUs() };
+  model.roles.forEach((role, satellite) => drawSatellite(frame, satellite, role));
+  drawHandoffs(frame);
+  const otherSites = model.layout.sites.filter((site) => site.cell !== model.selection.cell);
+  for (const site of [...otherSites, model.selection]) drawSite(frame, site);
+}
+
+/**
+ * @param {Frame} frame
+ * @param {number} satellite
+ * @param {number} [referenceX]
+ */
+function projectSatellite({ model, viewport, timeUs }, satellite, referenceX, ageUs = 0) {
+  const position = computePosition(model.layout, satellite, timeUs - ageUs);
+  return viewport.projectPosition(position, referenceX);
+}
+
+/**
+ * @param {Frame} frame
+ * @param {number} satellite
+ * @param {string} role
+ */
+function drawSatellite(frame, satellite, role) {
+  const { context, model, viewport } = frame;
+  const point = projectSatellite(frame, satellite);
+  if (!viewport.containsPoint(point, 100)) return;
+  const isDetailed = model.roles.length / viewport.zoom ** 2 <= MAX_DETAILED_COUNT;
+  const segmentCount = isDetailed ? 8 : 1;
+  const trailUs = model.layout.tenure_length_us * TRAIL_TENURE_SHARE;
+  for (let index = 0, start = point; index < segmentCount; index += 1) {
+    const end = projectSatellite(frame, satellite, point.x, (trailUs * (index + 1)) / segmentCount);
+    const opacity = 0.6 * (1 - (index + 0.5) / segmentCount);
+    drawLine(context, [start, end], COLORS[role], { opacity, width: isDetailed ? 1.5 : 1 });
+    start = end;
+  }
+  const radius = (isDetailed ? 2.2 : 1.1) * (role === "idle" ? 1 : 1.7);
+  if (role !== "idle") drawDot(context, point, radius * 2.2, COLORS[role], 0.18);
+  drawDot(context, point, radius, COLORS[role]);
+}
+
+/**
+ * Draws an expanding disc on each cell that has just changed its owner.
+ * @param {Frame} frame
+ */
+function drawHandoffs({ context, model, viewport, timeUs }) {
+  const maxRadius = model.cells.size <= MAX_DETAILED_COUNT ? 44 : 3 + viewport.zoom / 2;
+  for (const handoff of model.handoffs) {
+    const progress = Math.max(0, timeUs - handoff.time_us) / HANDOFF_ANIMATION_US;
+    const cell = progress < 1 && model.cells.get(handoff.cell);
+    if (!cell) continue;
+    const radius = maxRadius * Math.sqrt(progress);
+    drawDot(context, viewport.projectPosition(cell), radius, COLORS.owner, 0.45 * (1 - progress));
+  }
+}
+
+/**
+ * @param {Frame} frame
+ * @param {Site} site
+ */
+function drawSite(frame, site) {
+  const { context, model, viewport } = frame;
+  const point = viewport.projectPosition(site);
+  const cell = model.cells.get(site.cell);
+  const isSelected = site === model.selection;
+  if (cell && isSelected) {
+    drawReplicaGroup(frame, cell, point);
+  } else if (cell && cell.owner !== null) {
+    const owner = projectSatellite(frame, cell.owner, point.x);
+    drawLine(context, [point, owner], COLORS.owner, { opacity: 0.28 });
+  }
+  const color = cell?.owner === null ? COLORS.failure : cell ? COLORS.cell : COLORS.muted;
+  drawDot(context, point, isSelected ? 12 : 7, color, 0.2);
+  drawDot(context, point, isSelected ? 5 : 3, color);
+  const anchor = { x: point.x, y: point.y + (isSelected ? 21 : 15) };
+  drawLabel(context, site.name, anchor, isSelected ? COLORS.text : COLORS.muted);
+}
+
+/**
+ * Links the selected cell, at `point`, to its satellites, and labels them.
+ * @param {Frame} frame
+ * @param {Cell} cell
+ * @param {Point} point
+ */
+function drawReplicaGroup(frame, cell, point) {
+  const { context, model } = frame;
+  const previous = model.handoffs.findLast((handoff) => handoff.cell === cell.cell)?.previousOwner;
+  /** @type {Point[]} */
+  const labelledPoints = [];
+  const satellites = [cell.owner ?? [], previous ?? [], cell.voters, cell.learners].flat();
+  for (const satellite of new Set(satellites)) {
+    const end = projectSatellite(frame, satellite, point.x);
+    const role = findRole(cell, satellite);
+    const color = role ? COLORS[role] : COLORS.muted;
+    if (role === "owner") {
+      drawLine(context, [point, end], color, { opacity: 0.15, width: 8 });
+      drawLine(context, [point, end], color, { width: 2 });
+      drawDot(context, end, 16, color, 0.16);
+    } else if (role) {
+      drawLine(context, [point, end], color, { opacity: 0.7, isDashed: true });
+    }
+    drawDot(context, end, role === "owner" ? 6 : 4, color);
+    if (labelledPoints.some(({ x, y }) => Math.abs(x - end.x) < 130 && Math.abs(y - end.y) < 14)) {
+      continue;
+    }
+    labelledPoints.push(end);
+    const name = satellite === previous && role !== "owner" ? "previous owner" : role;
+    context.textAlign = "right";
+    drawLabel(context, `${name} ${satellite}`, { x: end.x - 14, y: end.y - 8 }, color);
+    context.textAlign = "center";
+  }
+}
+
+/**
+ * @param {Cell} cell
+ * @param {number} satellite
+ */
+function findRole(cell, satellite) {
+  if (satellite === cell.owner) return "owner";
+  if (cell.voters.includes(satellite)) return "replica";
+  return cell.learners.includes(satellite) ? "staging" : null;
+}

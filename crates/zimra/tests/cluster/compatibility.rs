@@ -1,0 +1,197 @@
+//! Data directories of released versions, which every later version must open.
+//!
+//! A fixture is an archive of a stopped cluster's directory, and of the responses that the cluster
+//! gave. It has no credentials: each run generates them, with a constant id key. To write this
+//! version's fixture, run `cargo test -p zimra --test cluster -- --ignored write_fixture`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::harness::{Environment, Server, wait_until};
+use crate::http::{User, get_text, list_texts};
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const ID_KEY_HEADER: &str = "-----BEGIN ZIMRA ID KEY-----\n";
+const ID_KEY_CONTENT: &str = "AAAAAAAAAAAAAAAAAAAAAA==\n-----END ZIMRA ID KEY-----\n";
+const RECORD_COUNT: usize = 60;
+
+/// What one account read before the cluster stopped.
+#[derive(Serialize, Deserialize)]
+struct Recording {
+    token: String,
+    responses_by_path: BTreeMap<String, Value>,
+}
+
+#[test]
+fn data_directories_of_released_versions_read_back_and_accept_writes() {
+    let archives: Vec<_> = fs::read_dir(FIXTURE_DIRECTORY).unwrap().collect();
+    assert!(!archives.is_empty());
+    archives.into_iter().for_each(|entry| check_fixture(&entry.unwrap().path()));
+}
+
+fn check_fixture(archive: &Path) {
+    let environment = Environment::new();
+    create_cluster(&environment);
+    run_tar(&environment, archive, "--extract --no-same-owner");
+    let server = environment.start_server(&format!("up --base-port {}", environment.base_port));
+    environment.expect_success("status --wait-healthy");
+    let recordings = fs::read(environment.get_path("recordings.json")).unwrap();
+    let recordings: [Recording; 3] = serde_json::from_slice(&recordings).unwrap();
+    let newcomer = User::sign_up(&server, "newcomer");
+    for Recording { token, responses_by_path } in &recordings {
+        for (path, expected) in responses_by_path {
+            assert_includes(&newcomer.with_token(token).get(path), expected, path);
+        }
+    }
+    assert!(get_metric(&environment, "archive_queries_total") > 0, "no read used the archive");
+
+    let (author, _) = newcomer.with_token(&recordings[0].token).add_device();
+    let posts = author.get("/v1/accounts/me/posts?limit=100");
+    let first_post = posts["items"].as_array().unwrap().last().unwrap();
+    assert_eq!(write_record(&author, "/v1/posts", 0)["post_id"], first_post["post_id"]);
+    let text = get_text(&write_record(&author, "/v1/posts", RECORD_COUNT), "text");
+    wait_for_post(&newcomer.with_token(&recordings[1].token), &text);
+}
+
+/// Asserts equality, except that `actual` may have object members that a later version added.
+fn assert_includes(actual: &Value, expected: &Value, path: &str) {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(members)) => {
+            for (name, member) in members {
+                assert_includes(&actual[name], member, &format!("{path}.{name}"));
+            }
+        }
+        (Value::Array(actual_items), Value::Array(items)) if actual_items.len() == items.len() => {
+            for (index, item) in items.iter().enumerate() {
+                assert_includes(&actual[index], item, &format!("{path}[{index}]"));
+            }
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+#[test]
+#[ignore = "overwrites this version's fixture"]
+fn write_fixture() {
+    let environment = Environment::new();
+    environment.edit_file("profile.toml", "base_port", "archive_tail_age_s = 0\nbase_port");
+    create_cluster(&environment);
+    let server = environment.start_cluster("");
+    let dhaka = environment.start_server("terminal --latitude 23.81 --longitude 90.41");
+    let (users, replies_path) = write_sample_data(&server, &dhaka);
+    wait_until("posts and messages are archived", || {
+        get_metric(&environment, "archive_records_total") > 2 * RECORD_COUNT as u64
+    });
+    // After three handoffs every voter has a checkpoint of the above. The next write is a log entry.
+    let get_lease_number = || environment.get_lagos_status()["lease_number"].as_u64().unwrap();
+    let lease_number = get_lease_number();
+    wait_until("the cell has new replicas", || get_lease_number() >= lease_number + 3);
+    let profile = json!({"display_name": "ሰላም", "bio": "A test account"});
+    users[0].expect_success("PATCH", "/v1/accounts/me", "", profile);
+
+    let recordings = users.each_ref().map(|user| record_responses(user, &replies_path));
+    fs::write(environment.get_path("recordings.json"), json!(recordings).to_string()).unwrap();
+    server.stop(Signal::TERM);
+    run_tar(
+        &environment,
+        &Path::new(FIXTURE_DIRECTORY).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.gz")),
+        "--create --sparse --numeric-owner recordings.json zimra-data/cluster.toml zimra-data/satellites",
+    );
+}
+
+/// Returns the accounts, and the path of a post's replies.
+fn write_sample_data(lagos: &Server, dhaka: &Server) -> ([User; 3], String) {
+    let users = [(lagos, "author"), (dhaka, "follower"), (lagos, "member")]
+        .map(|(terminal, handle)| User::sign_up(terminal, handle));
+    let [author, follower, member] = &users;
+    for path in [
+        format!("/v1/following/{}", author.account_id),
+        format!("/v1/blocks/{}", member.account_id),
+    ] {
+        follower.expect_success("PUT", &path, "", Value::Null);
+    }
+    let posts: Vec<_> =
+        (0..RECORD_COUNT).map(|index| write_record(author, "/v1/posts", index)).collect();
+    let get_post_path = |index: usize| format!("/v1/posts/{}", get_text(&posts[index], "post_id"));
+    wait_for_post(follower, &get_text(&posts[RECORD_COUNT - 1], "text"));
+    follower.post("/v1/posts", "reply", json!({"text": "reply", "reply_to": posts[0]["post_id"]}));
+    author.expect_success("DELETE", &get_post_path(1), "", Value::Null);
+    for body in [
+        json!({"member_ids": [follower.account_id]}),
+        json!({"member_ids": [follower.account_id, member.account_id], "title": "group"}),
+    ] {
+        let conversation =
+            author.post("/v1/conversations", &body["title"].to_string(), body.clone());
+        let path = format!("/v1/conversations/{}", get_text(&conversation, "conversation_id"));
+        for index in 0..RECORD_COUNT {
+            write_record(&users[index % 2], &format!("{path}/messages"), index);
+        }
+        author.expect_success("DELETE", &format!("{path}/messages/3"), "", Value::Null);
+        author.expect_success(
+            "PUT",
+            &format!("{path}/read"),
+            "",
+            json!({"sequence": RECORD_COUNT}),
+        );
+    }
+    (users, format!("{}/replies", get_post_path(0)))
+}
+
+fn write_record(user: &User, path: &str, index: usize) -> Value {
+    let text = format!("record {index}: {}", "مرحبا নমস্কার 🛰 ".repeat(4));
+    user.post(path, &format!("key-{index}"), json!({"text": text}))
+}
+
+fn wait_for_post(reader: &User, text: &str) {
+    wait_until("the post is in the feed", || {
+        list_texts(&reader.get("/v1/feed")).iter().any(|item| item == text)
+    });
+}
+
+fn record_responses(user: &User, replies_path: &str) -> Recording {
+    let mut paths = Vec::from(
+        [
+            "/v1/accounts/me",
+            "/v1/accounts/me/posts?limit=100",
+            "/v1/accounts/lookup?handle=author",
+            "/v1/sessions",
+            "/v1/following",
+            "/v1/blocks",
+            "/v1/feed?limit=100",
+            "/v1/conversations",
+            replies_path,
+        ]
+        .map(str::to_owned),
+    );
+    for conversation in user.get("/v1/conversations")["items"].as_array().unwrap() {
+        let path = format!("/v1/conversations/{}", get_text(conversation, "conversation_id"));
+        paths.extend([format!("{path}/messages?after=0&limit=200"), path]);
+    }
+    let responses_by_path = paths.iter().map(|path| (path.clone(), user.get(path))).collect();
+    Recording { token: user.token.clone(), responses_by_path }
+}
+
+/// Creates a cluster with new certificates and the constant id key.
+fn create_cluster(environment: &Environment) {
+    environment.expect_success("init --profile profile.toml --hosts 127.0.0.1 --output zimra-data");
+    let path = environment.get_path("zimra-data/credentials/host.pem");
+    let credential = fs::read_to_string(&path).unwrap();
+    let (tls_sections, _) = credential.split_once(ID_KEY_HEADER).unwrap();
+    fs::write(path, [tls_sections, ID_KEY_HEADER, ID_KEY_CONTENT].concat()).unwrap();
+}
+
+fn run_tar(environment: &Environment, archive: &Path, arguments: &str) {
+    let mut command = Command::new("tar");
+    command.args(["--gzip", "--file"]).arg(archive).args(arguments.split(' '));
+    assert!(command.current_dir(environment.get_path("")).status().unwrap().success());
+}
+
+fn get_metric(environment: &Environment, name: &str) -> u64 {
+    environment.get_status("")["metrics"][name].as_u64().unwrap()
+}

@@ -1,0 +1,103 @@
+// The operator's map, compared with what `zimra status` reports about a real cluster.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { openPage, saveScreenshot, startBrowser, startCluster } from "./harness.js";
+
+const LAGOS = "6.5244,3.3792";
+const DHAKA = "23.81,90.41";
+const DESKTOP = { viewport: { width: 1280, height: 760 } };
+
+test("map of a cluster whose cells hand off", async (suite) => {
+  const browser = await startBrowser(suite);
+  const { url, mapUrl } = await startCluster(suite, ["--demo"]);
+  const violations = [];
+
+  await suite.test("a link without the token shows no state", async () => {
+    const page = await openPage(browser, `${url}/admin`, violations, DESKTOP);
+    await page.getByText("Not authorized").waitFor();
+    assert.equal(await page.locator("#totals").textContent(), "");
+  });
+
+  await suite.test("a handoff appears live, and no request fails", async () => {
+    const page = await openPage(browser, mapUrl, violations, DESKTOP);
+    await page.getByText("32 of 32 satellites up · 7 cells").waitFor();
+    const owner = (await page.locator("#owner").getByText("satellite").textContent()).split(" ")[1];
+    await page.getByText(`handoff ${owner} →`).waitFor();
+    assert.match(await page.locator("#headline").textContent(), /Lagos changed satellites/);
+    assert.match(await page.locator("#subheading").textContent(), /\d+ requests?, none failed/);
+    await saveScreenshot(page, "map");
+  });
+
+  assert.deepEqual(violations, []);
+});
+
+test("map of a cluster whose orbits are too slow for a handoff", async (suite) => {
+  const browser = await startBrowser(suite);
+  const { mapUrl, runCommand } = await startCluster(suite, ["--demo", "--time-scale", "0.001"]);
+  const getStatus = async (options = "") => JSON.parse(await runCommand(`status --json${options}`));
+  const violations = [];
+  const page = await openPage(browser, mapUrl, violations, DESKTOP);
+  const expectCell = async (location) => {
+    const { cell, owner, lease_number } = await getStatus(` --at ${location}`);
+    const expected = {
+      "cell-id": cell,
+      owner: `satellite ${owner.id}`,
+      "lease-number": lease_number,
+    };
+    for (const [id, text] of Object.entries(expected)) {
+      await page.locator(`#${id}`).getByText(`${text}`, { exact: true }).waitFor();
+    }
+  };
+
+  await suite.test("a cell is selected by name, or by a click after panning", async () => {
+    await expectCell(LAGOS);
+    await page.getByRole("button", { name: "Dhaka" }).click();
+    await expectCell(DHAKA);
+    // Zooming in on Dhaka moves Lagos out of view, so selecting Lagos centres it.
+    await page.getByRole("button", { name: "Zoom in" }).click({ clickCount: 2 });
+    await page.getByRole("button", { name: "Lagos" }).click();
+    await page.getByRole("button", { name: "Dakar" }).click();
+    const { x, y, width, height } = await page.locator("#satellites").boundingBox();
+    await page.mouse.move(x + width / 2, y + height / 2);
+    await page.mouse.down();
+    await page.mouse.move(x + width / 4, y + height / 3);
+    await page.mouse.up();
+    assert.equal(await page.locator("#cell-name").textContent(), "Dakar");
+    await page.mouse.click(x + width / 4, y + height / 3);
+    await expectCell(LAGOS);
+  });
+
+  await suite.test("satellites are where the schedule has them", async () => {
+    const { satellites } = await getStatus();
+    const positions = await page.evaluate(
+      async ([token, ids, timeUs]) => {
+        const { computePosition } = await import("/admin/orbit.js");
+        const headers = { Authorization: `Bearer ${token}` };
+        const layout = await (await fetch("layout", { headers })).json();
+        return ids.map((id) => computePosition(layout, id, timeUs));
+      },
+      [mapUrl.split("=")[1], satellites.map(({ id }) => id), Date.now() * 1000],
+    );
+    for (const { id, latitude, longitude } of satellites) {
+      const turns = (positions[id].longitude - longitude) / 360;
+      const errorDegrees = Math.hypot(
+        positions[id].latitude - latitude,
+        360 * (turns - Math.round(turns)),
+      );
+      assert.ok(errorDegrees < 0.02, `satellite ${id} is off by ${errorDegrees} degrees`);
+    }
+  });
+
+  await suite.test("killing the owner shows an election and an unhealthy cluster", async () => {
+    const { owner } = await getStatus(` --at ${LAGOS}`);
+    await runCommand(`fault kill --at ${LAGOS} --duration-ms 600000`);
+    await page.getByText(`election ${owner.id} →`).waitFor();
+    await page.getByText("31 of 32 satellites up").waitFor();
+    await page.getByText("Unhealthy").waitFor();
+    await saveScreenshot(page, "map-failover");
+  });
+
+  assert.deepEqual(violations, []);
+});
