@@ -10,8 +10,8 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
 use zimra_protocol::{EntryVisitor, KeyValueStore, StoreError};
 
 /// Most satellites are nearly idle, so the store relies on the operating system's page cache.
-const BLOCK_CACHE_BYTES: u64 = 4 * 1024 * 1024;
-const MEMTABLE_BYTES: u64 = 4 * 1024 * 1024;
+const BLOCK_CACHE_BYTES: u64 = 2 * 1024 * 1024;
+const MEMTABLE_BYTES: u64 = 2 * 1024 * 1024;
 /// The least value that fjall accepts. Journal files are sparse.
 const MAX_JOURNAL_BYTES: u64 = 64 * 1024 * 1024;
 const MAX_OPEN_FILES: usize = 64;
