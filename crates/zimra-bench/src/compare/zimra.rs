@@ -119,7 +119,7 @@ impl Accounts {
     }
 }
 
-/// A terminal's connection without the Rust client's retries, so any error fails the run.
+/// A terminal's connection. A request that gets a retry signal is sent again, and counts once.
 struct Client {
     sender: FrameSender<ClientFrame>,
     receiver: FrameReceiver<ServerFrame>,
@@ -144,7 +144,13 @@ impl Connection for Client {
             };
             let index = pending.iter().position(|(pending_id, _)| *pending_id == id);
             let (_, request) = pending.swap_remove(index.context("a response has an unknown id")?);
-            check_response(workload, keys[id as usize], request, result?)?;
+            match result {
+                Err(error) if error.code.is_retryable() => {
+                    self.sender.send(&ClientFrame::Request { id, request: request.clone() })?;
+                    pending.push((id, request));
+                }
+                result => check_response(workload, keys[id as usize], request, result?)?,
+            }
         }
         Ok(())
     }
