@@ -3,9 +3,10 @@
 use std::rc::Rc;
 
 use futures::future::join;
+use smallvec::SmallVec;
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{GroupId, JobPool, LeaseNumber};
+use zimra_protocol::{GroupId, JobPool, LeaseNumber, SatelliteId};
 use zimra_replication::{Event, ProposalId};
 
 use crate::group_state::{GroupOutput, GroupState};
@@ -31,8 +32,8 @@ impl Worker {
 
     fn handle_engine_event(self: &Rc<Self>, event: Event<GroupState>) {
         match event {
-            Event::Applied { group, proposal, output } => {
-                self.handle_applied(group, proposal, output)
+            Event::Applied { group, proposal, output, stored_on } => {
+                self.handle_applied(group, proposal, output, stored_on)
             }
             Event::ProposalAbandoned { proposal, .. } => {
                 self.proposals.borrow_mut().abandon_proposal(proposal);
@@ -80,14 +81,19 @@ impl Worker {
         })
     }
 
-    fn handle_applied(&self, group: GroupId, proposal: Option<ProposalId>, output: GroupOutput) {
+    fn handle_applied(
+        &self,
+        group: GroupId,
+        proposal: Option<ProposalId>,
+        output: GroupOutput,
+        stored_on: SmallVec<[SatelliteId; 3]>,
+    ) {
         match (group, output) {
             (GroupId::Cell { cell, .. }, GroupOutput::Cell(applied)) => {
                 if self.get_served_group(cell).is_some() {
                     self.get_service().handle_effects(cell, applied.effects);
                 }
                 self.proposals.borrow_mut().complete_proposal(proposal, |lease_number| {
-                    let stored_on = self.engine.borrow().get_stored_on(group);
                     let holder = self.address.satellite;
                     ProposalResult::Cell(
                         applied.outcome,

@@ -95,8 +95,13 @@ pub struct Outgoing {
 #[expect(missing_docs, reason = "the variants describe their fields")]
 pub enum Event<M: StateMachine> {
     /// A command was committed and applied. Emitted for own proposals, and for every command while
-    /// this satellite is the holder.
-    Applied { group: GroupId, proposal: Option<ProposalId>, output: M::Output },
+    /// this satellite is the holder. The satellites in `stored_on` are known to have synced it.
+    Applied {
+        group: GroupId,
+        proposal: Option<ProposalId>,
+        output: M::Output,
+        stored_on: SmallVec<[SatelliteId; 3]>,
+    },
     /// The outcome of `proposal` is unknown: its command may still be committed.
     ProposalAbandoned { group: GroupId, proposal: ProposalId },
     /// This satellite became the holder, and may propose.

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 use zimra_protocol::{GroupId, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine};
 
 use crate::context::Context;
@@ -138,11 +137,6 @@ impl<M: StateMachine> Engine<M> {
             Some(replica) => Some(replica.get_lease()),
             None => self.context.tombstones.get_hint(self.context.now, group),
         }
-    }
-
-    /// Returns up to three satellites that have synced every command applied here.
-    pub fn get_stored_on(&self, group: GroupId) -> SmallVec<[SatelliteId; 3]> {
-        self.replicas.get(&group).map(|replica| replica.get_stored_on()).unwrap_or_default()
     }
 
     /// Returns whether `satellite` fails to answer heartbeats, has a stalled disk or declines

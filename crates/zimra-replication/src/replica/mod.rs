@@ -178,10 +178,6 @@ impl<M: StateMachine> Replica<M> {
         self.state.as_ref()
     }
 
-    pub(crate) fn get_stored_on(&self) -> SmallVec<[SatelliteId; 3]> {
-        self.stored_on.clone()
-    }
-
     pub(crate) fn is_leader(&self) -> bool {
         matches!(self.role, RoleState::Leader(_))
     }
@@ -357,7 +353,8 @@ impl<M: StateMachine> Replica<M> {
                         self.proposals.pop_front_if(|first| first.index == self.commit.index);
                     let proposal = pending.map(|pending| pending.id);
                     if is_leader || proposal.is_some() {
-                        context.emit(Event::Applied { group, proposal, output });
+                        let stored_on = self.stored_on.clone();
+                        context.emit(Event::Applied { group, proposal, output, stored_on });
                     }
                 }
                 Payload::Membership(membership) if !membership.is_joint() => {

@@ -313,8 +313,8 @@ impl Cluster {
         event: Event<CommandLog>,
     ) {
         match event {
-            Event::Applied { proposal, output: (id, command_count), .. } => {
-                let satellites = BTreeSet::from_iter(engine.get_stored_on(GROUP));
+            Event::Applied { proposal, output: (id, command_count), stored_on, .. } => {
+                let satellites = BTreeSet::from_iter(stored_on);
                 let disks = satellites.iter().map(|it| &self.nodes[usize::from(it.0)].disk);
                 let copies: Vec<bool> = disks.map(|disk| disk.command_ids.contains(&id)).collect();
                 self.checker.check_acknowledgement(command_count, &copies);
