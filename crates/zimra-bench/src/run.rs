@@ -86,11 +86,18 @@ impl Arguments {
             self.history.as_deref().map(history_files::create_history).transpose()?;
 
         let run = run_cluster(&cluster, self.join.is_none(), population, plan);
-        let (satellites, faults) = run_until_signal(run)?;
+        let (satellites, faults, unhealthy_group_count) = run_until_signal(run)?;
         let paths = list_histories(plan, &satellites)?;
         let findings = history_files::check_histories(&paths, options, history_file)?;
-        let observations =
-            Observations { plan, population, schedule, satellites, faults, findings };
+        let observations = Observations {
+            plan,
+            population,
+            schedule,
+            satellites,
+            faults,
+            unhealthy_group_count,
+            findings,
+        };
         if let Some(mut file) = plot_file {
             file.write_all(report::render_plot(&observations)?.as_bytes())?;
             file.flush()?;
@@ -137,7 +144,7 @@ async fn run_cluster(
     is_new: bool,
     population: &Arc<Population>,
     plan: &mut RunPlan,
-) -> Result<(SatelliteLogs, Vec<PlannedFault>)> {
+) -> Result<(SatelliteLogs, Vec<PlannedFault>, usize)> {
     zimra_admin::raise_descriptor_limit(cluster)?;
     let executable = std::env::current_exe()?.with_file_name("zimra");
     let _launcher = is_new.then(|| Launcher::start(cluster, 0, &executable)).transpose()?;
@@ -160,7 +167,17 @@ async fn run_cluster(
             Ok(())
         },
     )?;
-    Ok((monitor.into_logs(), faults))
+    let unhealthy_group_count = count_unhealthy_groups(&admin, &faults).await;
+    Ok((monitor.into_logs(), faults, unhealthy_group_count))
+}
+
+/// Counts the groups that do not return to a holder and three voters after the last of `faults`.
+async fn count_unhealthy_groups(admin: &AdminClient, faults: &[PlannedFault]) -> usize {
+    if let Some(end) = faults.iter().map(|fault| fault.end).max() {
+        clock::sleep_until(end).await;
+    }
+    let status = admin.wait_for_status(faults::RECOVERY_TIME, |status| status.healthy).await;
+    status.unavailable.len() + status.under_replicated.len()
 }
 
 pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {

@@ -23,6 +23,7 @@ pub(crate) enum SampleKind {
     HistoryPage,
     RelationChange,
     BulkSend,
+    SignIn,
     /// From a celebrity's post, numbered across the scenario, to one follower's sight of it.
     FanOut(u16),
     Other,

@@ -9,6 +9,7 @@ mod device;
 mod processes;
 mod read_back;
 mod session;
+mod sign_ins;
 mod terminal;
 mod writes;
 
@@ -28,6 +29,7 @@ use zimra_protocol::{AccountKey, IdCipher, Timestamp};
 pub(crate) use self::processes::{run_generators, select_generator_count, serve_coordinator};
 use self::read_back::WriteLog;
 use self::terminal::Terminal;
+pub(crate) use self::terminal::list_terminal_cells;
 use crate::history_files::{HistoryFile, create_file, create_history};
 use crate::plan::{RunPlan, load_cipher};
 use crate::population::Population;

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use zimra_client::Client;
 use zimra_protocol::{AccountKey, CellId, Timestamp};
 
-use super::{Generator, celebrities, session};
+use super::{Generator, celebrities, session, sign_ins};
 use crate::population::{self, AccountBlock, Population};
 use crate::samples::TerminalMove;
 use crate::scenario::{Outage, Scenario};
@@ -20,6 +20,12 @@ pub(super) enum Workload {
     HotGroup { number: usize, members: Vec<AccountKey> },
     Celebrity { number: usize },
     Followers { number: usize, block: AccountBlock, reply_count: u32 },
+    SignIns { number: usize },
+}
+
+/// Returns the cell of each terminal, by its id.
+pub(crate) fn list_terminal_cells(scenario: &Scenario, population: &Population) -> Vec<CellId> {
+    list_terminals(scenario, population).into_iter().map(|(cell, _)| cell).collect()
 }
 
 /// Returns the terminals of all generators. A terminal's id is its index.
@@ -48,6 +54,14 @@ pub(super) fn list_terminals(
         let reply_counts = population::split_evenly(reply_count, celebrity.followers.len());
         for (block, reply_count) in celebrity.followers.iter().cloned().zip(reply_counts) {
             terminals.push((block.cell, Workload::Followers { number, block, reply_count }));
+        }
+    }
+    for (number, phase) in scenario.load.phases.iter().enumerate() {
+        let mut cells = population.cells.iter();
+        if phase.sign_ins_per_s > 0
+            && let Some(cell) = cells.find(|it| phase.region.is_none() || it.region == phase.region)
+        {
+            terminals.push((cell.id, Workload::SignIns { number }));
         }
     }
     terminals
@@ -130,6 +144,9 @@ impl Terminal {
             Workload::Celebrity { number } => celebrities::start_posts(&self, number),
             Workload::Followers { number, ref block, reply_count } => {
                 celebrities::start_probes(&self, number, block, reply_count);
+            }
+            Workload::SignIns { number } => {
+                tasks.spawn_local(sign_ins::run_sign_ins(self.clone(), number));
             }
         }
         let mut time = start;

@@ -6,7 +6,7 @@ use super::metrics::Metrics;
 use crate::scenario::{Bounds, Scenario};
 
 /// Upper bounds that are pass criteria unless a scenario sets `enforce_targets = false`.
-const LATENCY_TARGETS: [(&str, f64); 17] = [
+const LATENCY_TARGETS: [(&str, f64); 18] = [
     ("local_send.handoff_penalty_ms", 15.0),
     ("far_send.handoff_penalty_ms", 15.0),
     ("feed_load.handoff_penalty_ms", 15.0),
@@ -24,6 +24,7 @@ const LATENCY_TARGETS: [(&str, f64); 17] = [
     ("faults.kill.owner_stall.maximum_ms", 1500.0),
     ("faults.pause.owner_stall.maximum_ms", 1500.0),
     ("faults.cutoff.owner_stall.maximum_ms", 1500.0),
+    ("faults.successor_stall.maximum_ms", 1500.0),
 ];
 
 /// Targets for the whole peak, which a scaled run reports but cannot fail.
@@ -74,7 +75,8 @@ pub(super) fn evaluate_criteria(scenario: &Scenario, metrics: &Metrics) -> Vec<E
     let latencies = LATENCY_TARGETS
         .map(|(name, maximum)| evaluate(name, create_upper_bound(maximum), if_slow, NotMeasured));
     let resources = RESOURCE_TARGETS.map(|(name, it)| evaluate(name, it, Missed, NotMeasured));
-    let crashes = evaluate("satellites.crashes", create_upper_bound(0.0), Failed, Failed);
+    let failures = ["satellites.crashes", "faults.unhealthy_groups"]
+        .map(|name| evaluate(name, create_upper_bound(0.0), Failed, Failed));
     let own = scenario.criteria.iter().map(|(name, it)| evaluate(name, *it, Failed, Failed));
-    latencies.into_iter().chain(resources).chain([crashes]).chain(own).collect()
+    latencies.into_iter().chain(resources).chain(failures).chain(own).collect()
 }

@@ -40,7 +40,9 @@ fn list_classes(kind: SampleKind) -> &'static [&'static str] {
         SampleKind::FirstLoad => &["first_load"],
         SampleKind::HistoryPage => &["history_page"],
         SampleKind::RelationChange => &["relation_change"],
-        SampleKind::BulkSend | SampleKind::FanOut(_) | SampleKind::Other => &[],
+        SampleKind::BulkSend | SampleKind::SignIn | SampleKind::FanOut(_) | SampleKind::Other => {
+            &[]
+        }
     }
 }
 
@@ -114,8 +116,10 @@ impl<'a> LatencyAnalysis<'a> {
         }
         if let Some(code) = sample.error {
             *self.errors.entry(code).or_default() += 1;
-            let is_expected =
-                period == Period::Disturbed || kind == BulkSend || code == ErrorCode::Blocked;
+            let is_expected = period == Period::Disturbed
+                || kind == BulkSend
+                || (kind, code) == (SampleKind::SignIn, ErrorCode::Overloaded)
+                || code == ErrorCode::Blocked;
             self.unexpected_error_count += u64::from(!is_expected);
         } else if matches!(kind, LocalSend | FarSend | Post | FeedPage | FeedRefresh) {
             self.main_operation_count += 1;

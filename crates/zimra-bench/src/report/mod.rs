@@ -12,6 +12,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod windows;
 
 use std::collections::BTreeMap;
 
@@ -29,6 +30,7 @@ pub(crate) use self::plot::render_plot;
 use self::stalls::StallAnalysis;
 pub(crate) use self::summary::format_check;
 use self::timeline::Timeline;
+use self::windows::WindowAnalysis;
 use crate::faults::PlannedFault;
 use crate::monitor::SatelliteLogs;
 use crate::plan::RunPlan;
@@ -46,6 +48,8 @@ pub(crate) struct Observations<'a> {
     pub(crate) satellites: SatelliteLogs,
     /// The injected faults, in order of time.
     pub(crate) faults: Vec<PlannedFault>,
+    /// The groups without a holder or three voters at the end.
+    pub(crate) unhealthy_group_count: usize,
     pub(crate) findings: Findings,
 }
 
@@ -117,6 +121,7 @@ pub(crate) fn validate_criteria(
         schedule,
         satellites,
         faults,
+        unhealthy_group_count: 0,
         findings,
     })?;
     for name in plan.scenario.criteria.keys() {
@@ -134,10 +139,12 @@ fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
     let timeline = Timeline::new(observations, moves);
     let mut latency = LatencyAnalysis::new(observations, &timeline);
     let mut stalls = StallAnalysis::new(observations, &timeline);
+    let mut windows = WindowAnalysis::new(observations, &timeline);
     for files in plan.list_files() {
         read_values(&files.samples, |sample| {
             latency.add_sample(&sample);
             stalls.add_sample(&sample);
+            windows.add_sample(&sample);
         })?;
     }
     let measurement = plan.get_measurement();
@@ -147,9 +154,11 @@ fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
     let mut metrics = Metrics::default();
     latency.write_metrics(&mut metrics);
     stalls.write_metrics(&mut metrics);
+    windows.write_metrics(&mut metrics);
     handoffs::write_metrics(observations, &timeline, &mut metrics);
     resources::write_metrics(observations, &mut metrics);
     growth::write_metrics(observations, &mut metrics);
+    metrics.set_value("faults.unhealthy_groups", observations.unhealthy_group_count as f64);
     write_feed_lag(findings, &mut metrics);
     write_read_back(&findings.statistics, &mut metrics);
     write_population(observations.population, &mut metrics);

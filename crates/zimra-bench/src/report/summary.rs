@@ -13,8 +13,17 @@ const COLUMNS: [&str; 5] = ["count", "p50_ms", "p99_ms", "p999_ms", "maximum_ms"
 /// The classes whose handoff and steady periods are listed separately.
 const SPLIT_CLASSES: [&str; 3] = ["local_send", "far_send", "feed_load"];
 /// Further distributions are listed if their names start with one of these.
-const DISTRIBUTION_PREFIXES: [&str; 6] =
-    ["worst_city", "handoffs", "feed_lag", "celebrity_posts", "faults", "generator_lag"];
+const DISTRIBUTION_PREFIXES: [&str; 9] = [
+    "worst_city",
+    "handoffs",
+    "feed_lag",
+    "celebrity_posts",
+    "fan_outs",
+    "phases",
+    "reconnects",
+    "faults",
+    "generator_lag",
+];
 
 /// Formats the verdict of the history checker.
 pub(crate) fn format_check(statistics: &Statistics, violations: &Violations) -> impl Display {

@@ -80,7 +80,15 @@ fn samples_are_split_by_handoffs_and_faults() {
     }];
 
     let (satellites, findings) = (create_logs(cell), Findings::default());
-    let observations = Observations { plan, population, schedule, satellites, faults, findings };
+    let observations = Observations {
+        plan,
+        population,
+        schedule,
+        satellites,
+        faults,
+        unhealthy_group_count: 0,
+        findings,
+    };
     let report = Report::new(observations).unwrap();
     let expected_values = [
         ("local_send.steady.count", 2.0),

@@ -27,11 +27,21 @@ pub(super) enum Period {
     Disturbed,
 }
 
+/// What a satellite was to a cell when a fault struck it, in ascending order of consequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    Follower,
+    /// A follower that was the scheduled owner at some time during the fault.
+    Successor,
+    /// The holder of the lease.
+    Owner,
+}
+
 /// A fault on a satellite that had a replica of a cell.
 pub(super) struct CellFault {
     /// The index into [`Observations::faults`].
     pub(super) index: usize,
-    pub(super) is_owner: bool,
+    pub(super) role: Role,
     /// When another satellite next acquired the lease.
     pub(super) takeover: Option<Timestamp>,
 }
@@ -147,11 +157,19 @@ impl<'a> CellTimeline<'a> {
             let membership = tenure.start - 2 * tenure_length..tenure.end + RECOVERY_TIME;
             tenure.owner == fault.satellite && is_overlap(&membership, &fault.get_impact())
         });
-        if is_owner || is_voter {
-            let takeover = later.iter().find(|(_, holder)| *holder != fault.satellite);
-            self.faults.push(CellFault { index, is_owner, takeover: takeover.map(|it| it.0) });
-            self.disturbances.push(fault.get_impact());
-        }
+        let is_successor = self.tenures.iter().any(|tenure| {
+            tenure.owner == fault.satellite
+                && is_overlap(&(tenure.start..tenure.end), &(fault.start..fault.end))
+        });
+        let role = match (is_owner, is_successor, is_voter) {
+            (true, ..) => Role::Owner,
+            (_, true, _) => Role::Successor,
+            (.., true) => Role::Follower,
+            _ => return,
+        };
+        let takeover = later.iter().find(|(_, holder)| *holder != fault.satellite);
+        self.faults.push(CellFault { index, role, takeover: takeover.map(|it| it.0) });
+        self.disturbances.push(fault.get_impact());
     }
 }
 

@@ -91,6 +91,9 @@ pub(crate) struct Phase {
     /// Whether the latency targets are suspended for the affected cells.
     #[serde(default)]
     pub(crate) is_overload: bool,
+    /// Further sign-ins with a password, from one terminal in the region's first cell.
+    #[serde(default)]
+    pub(crate) sign_ins_per_s: u32,
 }
 
 /// Outages of the ground links of one region, or of all terminals.
@@ -162,7 +165,10 @@ impl Disconnect {
         Ok(())
     }
 
-    fn list_outages(&self, measurement: &Range<Timestamp>) -> impl Iterator<Item = Outage> {
+    pub(crate) fn list_outages(
+        &self,
+        measurement: &Range<Timestamp>,
+    ) -> impl Iterator<Item = Outage> {
         let first = measurement.start + self.at_s.to_duration();
         std::iter::successors(Some(first), |time| Some(*time + self.interval_s?.to_duration()))
             .take_while(|time| *time < measurement.end)
