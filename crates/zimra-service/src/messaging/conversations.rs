@@ -1,5 +1,7 @@
 //! Creating, describing and listing conversations, and marking them read.
 
+use std::collections::BTreeSet;
+
 use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, Member, MessageRange, Request, Response,
     SyncPage, SyncPosition,
@@ -58,17 +60,16 @@ pub(super) async fn create_conversation(
     get_conversation(membership).await.map_err(report_unknown_outcome)
 }
 
-/// Returns the distinct accounts other than `caller`, in ascending order.
+/// Returns the distinct accounts other than `caller`, in the order of their ids.
 fn normalize_members(
     service: &Service,
     caller: AccountKey,
     member_ids: &[AccountId],
 ) -> Result<Vec<AccountKey>, Error> {
-    let members = member_ids.iter().map(|&id| service.decrypt_account(id));
+    let members =
+        BTreeSet::from_iter(member_ids).into_iter().map(|&id| service.decrypt_account(id));
     let mut members = members.collect::<Result<Vec<_>, _>>()?;
     members.retain(|&member| member != caller);
-    members.sort_unstable();
-    members.dedup();
     check_member_count(members.len() + 1)?;
     Ok(members)
 }

@@ -23,6 +23,8 @@ const FIRST_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: 0 };
 pub(super) struct Member {
     pub(super) account: AccountKey,
     pub(super) role: Role,
+    /// Orders the founding members. Their account order would reveal their home cells.
+    pub(super) founder_index: u16,
     /// The last span is open.
     pub(super) spans: Spans,
 }
@@ -47,11 +49,12 @@ pub(super) struct Group {
 impl Group {
     /// Returns a group whose admin is `creator`. `accounts` may repeat and may include `creator`.
     pub(super) fn new(creator: AccountKey, accounts: &[AccountKey], title: &str) -> Self {
-        let mut accounts = [accounts, &[creator]].concat();
+        let mut accounts = Vec::from_iter(accounts.iter().chain([&creator]).zip(0..=u16::MAX));
         accounts.sort_unstable();
-        accounts.dedup();
-        let members = accounts.into_iter().map(|account| Member {
+        accounts.dedup_by_key(|(account, _)| **account);
+        let members = accounts.into_iter().map(|(&account, founder_index)| Member {
             account,
+            founder_index,
             role: if account == creator { Role::Admin } else { Role::Member },
             spans: smallvec![Span::ALL],
         });
@@ -180,7 +183,7 @@ impl Conversations {
                     spans.remove(0);
                 }
                 spans.push(Span { previous_sequence: sequence - 1, last_sequence: None });
-                group.members.insert(index, Member { account, role, spans });
+                group.members.insert(index, Member { account, role, founder_index: 0, spans });
             }
         }
     }

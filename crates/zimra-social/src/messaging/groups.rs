@@ -117,7 +117,9 @@ fn plan_removal(group: &Group, account: AccountKey) -> Vec<Content> {
     }
     let others = group.members.iter().filter(|member| member.account != account);
     let promotion = others
-        .min_by_key(|member| member.spans.last().map(|span| span.previous_sequence))
+        .min_by_key(|member| {
+            (member.spans.last().map(|span| span.previous_sequence), member.founder_index)
+        })
         .filter(|_| !has_other_admin(group, account))
         .map(|member| Content::RoleChanged { account: member.account, role: Role::Admin });
     promotion.into_iter().chain([Content::MemberRemoved { account }]).collect()

@@ -1,6 +1,6 @@
 //! Creation, size limits and former members of groups. `model.rs` covers roles and spans.
 
-use zimra_protocol::api::ConversationKind;
+use zimra_protocol::api::{ConversationKind, MessageContent, Role};
 use zimra_protocol::limits::MAX_GROUP_MEMBERS;
 
 use super::*;
@@ -82,4 +82,20 @@ fn largest_group_reaches_every_member_and_refuses_one_more() {
     let listed_members = members[2].get_conversation(conversation_id).unwrap().members.unwrap();
     assert_eq!(listed_members.len(), MAX_GROUP_MEMBERS);
     assert!(listed_members.is_sorted_by_key(|member| &member.account.handle));
+}
+
+#[test]
+fn successor_of_the_last_admin_does_not_depend_on_home_cells() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LIMA);
+    for number in 0..8 {
+        let members = [("amara", LAGOS), ("bashir", DHAKA)]
+            .map(|(name, home)| TestUser::sign_up(&cluster, &format!("{name}_{number}"), home));
+        let conversation_id = admin.create_conversation(&members, None).unwrap();
+        let account_id = admin.id;
+        admin.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+        let account = members[0].id.min(members[1].id);
+        let promotion = MessageContent::RoleChanged { account, role: Role::Admin };
+        assert_eq!(members[0].list_history(conversation_id)[0].content, promotion);
+    }
 }

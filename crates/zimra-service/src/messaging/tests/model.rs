@@ -141,8 +141,7 @@ impl ModelConversation {
         let needs_admin = !self.has_other_admin(target);
         let others =
             self.members.iter_mut().filter(|(member, _)| needs_admin && **member != target);
-        let earliest =
-            others.min_by_key(|(member, (_, sequence))| (*sequence, users[**member].key));
+        let earliest = others.min_by_key(|(member, (_, sequence))| (*sequence, users[**member].id));
         if let Some((&member, (role, _))) = earliest {
             *role = Role::Admin;
             let account = users[member].id;
