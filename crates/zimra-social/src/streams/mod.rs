@@ -8,6 +8,7 @@
 mod key;
 mod partition;
 mod record;
+mod refusals;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ pub use record::{Body, Record};
 
 use crate::Table;
 use crate::checkpoint::checkpoint_fields;
+use refusals::Refusals;
 use tail::Tail;
 use watermarks::Watermarks;
 
@@ -76,9 +78,10 @@ pub struct Streams {
     /// Deleted records whose payload an archive holder may still have.
     erasures: Table<RecordId, ()>,
     partitions: Table<u32, Partition>,
+    refusals: Refusals,
 }
 
-checkpoint_fields!(Streams { headers, tail, erasures, partitions });
+checkpoint_fields!(Streams { headers, tail, erasures, partitions, refusals });
 
 impl Streams {
     pub(crate) fn new(cell: CellId) -> Self {
@@ -88,6 +91,7 @@ impl Streams {
             tail: Tail::default(),
             erasures: Table::default(),
             partitions: Table::default(),
+            refusals: Refusals::default(),
         }
     }
 
@@ -148,7 +152,7 @@ impl Streams {
         {
             return Ok(AppendOutcome::NeedsArchiveCheck);
         }
-        permission?;
+        self.refusals.check_permission(id, &record, permission)?;
         Ok(AppendOutcome::Appended(self.push_record(stream, record)))
     }
 

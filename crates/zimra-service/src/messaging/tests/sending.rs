@@ -153,3 +153,18 @@ fn text_is_preserved_up_to_its_limit_and_a_send_needs_a_key() {
     let error = cluster.execute_request(&request).unwrap_err();
     assert_eq!(error.field.as_deref(), Some("Idempotency-Key"));
 }
+
+#[test]
+fn late_copy_of_a_refused_send_is_not_stored_after_an_unblock() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let send = far.build_send(conversation_id, "refused");
+    for is_blocked in [true, false] {
+        near.set_blocked(far, is_blocked);
+        cluster.move_lease(near.key.cell);
+        assert_eq!(cluster.execute_request(&send).unwrap_err().code, ErrorCode::Blocked);
+    }
+    assert_eq!(far.send_text(conversation_id, "refused").unwrap().sequence, 1);
+    cluster.advance_time(Duration::from_secs(601));
+    assert_eq!(to_message(cluster.execute_request(&send).unwrap()).sequence, 2);
+}

@@ -1,0 +1,84 @@
+//! Recently refused appends.
+//!
+//! Satellites resend calls, so a copy of a refused append can arrive after an unblock or after its
+//! sender has rejoined. It is refused too, because the sender was told that nothing was stored.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, Error, ErrorCode, Timestamp};
+
+use super::{Record, StreamId};
+use crate::Table;
+use crate::checkpoint::checkpoint_fields;
+
+/// Far longer than a copy stays in flight.
+const RETENTION: Duration = Duration::from_secs(600);
+const MAX_REFUSAL_COUNT: usize = 1024;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Refusal {
+    stream: StreamId,
+    tombstone: Record,
+    code: ErrorCode,
+}
+
+impl Refusal {
+    fn is_expired(&self, now: Timestamp) -> bool {
+        now - self.tombstone.created_at > RETENTION
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Refusals {
+    /// By sender and number, so that an append by any other sender costs one search and no hash.
+    refusals: Table<(AccountKey, u64), Refusal>,
+    last_number: u64,
+}
+
+checkpoint_fields!(Refusals { refusals, last_number });
+
+impl Refusals {
+    /// Returns `permission`, or an error if an earlier copy of `record` was refused.
+    pub(super) fn check_permission(
+        &mut self,
+        stream: StreamId,
+        record: &Record,
+        permission: Result<(), Error>,
+    ) -> Result<(), Error> {
+        let Some(code) = self.find_code(stream, record) else {
+            return permission.inspect_err(|error| self.insert_refusal(stream, record, error.code));
+        };
+        let detail = "a request with this Idempotency-Key was refused; use a new key";
+        permission.and(Err(Error::new(code, detail)))
+    }
+
+    fn find_code(&self, stream: StreamId, record: &Record) -> Option<ErrorCode> {
+        if self.refusals.is_empty() {
+            return None;
+        }
+        let mut refusals = self.refusals.range((record.sender, 0)..=(record.sender, u64::MAX));
+        let (_, refusal) = refusals.find(|(_, refusal)| {
+            refusal.stream == stream
+                && refusal.tombstone.has_same_key(record)
+                && refusal.tombstone.check_retry(record).is_ok()
+                && !refusal.is_expired(record.created_at)
+        })?;
+        Some(refusal.code)
+    }
+
+    fn insert_refusal(&mut self, stream: StreamId, record: &Record, code: ErrorCode) {
+        self.last_number += 1;
+        let obsolete = self.refusals.iter().filter(|((_, number), refusal)| {
+            self.last_number.saturating_sub(*number) >= MAX_REFUSAL_COUNT as u64
+                || refusal.is_expired(record.created_at)
+        });
+        for key in Vec::from_iter(obsolete.map(|(key, _)| *key)) {
+            self.refusals.remove(&key);
+        }
+        let mut tombstone = record.clone();
+        tombstone.erase_payload();
+        self.refusals
+            .insert((record.sender, self.last_number), Refusal { stream, tombstone, code });
+    }
+}
