@@ -73,7 +73,8 @@ pub(crate) async fn handle_cell_call(
         CellCall::GetPasswordHash(GetPasswordHash(index)) => {
             let state = read_cell()?;
             let account = state.accounts.require_account(*index)?;
-            CellReply::GetPasswordHash(passwords::get_password_hash(service, account)?)
+            let hash = passwords::get_password_hash(service, account, &account.failed_logins)?;
+            CellReply::GetPasswordHash(hash)
         }
         CellCall::GetProfile(GetProfile(index)) => {
             let profile = profiles::get_local_profile(service, &*read_cell()?, *index)?;
@@ -152,7 +153,8 @@ pub(crate) async fn suspend_account(
     };
     let key = IdempotencyKey::TimeOrdered(generate_random_bytes(service));
     let write = WriteFingerprint::new(&key, &"suspension", &is_suspended);
-    service.call_cell(cell, SetSuspended { index, is_suspended, write }).await
+    let now = service.host.get_time().wall;
+    service.call_cell(cell, SetSuspended { index, is_suspended, write, now }).await
 }
 
 fn generate_random_bytes<const N: usize>(service: &Service) -> [u8; N] {

@@ -8,7 +8,7 @@ use zimra_protocol::api::Password;
 use zimra_protocol::limits::PASSWORD_BYTES;
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey, JobPool, SessionKey, codec};
 use zimra_social::accounts::{
-    Account, ChangePassword, PasswordCheck, PasswordHash, WriteFingerprint,
+    Account, ChangePassword, PasswordCheck, PasswordHash, TokenBucket, WriteFingerprint,
 };
 
 use super::generate_random_bytes;
@@ -62,14 +62,15 @@ async fn run_argon2(
     output.map_err(|error| Error::new(ErrorCode::Internal, format!("Argon2id failed: {error}")))
 }
 
-/// Returns the hash to verify against. An account with too many failed logins is refused here,
-/// before any hashing.
+/// Returns the hash to verify against. An empty bucket of `failures` is refused here, before any
+/// hashing.
 pub(super) fn get_password_hash(
     service: &Service,
     account: &Account,
+    failures: &TokenBucket,
 ) -> Result<PasswordHash, Error> {
     let rate = to_bucket_rate(service.cluster.limits.account_failed_logins);
-    account.failed_logins.check_token(rate, service.host.get_time().wall.0)?;
+    failures.check_token(rate, service.host.get_time().wall.0)?;
     Ok(*account.password.as_deref().ok_or(ErrorCode::InvalidCredentials)?)
 }
 
@@ -84,7 +85,9 @@ pub(super) async fn change_password(
     let SessionKey { account, number: session_number } = session;
     let current_hash = {
         let state = service.host.read_cell(account.cell)?;
-        get_password_hash(service, state.accounts.require_account(account.index)?)?
+        let account = state.accounts.require_account(account.index)?;
+        let session = account.get_session(session_number).ok_or(ErrorCode::Unauthenticated)?;
+        get_password_hash(service, account, &session.failed_password_changes)?
     };
     // A retry derives the same salt, so the fingerprint can cover the Argon2id output. A fast hash
     // of the password itself would speed up an offline attack.

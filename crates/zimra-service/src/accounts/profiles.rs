@@ -94,6 +94,7 @@ pub(super) async fn update_profile(
         display_name: display_name.map(str::to_owned),
         bio: bio.map(str::to_owned),
         write: key.map(|key| WriteFingerprint::new(key, &"profile", &(display_name, bio))),
+        now: service.host.get_time().wall,
     };
     service.propose_command(caller.cell, command).await?;
     get_profile(service, caller, caller).await

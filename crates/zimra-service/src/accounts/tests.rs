@@ -242,3 +242,22 @@ fn writes_and_sign_ups_beyond_their_bursts_get_a_retry_delay() {
     cluster.advance_time(Duration::from_millis(error.retry_after_ms.into()));
     assert!(rename().is_ok());
 }
+
+#[test]
+fn wrong_passwords_of_others_do_not_throttle_a_password_change() {
+    let cluster = TestCluster::new();
+    let phone = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let laptop = sign_in(&cluster, PASSWORD).unwrap();
+    for expected_code in
+        [[ErrorCode::InvalidCredentials; 10].as_slice(), &[ErrorCode::RateLimited]].concat()
+    {
+        assert_eq!(sign_in(&cluster, "wrong one").err(), Some(expected_code));
+        assert_eq!(
+            laptop.execute(build_password_change("wrong one", PASSWORD)),
+            Err(expected_code)
+        );
+    }
+    let change = build_password_change(PASSWORD, "second password");
+    assert_eq!(laptop.execute(change.clone()), Err(ErrorCode::RateLimited));
+    assert_eq!(phone.execute(change), Ok(Response::Done));
+}

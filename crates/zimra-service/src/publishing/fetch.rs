@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared, try_join_all};
+use futures::future::{LocalBoxFuture, Shared, join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, Post};
 use zimra_protocol::codec::Encoded;
@@ -177,6 +177,9 @@ pub(super) async fn commit_heads<'a>(
     if newest_heads.is_empty() {
         return Ok(());
     }
+    let follows = &service.publishing.pending_follows;
+    join_all(newest_heads.keys().filter_map(|&author| follows.watch_follow((reader, author))))
+        .await;
     let mut commits = Vec::new();
     {
         let state = service.host.read_cell(reader.cell)?;

@@ -11,6 +11,7 @@ mod fetch;
 mod lists;
 mod notices;
 mod pending;
+mod pending_follows;
 mod posts;
 mod readers;
 mod relations;
@@ -37,6 +38,7 @@ use lists::{PostPage, ReadPostPage, ReadReplyLinks, ReplyLinks};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
+use pending_follows::PendingFollows;
 use readers::ActiveReaders;
 use relations::ReadHead;
 pub(crate) use warming::prepare_handoff;
@@ -54,6 +56,7 @@ pub(crate) struct WorkerState {
     is_expiry_running: Cell<bool>,
     /// The fetches in flight. Each ends within the timeout of a call.
     fetches: RefCell<FxHashMap<PostVersion, SharedFetch>>,
+    pending_follows: PendingFollows,
     handoffs: RefCell<Handoffs>,
     /// The tasks that complete the pending work of held cells.
     tasks: RefCell<FxHashMap<(CellId, Effect), AbortHandle>>,
@@ -80,6 +83,7 @@ impl WorkerState {
             readers: RefCell::default(),
             is_expiry_running: Cell::default(),
             fetches: RefCell::default(),
+            pending_follows: PendingFollows::default(),
             handoffs: RefCell::default(),
             tasks: RefCell::default(),
             next_step_time: Cell::default(),

@@ -46,14 +46,17 @@ pub(super) async fn set_following(
     let Some(author) = resolve_target(service, follower, account_id, is_following)? else {
         return Ok(());
     };
+    let pending_follow = service.publishing.pending_follows.begin_follow((follower, author));
     let head = match is_following {
         true => Some(service.call_cell(author.cell, ReadHead(author)).await?),
         false => None,
     };
     let fingerprint = (request.idempotency_key.as_ref())
         .map(|key| WriteFingerprint::new(key, &("follow", author), &is_following));
-    let command = SetFollowing { follower_index: follower.index, author, head, fingerprint };
+    let now = service.host.get_time().wall;
+    let command = SetFollowing { follower_index: follower.index, author, head, fingerprint, now };
     service.propose_command(follower.cell, command).await?;
+    drop(pending_follow);
     let (indexes, now) = (std::iter::once(follower.index), service.host.get_time().monotonic);
     if service.publishing.readers.borrow().is_any_active(follower.cell, indexes, now) {
         feed::prefetch_first_page(service, follower);
@@ -76,8 +79,8 @@ pub(super) async fn set_blocked(
     };
     let fingerprint = (request.idempotency_key.as_ref())
         .map(|key| WriteFingerprint::new(key, &("block", target), &is_blocked));
-    let blocker_index = blocker.index;
-    let command = SetBlocked { blocker_index, target, is_blocked, fingerprint };
+    let (blocker_index, now) = (blocker.index, service.host.get_time().wall);
+    let command = SetBlocked { blocker_index, target, is_blocked, fingerprint, now };
     service.propose_command(blocker.cell, command).await?;
     // The target's cell enforces the block too, so it commits before the acknowledgement.
     notices::deliver_topic(service, blocker.cell, Topic::Block { blocker_index, target }).await

@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 use zimra_protocol::limits::MAX_SESSIONS;
 use zimra_protocol::{Error, ErrorCode, Timestamp};
 
-use super::{RecentWrites, TokenBucket};
+use super::TokenBucket;
+use super::recent_writes::AccountWrites;
 
 /// The truncated SHA-256 hash of a token's secret.
 pub type TokenHash = [u8; 16];
@@ -38,6 +39,8 @@ pub struct Session {
     pub number: u32,
     /// The time of sign-in.
     pub created_at: Timestamp,
+    /// Apart from failed logins, so that nobody else can prevent this session's password change.
+    pub failed_password_changes: TokenBucket,
     token_hash: TokenHash,
 }
 
@@ -63,7 +66,7 @@ pub struct Account {
     /// Identifies the last failed login, so that a repeated command takes no second token.
     pub(super) last_failed_attempt: u32,
     pub(super) is_suspended: bool,
-    pub(super) recent_writes: RecentWrites<64>,
+    pub(super) recent_writes: AccountWrites,
 }
 
 impl Account {
@@ -102,7 +105,8 @@ impl Account {
         }
         let number = self.next_session_number;
         self.next_session_number = number.saturating_add(1);
-        self.sessions.push(Session { number, created_at, token_hash });
+        let failed_password_changes = TokenBucket::default();
+        self.sessions.push(Session { number, created_at, failed_password_changes, token_hash });
         number
     }
 }

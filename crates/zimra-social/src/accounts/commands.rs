@@ -76,6 +76,8 @@ pub struct UpdateProfile {
     pub bio: Option<String>,
     /// Identifies a repeat.
     pub write: Option<WriteFingerprint>,
+    /// The holder's time.
+    pub now: Timestamp,
 }
 
 /// Suspends or reinstates an account.
@@ -87,6 +89,8 @@ pub struct SetSuspended {
     pub is_suspended: bool,
     /// Identifies a repeat.
     pub write: WriteFingerprint,
+    /// The time of the request.
+    pub now: Timestamp,
 }
 
 define_requests! {

@@ -10,7 +10,7 @@ mod recent_writes;
 mod token_bucket;
 
 use zimra_protocol::import::ImportBatch;
-use zimra_protocol::{Error, ErrorCode};
+use zimra_protocol::{Error, ErrorCode, Timestamp};
 
 pub use account::{Account, PasswordHash, Session, TokenHash};
 pub use commands::{
@@ -70,9 +70,14 @@ impl Accounts {
     }
 
     /// Remembers a successful write that was not a repeat.
-    pub(crate) fn record_write(&mut self, index: u32, write: Option<WriteFingerprint>) {
+    pub(crate) fn record_write(
+        &mut self,
+        index: u32,
+        write: Option<WriteFingerprint>,
+        now: Timestamp,
+    ) {
         if let Some(account) = self.accounts.get_mut(index) {
-            account.recent_writes.record_write(write);
+            account.recent_writes.record_write(write, now);
         }
     }
 
@@ -97,7 +102,12 @@ impl Accounts {
 
     fn open_session(&mut self, command: &OpenSession) -> Result<u32, Error> {
         let account = self.require_account_mut(command.index)?;
-        apply_password_check(account, command.check)?;
+        let is_correct = is_password_correct(account, command.check);
+        // The losers of a race for a handle fail to sign in, which must not lock out the winner.
+        if !is_correct || account.next_session_number > 0 {
+            let Account { failed_logins, last_failed_attempt, .. } = account;
+            apply_verdict(failed_logins, last_failed_attempt, command.check, is_correct)?;
+        }
         account.check_not_suspended()?;
         Ok(account.open_session(command.token_hash, command.check.now))
     }
@@ -110,22 +120,23 @@ impl Accounts {
 
     fn change_password(&mut self, command: &ChangePassword) -> Result<(), Error> {
         let account = self.require_account_mut(command.index)?;
-        // A reused key tests a guess at the new password, so a conflict counts as a failed login.
+        let is_correct = is_password_correct(account, command.check);
+        let session =
+            account.sessions.iter_mut().find(|session| session.number == command.session_number);
+        let failures = &mut session.ok_or(ErrorCode::Unauthenticated)?.failed_password_changes;
+        // A reused key tests a guess at the new password, so a conflict counts as a failure.
         let PasswordCheck { rate, now, .. } = command.check;
-        account.failed_logins.check_token(rate, now.0)?;
+        failures.check_token(rate, now.0)?;
         match account.recent_writes.is_repeat(command.write) {
             Ok(false) => {}
             Ok(true) => return Ok(()),
-            Err(conflict) => {
-                return account.failed_logins.take_token(rate, now.0).and(Err(conflict));
-            }
+            Err(conflict) => return failures.take_token(rate, now.0).and(Err(conflict)),
         }
-        account.get_session(command.session_number).ok_or(ErrorCode::Unauthenticated)?;
-        apply_password_check(account, command.check)
+        apply_verdict(failures, &mut account.last_failed_attempt, command.check, is_correct)
             .map_err(|error| error.with_field("current_password"))?;
         account.password = Some(Box::new(command.password));
         account.sessions.retain(|session| session.number == command.session_number);
-        account.recent_writes.record_write(command.write);
+        account.recent_writes.record_write(command.write, now);
         Ok(())
     }
 
@@ -133,7 +144,7 @@ impl Accounts {
         let account = self.require_account_mut(command.index)?;
         if !account.recent_writes.is_repeat(Some(command.write))? {
             account.is_suspended = command.is_suspended;
-            account.recent_writes.record_write(Some(command.write));
+            account.recent_writes.record_write(Some(command.write), command.now);
         }
         Ok(())
     }
@@ -144,20 +155,23 @@ pub fn create_not_found_error() -> Error {
     Error::new(ErrorCode::NotFound, "the account does not exist")
 }
 
-/// Refuses any verdict while the bucket is empty, because the refusal must not reveal it.
-fn apply_password_check(account: &mut Account, check: PasswordCheck) -> Result<(), Error> {
-    let is_correct =
-        account.password.as_ref().is_some_and(|hash| check.matched_salt == Some(hash.salt));
-    // The losers of a race for a handle fail to sign in, which must not lock out the winner.
-    if is_correct && account.next_session_number == 0 {
-        return Ok(());
-    }
-    account.failed_logins.check_token(check.rate, check.now.0)?;
+fn is_password_correct(account: &Account, check: PasswordCheck) -> bool {
+    account.password.as_ref().is_some_and(|hash| check.matched_salt == Some(hash.salt))
+}
+
+/// Refuses any verdict while `failures` is empty, because the refusal must not reveal it.
+fn apply_verdict(
+    failures: &mut TokenBucket,
+    last_failed_attempt: &mut u32,
+    check: PasswordCheck,
+    is_correct: bool,
+) -> Result<(), Error> {
+    failures.check_token(check.rate, check.now.0)?;
     if is_correct {
         return Ok(());
     }
-    if std::mem::replace(&mut account.last_failed_attempt, check.attempt) != check.attempt {
-        account.failed_logins.take_token(check.rate, check.now.0)?;
+    if std::mem::replace(last_failed_attempt, check.attempt) != check.attempt {
+        failures.take_token(check.rate, check.now.0)?;
     }
     Err(ErrorCode::InvalidCredentials.into())
 }
@@ -167,7 +181,7 @@ fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), E
     if account.recent_writes.is_repeat(command.write)? {
         return Ok(());
     }
-    account.recent_writes.record_write(command.write);
+    account.recent_writes.record_write(command.write, command.now);
     if let Some(bio) = command.bio {
         account.bio = bio.into();
     }

@@ -3,9 +3,17 @@
 //! A copy of a write can arrive after later writes. Remembering the latest fingerprints makes that
 //! copy change nothing, and detects a key that is reused with other content.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use zimra_protocol::{Error, ErrorCode, IdempotencyKey, codec};
+use zimra_protocol::{Error, ErrorCode, IdempotencyKey, Timestamp, codec};
+
+/// The writes of an account that are remembered at any age.
+const MIN_ACCOUNT_WRITE_COUNT: usize = 64;
+const MAX_ACCOUNT_WRITE_COUNT: usize = 16_384;
+/// The least time for which an account's write is remembered, up to `MAX_ACCOUNT_WRITE_COUNT`.
+const RETENTION: Duration = Duration::from_secs(24 * 3600);
 
 /// The hashes of a write's scoped idempotency key and of its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,5 +61,51 @@ impl<const CAPACITY: usize> RecentWrites<CAPACITY> {
             self.0.remove(0);
         }
         self.0.push(write);
+    }
+}
+
+/// The fingerprints of one account, whose number follows its rate of writes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct AccountWrites {
+    writes: RecentWrites<MAX_ACCOUNT_WRITE_COUNT>,
+    period_start: Timestamp,
+    /// The writes recorded since `period_start`.
+    period_write_count: u16,
+}
+
+impl AccountWrites {
+    pub(super) fn is_repeat(&self, write: Option<WriteFingerprint>) -> Result<bool, Error> {
+        self.writes.is_repeat(write)
+    }
+
+    /// Once per `RETENTION`, also forgets the writes before the period that has just ended.
+    pub(super) fn record_write(&mut self, write: Option<WriteFingerprint>, now: Timestamp) {
+        if now - self.period_start >= RETENTION {
+            let kept_count = MIN_ACCOUNT_WRITE_COUNT.max(self.period_write_count.into());
+            let writes = &mut self.writes.0;
+            writes.drain(..writes.len().saturating_sub(kept_count));
+            writes.shrink_to(kept_count);
+            (self.period_start, self.period_write_count) = (now, 0);
+        }
+        self.writes.record_write(write);
+        self.period_write_count = self.period_write_count.saturating_add(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn account_writes_expire_after_a_full_retention_period() {
+        let key = IdempotencyKey::Text("key".into());
+        let to_write = |number: u32| Some(WriteFingerprint::new(&key, &number, &()));
+        let mut writes = AccountWrites::default();
+        (0..1000).for_each(|number| writes.record_write(to_write(number), Timestamp(0)));
+        writes.record_write(to_write(1000), Timestamp(0) + RETENTION);
+        assert_eq!(writes.is_repeat(to_write(0)), Ok(true));
+        writes.record_write(to_write(1001), Timestamp(0) + 2 * RETENTION);
+        assert_eq!(writes.is_repeat(to_write(0)), Ok(false));
+        assert_eq!(writes.is_repeat(to_write(950)), Ok(true));
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, Timestamp};
 
 use super::follows::remove_follow;
 use super::{Topic, is_local_account, publish_topic};
@@ -21,6 +21,8 @@ pub struct SetBlocked {
     pub is_blocked: bool,
     /// Makes a late copy of the request change nothing.
     pub fingerprint: Option<WriteFingerprint>,
+    /// The holder's time.
+    pub now: Timestamp,
 }
 
 /// Tells the cell of `target` whether `blocker` blocks it.
@@ -76,7 +78,7 @@ impl Blocks {
 }
 
 pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<(), Error> {
-    let SetBlocked { blocker_index, target, is_blocked, fingerprint } = command;
+    let SetBlocked { blocker_index, target, is_blocked, fingerprint, now } = command;
     if state.accounts.is_repeated_write(blocker_index, fingerprint)? {
         return Ok(());
     }
@@ -95,7 +97,7 @@ pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<
         }
         publish_topic(state, Topic::Block { blocker_index, target }, 0);
     }
-    state.accounts.record_write(blocker_index, fingerprint);
+    state.accounts.record_write(blocker_index, fingerprint, now);
     Ok(())
 }
 

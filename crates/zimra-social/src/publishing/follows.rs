@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, Timestamp};
 
 use super::{AuthorHead, Topic, is_local_account, publish_topic};
 use crate::CellState;
@@ -23,6 +23,8 @@ pub struct SetFollowing {
     pub head: Option<AuthorHead>,
     /// Makes a late copy of the request change nothing.
     pub fingerprint: Option<WriteFingerprint>,
+    /// The holder's time.
+    pub now: Timestamp,
 }
 
 /// The number of an author's followers in one cell.
@@ -41,7 +43,7 @@ pub struct FollowerCount {
 }
 
 pub(super) fn set_following(state: &mut CellState, command: SetFollowing) -> Result<(), Error> {
-    let SetFollowing { follower_index, author, head, fingerprint } = command;
+    let SetFollowing { follower_index, author, head, fingerprint, now } = command;
     if state.accounts.is_repeated_write(follower_index, fingerprint)? {
         return Ok(());
     }
@@ -49,7 +51,7 @@ pub(super) fn set_following(state: &mut CellState, command: SetFollowing) -> Res
         Some(head) => add_follow(state, follower_index, author, &head)?,
         None => remove_follow(state, follower_index, author),
     }
-    state.accounts.record_write(follower_index, fingerprint);
+    state.accounts.record_write(follower_index, fingerprint, now);
     Ok(())
 }
 

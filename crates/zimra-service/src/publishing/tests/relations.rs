@@ -4,6 +4,7 @@ use zimra_social::outbox::{self, ApplyNotices};
 use zimra_social::publishing::{SetFollowing, Topic, build_notice};
 
 use super::*;
+use crate::testing::NetworkFaults;
 
 /// Returns a function that commits the current notice of `topic`, as a delayed copy would.
 fn capture_notice(cluster: &TestCluster, cell: CellId, topic: Topic) -> impl Fn() {
@@ -40,8 +41,13 @@ fn follow_from_a_stale_head_receives_what_it_missed() {
     delete_post(alice, deleted_id).unwrap();
     create_post(alice, "missed");
 
-    let command =
-        SetFollowing { follower_index: bob.key.index, author: alice.key, head, fingerprint: None };
+    let command = SetFollowing {
+        follower_index: bob.key.index,
+        author: alice.key,
+        head,
+        fingerprint: None,
+        now: cluster.get_time().wall,
+    };
     cluster
         .block_on(cluster.get_holder(bob.key.cell).propose_command(bob.key.cell, command))
         .unwrap();
@@ -135,4 +141,49 @@ fn lists_page_through_other_accounts_only() {
     assert_eq!(load_list(alice, 1, |page| PostRequest::ListFollowing { page }), ["bob", "carol"]);
     [bob, carol].into_iter().for_each(|other| set_blocked(alice, other, true).unwrap());
     assert_eq!(load_list(alice, 1, |page| PostRequest::ListBlocks { page }), ["carol", "bob"]);
+}
+
+#[test]
+fn follow_in_flight_restores_no_post_that_the_follower_saw_deleted() {
+    for seed in 0..150 {
+        let cluster = TestCluster::new();
+        let [alice, bob, _] = sign_up_users(&cluster);
+        let post_id = create_post(alice, "deleted");
+        // A former follower leaves the body in the cache of bob's cell.
+        let neighbour = TestUser::sign_up(&cluster, "neighbour", DHAKA);
+        set_following(neighbour, alice, true).unwrap();
+        assert_eq!(load_feed(neighbour), ["deleted"]);
+        set_following(neighbour, alice, false).unwrap();
+        cluster.set_seed(seed);
+        let jitter = Duration::from_millis(300);
+        cluster.set_network_faults(NetworkFaults { jitter, ..Default::default() });
+
+        let follow = bob
+            .build_request(PostRequest::SetFollowing { account_id: alice.id, is_following: true });
+        let holder = cluster.get_holder(bob.key.cell);
+        holder.spawn_task(async move |holder| drop(holder.handle_request(&follow, 0).await));
+        cluster.advance_time(jitter / 2);
+        delete_post(alice, post_id).unwrap();
+        assert_eq!(bob.execute(PostRequest::GetPost { post_id }), Err(ErrorCode::NotFound));
+        for _ in 0..50 {
+            assert!(load_feed(bob).is_empty(), "seed {seed}");
+            cluster.advance_time(Duration::from_millis(10));
+        }
+    }
+}
+
+#[test]
+fn r25_late_unblock_undoes_no_block_after_many_other_writes() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let unblock =
+        alice.build_request(PostRequest::SetBlocked { account_id: bob.id, is_blocked: false });
+    cluster.execute_request(&unblock).unwrap();
+    set_blocked(alice, bob, true).unwrap();
+    for name in format_numbers(0..400) {
+        alice.execute(build_rename(&name)).unwrap();
+    }
+    cluster.move_lease(alice.key.cell);
+    cluster.execute_request(&unblock).unwrap();
+    assert_eq!(set_following(bob, alice, true), Err(ErrorCode::Blocked));
 }
