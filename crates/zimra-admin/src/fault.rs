@@ -60,6 +60,7 @@ pub enum FaultKind {
     LinkCut {
         /// The neighbour's id [default: the satellite that follows in the same plane]
         #[arg(long)]
+        #[serde(skip_serializing_if = "Option::is_none")]
         neighbour: Option<u16>,
     },
     /// Limit the traffic with other satellites

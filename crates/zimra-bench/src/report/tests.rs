@@ -58,7 +58,7 @@ fn samples_are_split_by_handoffs_and_faults() {
     };
     let schedule = &plan.scenario.build_cluster_config().unwrap().build_schedule().unwrap();
     let population = &Population::new(&plan.scenario, schedule).unwrap();
-    let cell = population.cells[0].id;
+    let cell = crate::generator::list_terminal_cells(&plan.scenario, population)[0];
     let steady = [(8_900, 10, None), (11_100, 10, Some(ErrorCode::Internal))];
     let near_lease_change_or_move = [(9_100, 20, None), (10_900, 20, None), (30_500, 40, None)];
     let during_fault = [(50_100, 1000, Some(ErrorCode::OutcomeUnknown))];
