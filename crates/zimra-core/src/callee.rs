@@ -4,19 +4,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, SatelliteId};
 
 use crate::admission::TaskKind;
-use crate::caller::Answer;
+use crate::caller::convert_after_interruption;
+use crate::pending_calls::Answer;
 use crate::replicas::Resolution;
 use crate::wire::{Caller, HolderCall, PeerMessage, Reply, Route, Target};
 use crate::worker::Worker;
 
-/// The calls whose handlers are running. A further attempt of one is dropped, so that resending
-/// does not multiply the work of a slow holder.
-pub(crate) type ExecutingCalls = FxHashSet<Caller>;
+/// The calls whose handlers are running. A further attempt of one is only counted, so that
+/// resending does not multiply the work of a slow holder.
+pub(crate) type ExecutingCalls = FxHashMap<Caller, u32>;
 
 impl Worker {
     pub(crate) fn handle_peer_frame(
@@ -41,11 +42,11 @@ impl Worker {
                 PeerMessage::WorkerCall(caller, call) => {
                     self.spawn_call(caller, async move |worker| {
                         let result = worker.get_service().handle_worker_call(&call).await;
-                        worker.send_reply(caller, None, result.map(Reply::Worker));
+                        worker.send_reply(caller, None, 1, result.map(Reply::Worker));
                     });
                 }
-                PeerMessage::Reply { call_id, lease_number, result } => {
-                    let answer = Answer { from, lease_number, result };
+                PeerMessage::Reply { call_id, lease_number, attempt_count, result } => {
+                    let answer = Answer { from, lease_number, attempt_count, result };
                     self.pending_calls.borrow_mut().deliver_answer(call_id, answer);
                 }
                 PeerMessage::ExpectedPeers(satellites) => {
@@ -69,7 +70,7 @@ impl Worker {
                     drop(permit);
                 }));
             }
-            Err(error) => self.send_reply(caller, None, Err(error)),
+            Err(error) => self.send_reply(caller, None, 1, Err(error)),
         }
     }
 
@@ -86,14 +87,26 @@ impl Worker {
                     let Ok(call) = codec::decode(&body) else {
                         return self.counters.malformed_frames.increment();
                     };
-                    if !self.executing_calls.borrow_mut().insert(caller) {
+                    if let Some(count) = self.executing_calls.borrow_mut().get_mut(&caller) {
+                        *count = count.saturating_add(route.attempt_count);
                         return;
                     }
+                    self.executing_calls.borrow_mut().insert(caller, route.attempt_count);
                     let result = self.execute_call(route.target, &call).await;
-                    self.executing_calls.borrow_mut().remove(&caller);
-                    if let Some(result) = result {
-                        return self.send_reply(caller, Some(lease_number), result);
+                    route.attempt_count =
+                        self.executing_calls.borrow_mut().remove(&caller).unwrap_or_default();
+                    if let Some(mut result) = result {
+                        if route.was_interrupted {
+                            result = result.map_err(convert_after_interruption);
+                        }
+                        return self.send_reply(
+                            caller,
+                            Some(lease_number),
+                            route.attempt_count,
+                            result,
+                        );
                     }
+                    route.was_interrupted = true;
                 }
                 Resolution::Remote(holder, lease_number) if route.hop_limit > 0 => {
                     route.hop_limit -= 1;
@@ -107,7 +120,8 @@ impl Worker {
                     );
                 }
                 Resolution::Remote(..) | Resolution::Absent => {
-                    return self.send_reply(caller, None, Err(ErrorCode::NotHolder.into()));
+                    let refusal = Err(ErrorCode::NotHolder.into());
+                    return self.send_reply(caller, None, route.attempt_count, refusal);
                 }
                 // The caller has started its next attempt, which a refusal would cut short.
                 Resolution::Pending => return,
@@ -153,9 +167,11 @@ impl Worker {
         &self,
         caller: Caller,
         lease_number: Option<LeaseNumber>,
+        attempt_count: u32,
         result: Result<Reply, Error>,
     ) {
-        let message = PeerMessage::Reply { call_id: caller.call_id, lease_number, result };
+        let message =
+            PeerMessage::Reply { call_id: caller.call_id, lease_number, attempt_count, result };
         self.send_message(caller.address, caller.priority, &message);
     }
 }

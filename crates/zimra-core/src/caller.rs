@@ -8,16 +8,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::oneshot;
-use rand::Rng;
-use rustc_hash::FxHashMap;
 use zimra_protocol::{
-    Error, ErrorCode, LeaseNumber, MonotonicTime, Priority, SatelliteId, WorkerAddress, codec,
+    Error, ErrorCode, LeaseNumber, MonotonicTime, SatelliteId, WorkerAddress, codec,
 };
 use zimra_service::{CallOptions, WorkerCall};
 
+use crate::pending_calls::PendingCall;
 use crate::replicas::Resolution;
-use crate::wire::{Caller, HolderCall, PeerMessage, Reply, Route, Target};
+use crate::wire::{HolderCall, PeerMessage, Reply, Route, Target};
 use crate::worker::Worker;
 
 /// How long an attempt may take beyond its round trip and `handler_time`.
@@ -25,70 +23,6 @@ const ATTEMPT_MARGIN: Duration = Duration::from_millis(150);
 /// The delay after a refusal grows by this with every failed attempt, up to `ATTEMPT_MARGIN`.
 const REFUSAL_BACKOFF_STEP: Duration = Duration::from_millis(10);
 const HOP_LIMIT: u8 = 3;
-
-pub(crate) struct Answer {
-    pub(crate) from: SatelliteId,
-    pub(crate) lease_number: Option<LeaseNumber>,
-    pub(crate) result: Result<Reply, Error>,
-}
-
-pub(crate) struct PendingCalls {
-    next_id: u64,
-    senders: FxHashMap<u64, oneshot::Sender<Answer>>,
-}
-
-impl PendingCalls {
-    /// Ids start at random, so that a reply to an earlier process matches no call of this one.
-    pub(crate) fn new(random: &mut impl Rng) -> Self {
-        Self { next_id: random.random_range(0..1 << 55), senders: FxHashMap::default() }
-    }
-
-    pub(crate) fn deliver_answer(&mut self, call_id: u64, answer: Answer) {
-        if let Some(sender) = self.senders.remove(&call_id) {
-            _ = sender.send(answer);
-        }
-    }
-}
-
-/// The id of one call, which accepts an answer to any of its attempts.
-struct PendingCall<'a> {
-    worker: &'a Worker,
-    caller: Caller,
-}
-
-impl<'a> PendingCall<'a> {
-    fn new(worker: &'a Worker, priority: Priority) -> Self {
-        let mut calls = worker.pending_calls.borrow_mut();
-        calls.next_id += 1;
-        Self {
-            worker,
-            caller: Caller { address: worker.address, call_id: calls.next_id, priority },
-        }
-    }
-
-    /// Waits for an answer to the attempt that was sent to `satellite` in this turn.
-    async fn receive_answer(&self, satellite: SatelliteId, timeout: Duration) -> Option<Answer> {
-        let worker = self.worker;
-        let sent_at = worker.get_time().monotonic;
-        let (sender, receiver) = oneshot::channel();
-        worker.pending_calls.borrow_mut().senders.insert(self.caller.call_id, sender);
-        let answer = worker.timers.run_until(sent_at + timeout, receiver).await;
-        if answer.is_none() {
-            worker.router.borrow_mut().record_timeout(
-                worker.get_time().monotonic,
-                satellite,
-                sent_at,
-            );
-        }
-        answer?.ok()
-    }
-}
-
-impl Drop for PendingCall<'_> {
-    fn drop(&mut self) {
-        self.worker.pending_calls.borrow_mut().senders.remove(&self.caller.call_id);
-    }
-}
 
 impl Worker {
     /// Sends `call` to the worker `to`, once.
@@ -100,7 +34,7 @@ impl Worker {
     ) -> Result<Reply, Error> {
         let pending = PendingCall::new(self, options.priority);
         self.send_message(to, options.priority, &PeerMessage::WorkerCall(pending.caller, call));
-        let answer = pending.receive_answer(to.satellite, options.timeout).await;
+        let answer = pending.receive_answer(to.satellite, options.timeout, Duration::ZERO).await;
         answer.ok_or(ErrorCode::OutcomeUnknown)?.result
     }
 
@@ -160,14 +94,17 @@ impl Worker {
                     remote_call.send_attempt(satellite, lease_number, backoff).await
                 }
             };
-            match result {
-                None => may_have_run = true,
-                // A refusal says that nothing was written, which an earlier attempt may have done.
-                Some(Err(error)) if may_have_run && error.code.is_retryable() => {
-                    return Err(error.with_code(ErrorCode::OutcomeUnknown));
+            let result = match (result, &remote_call) {
+                (Some(Err(error)), Some(remote_call)) if !error.code.is_retryable() => {
+                    remote_call.pending.confirm_refusal(error).await
                 }
-                Some(result) => return result,
-            }
+                (Some(result), _) => result,
+                (None, _) => {
+                    may_have_run = true;
+                    continue;
+                }
+            };
+            return if may_have_run { result.map_err(convert_after_interruption) } else { result };
         }
     }
 
@@ -186,6 +123,11 @@ impl Worker {
             self.timers.run_until(deadline, self.replica_changed.listen()).await;
         }
     }
+}
+
+/// Other retry signals say that nothing was written, which an interrupted execution may have done.
+pub(crate) fn convert_after_interruption(error: Error) -> Error {
+    if error.code.is_retryable() { error.with_code(ErrorCode::OutcomeUnknown) } else { error }
 }
 
 /// A [`HolderCall`] prepared for sending to other workers.
@@ -224,6 +166,8 @@ impl<'a> RemoteCall<'a> {
             hop_limit: HOP_LIMIT,
             wait_limit_ms: timeout.as_millis() as u32,
             creates_cell: self.creates_cell,
+            was_interrupted: false,
+            attempt_count: 1,
         };
         let worker_index = self.target.to_group(0).select_worker(worker.cluster.worker_count);
         let to = WorkerAddress { satellite, worker: worker_index };
@@ -232,19 +176,13 @@ impl<'a> RemoteCall<'a> {
             caller.priority,
             &PeerMessage::HolderCall(caller, route, &self.body),
         );
-        match self.pending.receive_answer(satellite, timeout).await {
-            Some(Answer { result: Err(error), .. }) if error.code == ErrorCode::NotHolder => {
-                worker.timers.sleep_until(worker.get_time().monotonic + backoff).await;
-            }
-            Some(Answer { from, lease_number, result }) => {
-                if let Some(lease_number) = lease_number {
-                    worker.router.borrow_mut().record_answer(self.target, lease_number, from);
-                }
-                return Some(result);
-            }
-            None => {}
+        let Some(answer) = self.pending.receive_answer(satellite, timeout, backoff).await else {
+            worker.counters.resent_calls.increment();
+            return None;
+        };
+        if let Some(lease_number) = answer.lease_number {
+            worker.router.borrow_mut().record_answer(self.target, lease_number, answer.from);
         }
-        worker.counters.resent_calls.increment();
-        None
+        Some(answer.result)
     }
 }

@@ -24,6 +24,7 @@ mod leases;
 mod metrics;
 mod node;
 mod outgoing;
+mod pending_calls;
 mod placement;
 mod proposals;
 mod replicas;

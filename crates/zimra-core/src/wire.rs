@@ -16,7 +16,12 @@ pub(crate) enum PeerMessage<'a> {
     /// A call that the receiving worker executes itself.
     WorkerCall(Caller, WorkerCall),
     /// The answer to a call, sent straight to the caller by the worker that executed it.
-    Reply { call_id: u64, lease_number: Option<LeaseNumber>, result: Result<Reply, Error> },
+    Reply {
+        call_id: u64,
+        lease_number: Option<LeaseNumber>,
+        attempt_count: u32,
+        result: Result<Reply, Error>,
+    },
     /// The satellites that the sender calls, which its successor will therefore call too.
     ExpectedPeers(Vec<SatelliteId>),
 }
@@ -67,6 +72,10 @@ pub(crate) struct Route {
     pub(crate) wait_limit_ms: u32,
     /// Whether a worker without a replica starts an attempt to create the cell.
     pub(crate) creates_cell: bool,
+    /// Whether a holder lost its lease while it executed this attempt.
+    pub(crate) was_interrupted: bool,
+    /// One, plus the further attempts that arrived during an interrupted execution.
+    pub(crate) attempt_count: u32,
 }
 
 /// A call that only the holder of its target executes. Each may be executed more than once.

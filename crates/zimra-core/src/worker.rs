@@ -20,12 +20,12 @@ use zimra_service::Service;
 
 use crate::admission::Admission;
 use crate::callee::ExecutingCalls;
-use crate::caller::PendingCalls;
 use crate::group_state::GroupState;
 use crate::jobs::Jobs;
 use crate::metrics::Counters;
 use crate::node::CoreConfig;
 use crate::outgoing::Outgoing;
+use crate::pending_calls::PendingCalls;
 use crate::proposals::Proposals;
 use crate::replicas::Replicas;
 use crate::router::Router;
