@@ -138,7 +138,8 @@ impl<M: StateMachine> Replica<M> {
         let membership = replica.log.get_membership();
         if membership.has_single_voter() && replica.log.get_last().term == 1 {
             // The group committed nothing, or this disk was rolled back to the group's creation.
-            replica.removal = Some(History::Unknown);
+            // The satellite may have become a voter since, and must then not count as a bad disk.
+            replica.removal = Some(replica.get_history());
         }
         if Defect::VoteFromOldDisk.is_enabled() {
             replica.member = membership.find_voter(context.satellite).unwrap_or(replica.member);

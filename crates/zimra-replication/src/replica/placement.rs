@@ -138,8 +138,10 @@ impl<M: StateMachine> Replica<M> {
         (voters != current.voters).then_some(voters)
     }
 
-    /// Grows a group from one voter to three. One of them may be a placeholder for an unreachable
-    /// satellite, since a fixed group has no other satellite to choose.
+    /// Grows a group from one voter to three. After a forced recovery, one of them may be a
+    /// placeholder for an unreachable satellite, since a fixed group has no other satellite to
+    /// choose. A new group waits for another placement instead, because a recovery would count a
+    /// satellite that never had the group as a bad disk.
     fn select_first_voters(
         &self,
         context: &Context<M>,
@@ -149,7 +151,7 @@ impl<M: StateMachine> Replica<M> {
         let mut voters: Voters = smallvec![self.member];
         for &satellite in targets {
             if voters.len() < 3 && voters.iter().all(|voter| voter.satellite != satellite) {
-                let placeholder = (!context.peers.is_reachable(satellite))
+                let placeholder = (self.term > 1 && !context.peers.is_reachable(satellite))
                     .then_some(Member { satellite, replica: ReplicaId::PLACEHOLDER });
                 voters.push(self.find_caught_up(context, leader, satellite).or(placeholder)?);
             }

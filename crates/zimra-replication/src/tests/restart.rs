@@ -31,6 +31,32 @@ fn restarted_follower_rejoins_from_its_disk_without_a_checkpoint() {
 }
 
 #[test]
+fn group_created_beside_a_dead_satellite_survives_one_empty_disk() {
+    let mut cluster = Cluster::new(4, Config::default(), 1);
+    cluster.create_group();
+    cluster.crash(2);
+    cluster.run_for(from_ms(2000));
+    assert_eq!(cluster.get_status(0).unwrap().voters, [SatelliteId(0)]);
+    cluster.set_placement(build_placement(0, [0, 1, 3], &[]));
+    cluster.wait_for_convergence();
+    cluster.restart_with_old_disk(0, 0);
+    cluster.restart_all();
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn first_voter_that_missed_its_promotion_is_not_a_bad_disk() {
+    let mut cluster = Cluster::new(3, Config::default(), 1);
+    cluster.create_group();
+    cluster.wait_until(from_ms(1000), |cluster| cluster.get_status(0).unwrap().is_joint);
+    cluster.crash(2);
+    cluster.write(0, 0);
+    cluster.restart_with_old_disk(0, 0);
+    cluster.heal_and_check().unwrap();
+    assert_eq!(cluster.count_commands(2), Some(2));
+}
+
+#[test]
 fn r9_replica_without_its_tail_cannot_elect_a_lagging_replica() {
     let (mut cluster, operation_count) = start_with_lagging_replica();
     cluster.crash(0);
