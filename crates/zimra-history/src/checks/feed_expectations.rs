@@ -16,6 +16,8 @@ pub(super) struct FeedPost<'a> {
     pub(super) due_at: Timestamp,
     /// The violation that such a load shows if it lacks the post.
     pub(super) absence_kind: ViolationKind,
+    /// A view that began before this time may have passed the post while an unfollow hid it.
+    pub(super) visible_from: Timestamp,
     /// The time from which a deletion, unfollow or block may hide the post.
     pub(super) visible_until: Timestamp,
     /// Whether the post is never hidden or inserted again, so that it keeps its position.
@@ -154,11 +156,16 @@ impl<'a> FeedExpectations<'a> {
         };
         let block_time = self.relations.find_first_block([account, key.author]);
         let hiding_times = [deletion_time, block_time].into_iter().flatten();
+        let follows = self.relations.get_timeline(account, Relation::Follow, key.author);
+        let visible_from = first_load
+            .filter(|load| follows.may_change_within(false, sent_at, load.start, global_timing))
+            .map_or(Timestamp(0), |load| load.start);
         FeedPost {
             key,
             sent_at,
             due_at,
             absence_kind,
+            visible_from,
             visible_until: hiding_times.fold(follow_end, Timestamp::min),
             is_stable: is_stable_author && deletion_time.is_none(),
             is_fanned_out: acknowledged_at.is_some() && key.author != account,

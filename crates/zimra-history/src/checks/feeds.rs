@@ -24,6 +24,8 @@ use crate::{
 #[derive(Default)]
 struct View {
     posts: FxHashSet<usize>,
+    /// The start of the first load.
+    began_at: Timestamp,
     /// The oldest and newest stable posts.
     stable_ends: Option<(usize, usize)>,
     since_cursor: Option<Fingerprint>,
@@ -87,7 +89,8 @@ impl<'a> FeedCheck<'a> {
         if !extends_view {
             let mut posts = std::mem::take(&mut view.posts);
             posts.clear();
-            *view = View { posts, complete_after: load.end, ..View::default() };
+            *view =
+                View { posts, began_at: load.start, complete_after: load.end, ..View::default() };
         }
         let keys = posts.iter().map(|(key, _)| *key);
         if let FeedPosition::Since(_) = position {
@@ -157,6 +160,7 @@ impl<'a> FeedCheck<'a> {
         let first_index = posts.partition_point(|post| post.due_at < view.complete_after);
         let due_count = posts.partition_point(|post| post.due_at < load.start);
         let mut required = (first_index.max(view.checked_count)..due_count)
+            .filter(|&index| posts[index].visible_from <= view.began_at)
             .filter(|&index| self.is_in_range(&posts[index], load, view.complete_after));
         view.checked_count = due_count;
         // A known successor is newer than the view even if the time at which it was sent is not.

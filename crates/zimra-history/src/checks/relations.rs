@@ -28,6 +28,21 @@ impl Timeline<'_> {
         self.0.iter().filter(|change| change.is_set == value).count()
     }
 
+    /// Returns whether a change to `value` may have taken effect within `start..=end`.
+    pub(super) fn may_change_within(
+        self,
+        value: bool,
+        start: Timestamp,
+        end: Timestamp,
+        timing: Timing,
+    ) -> bool {
+        self.0.iter().any(|change| {
+            change.is_set == value
+                && !timing.is_before(change.end, start)
+                && !timing.is_before(end, change.start)
+        })
+    }
+
     /// Returns the time until which the relation certainly stays `value`, if it certainly is
     /// `value` at `time`. The result may precede `time`, which also means that nothing is certain.
     pub(super) fn find_certain_end(

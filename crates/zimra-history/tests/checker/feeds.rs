@@ -158,6 +158,21 @@ fn post_of_an_unfollowed_or_blocked_author_is_foreign() {
 }
 
 #[test]
+fn post_restored_by_a_second_follow_is_required_only_in_later_views() {
+    let mut history = History::default();
+    history.publish_post(1);
+    history.set_relation(Relation::Follow, true);
+    history.set_relation(Relation::Follow, false);
+    history.load_feed(&[]);
+    history.set_relation(Relation::Follow, true);
+    history.load_feed(&[1]).device = 1;
+    history.refresh_feed(0, &[]);
+    history.assert_violations(&[]);
+    history.load_feed(&[]);
+    history.assert_violations(&[BackwardRead]);
+}
+
+#[test]
 fn late_duplicate_of_a_follow_undoes_nothing() {
     let mut history = History::default();
     let follow = history.set_relation(Relation::Follow, true).call;
