@@ -1,5 +1,6 @@
 //! [`NodeCore`]: one turn of a worker, from inputs to outputs.
 
+use std::cell::Ref;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,9 @@ use zimra_protocol::api::ClientFrame;
 use zimra_protocol::{
     GroupId, LogRecord, MonotonicTime, Now, Priority, SatelliteId, WorkerAddress,
 };
+use zimra_replication::GroupStatus;
 use zimra_service::{Service, SharedState};
+use zimra_social::CellState;
 
 use crate::clients::Clients;
 use crate::host::WorkerHost;
@@ -123,6 +126,23 @@ impl NodeCore {
     /// Returns the metrics of the core and the service. A counter's name ends in `_total`.
     pub fn list_metrics(&self) -> Vec<(&'static str, u64)> {
         self.worker.list_metrics()
+    }
+
+    /// Returns the groups with a local replica, in ascending order.
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        self.worker.engine.borrow().list_groups()
+    }
+
+    /// Returns the local replica's view of `group`. Unlike [`Self::list_replicas`], it does not
+    /// test the read lease, so it has no effect on later turns.
+    pub fn get_group_status(&self, group: GroupId) -> Option<GroupStatus> {
+        self.worker.get_status(group)
+    }
+
+    /// Returns the committed state of the local replica, if `group` is an active cell.
+    pub fn get_cell_state(&self, group: GroupId) -> Option<Ref<'_, CellState>> {
+        let engine = self.worker.engine.borrow();
+        Ref::filter_map(engine, |engine| engine.get_state(group)?.as_cell()).ok()
     }
 
     fn set_time(&self, now: Now) {

@@ -58,6 +58,7 @@ impl Worker {
             ("cell_replicas", replicas.groups.keys().filter(is_cell).count()),
             ("cells_served", replicas.served.keys().filter(is_cell).count()),
             ("requests_in_flight", self.admission.count_tasks(TaskKind::ClientRequest)),
+            ("peer_calls_in_flight", self.admission.count_tasks(TaskKind::PeerCall)),
             ("event_streams", self.admission.count_tasks(TaskKind::EventStream)),
         ];
         let mut metrics = self.counters.list_values();

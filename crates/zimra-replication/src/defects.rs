@@ -1,9 +1,7 @@
 //! Deliberate protocol defects, which show that the simulator and the checkers can fail.
 //!
-//! Without the `defects` feature, `is_enabled` is constant and the defective branches compile away.
-
-#[cfg(all(feature = "defects", not(debug_assertions)))]
-compile_error!("the `defects` feature requires a profile with debug assertions");
+//! Unless a build has both the `defects` feature and debug assertions, `is_enabled` is constant and
+//! the defective branches compile away.
 
 /// A deliberate violation of the protocol. Only builds with the `defects` feature can enable one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +30,7 @@ pub fn set_defect(defect: Option<Defect>) {
 impl Defect {
     #[cfg(any(test, feature = "defects"))]
     pub(crate) fn is_enabled(self) -> bool {
-        ENABLED_DEFECT.get() == Some(self)
+        cfg!(any(test, debug_assertions)) && ENABLED_DEFECT.get() == Some(self)
     }
 
     #[cfg(not(any(test, feature = "defects")))]

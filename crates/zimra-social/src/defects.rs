@@ -2,9 +2,6 @@
 
 use std::cell::Cell;
 
-#[cfg(not(debug_assertions))]
-compile_error!("the feature `defects` requires debug assertions, so that no release contains it");
-
 /// A deliberate defect of the cell state machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
@@ -23,6 +20,7 @@ pub fn set_defect(defect: Option<Defect>) {
     ENABLED_DEFECT.set(defect);
 }
 
+/// It is false without debug assertions, so that no release build contains a defect.
 pub(crate) fn is_enabled(defect: Defect) -> bool {
-    ENABLED_DEFECT.get() == Some(defect)
+    cfg!(debug_assertions) && ENABLED_DEFECT.get() == Some(defect)
 }

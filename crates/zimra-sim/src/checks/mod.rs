@@ -1,0 +1,88 @@
+//! The checks of a run. They read the cluster and what clients saw, and change neither.
+//!
+//! - `zimra_history` checks clients' operations against the promises.
+//! - `responses` checks what that history omits: error codes, answer times and handles.
+//! - `invariants` checks disks and replicas after every event.
+//! - `convergence` checks the state that the cluster reaches after the faults.
+
+mod convergence;
+mod invariants;
+mod responses;
+
+use zimra_history::{CheckOptions, Checker, Record, Statistics, Translator};
+use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::{IdCipher, Timestamp};
+
+pub(crate) use self::convergence::{
+    Subject, check_archive_copies, check_redundancy, list_unconverged,
+};
+use self::invariants::Invariants;
+pub(crate) use self::invariants::format_write_tag;
+use self::responses::Handles;
+pub(crate) use self::responses::{Attempt, CONFLICTING_TEXT};
+use crate::cluster::{Cluster, Observation};
+
+/// One defect usually causes many violations, of which the first are the informative ones.
+const MAX_VIOLATION_COUNT: usize = 5;
+
+pub(crate) struct Checks {
+    pub(crate) options: CheckOptions,
+    pub(crate) translator: Translator,
+    pub(crate) history: Vec<Record>,
+    /// The time from which no request may get a retry signal.
+    pub(crate) available_since: Option<Timestamp>,
+    /// The transport never duplicates a frame, and only the finality of a refusal depends on that:
+    /// the duplicate of a refused write is stored if it arrives after, say, an unblock.
+    are_frames_duplicated: bool,
+    cipher: IdCipher,
+    invariants: Invariants,
+    handles: Handles,
+    violations: Vec<String>,
+}
+
+impl Checks {
+    pub(crate) fn new(cipher: IdCipher, are_frames_duplicated: bool) -> Self {
+        Self {
+            options: CheckOptions::default(),
+            translator: Translator::new(cipher.clone()),
+            history: Vec::new(),
+            available_since: None,
+            are_frames_duplicated,
+            cipher,
+            invariants: Invariants::default(),
+            handles: Handles::default(),
+            violations: Vec::new(),
+        }
+    }
+
+    /// Records a violation if `result` is an error.
+    pub(crate) fn record_result(&mut self, time: Timestamp, result: Result<(), String>) {
+        if let Err(description) = result {
+            tracing::error!(time = time.0, "{description}");
+            if self.violations.len() < MAX_VIOLATION_COUNT {
+                self.violations.push(format!("{description} (time={})", time.0));
+            }
+        }
+    }
+
+    pub(crate) fn check_observation(&mut self, cluster: &Cluster, observation: &Observation) {
+        let time = cluster.get_time();
+        if let Observation::Lease(holder, LeaseEvent::Acquired { cell, lease_number, .. }) =
+            *observation
+        {
+            self.history.push(Record::LeaseAcquired { cell, lease_number, holder, time });
+        }
+        let result = self.invariants.check_observation(cluster, observation);
+        self.record_result(time, result);
+    }
+
+    /// Checks the history, and returns the violations of the whole run.
+    pub(crate) fn collect_findings(&mut self) -> (Vec<String>, Statistics) {
+        let mut checker = Checker::new(self.options);
+        self.history.drain(..).for_each(|record| checker.add_record(record));
+        let findings = checker.finish();
+        let mut violations = std::mem::take(&mut self.violations);
+        violations.extend(findings.violations.examples.iter().map(ToString::to_string));
+        (violations, findings.statistics)
+    }
+}

@@ -1,0 +1,163 @@
+//! Records each attempt of a request in the history, and checks what the history does not keep.
+
+use rustc_hash::FxHashMap;
+use zimra_history::{Record, Reply};
+use zimra_protocol::api::{
+    AccountRequest, ConversationRequest, Operation, PostRequest, Request, Response,
+};
+use zimra_protocol::{AccountId, ConversationKey, Error, ErrorCode, Timestamp, WorkerAddress};
+
+use super::Checks;
+use super::invariants::check_unique;
+use crate::cluster::Cluster;
+use crate::parameters::LOW_WRITE_LIMIT;
+
+/// The text of a write that reuses the idempotency key of an acknowledged write.
+pub(crate) const CONFLICTING_TEXT: &str = "conflicting text";
+
+/// One transmission of a request.
+#[derive(Debug)]
+pub(crate) struct Attempt {
+    pub(crate) device: u32,
+    pub(crate) address: WorkerAddress,
+    pub(crate) start: Timestamp,
+    pub(crate) request: Request,
+    pub(crate) result: Option<Result<Response, Error>>,
+    /// Whether the client waited for as long as a satellite may take to answer.
+    pub(crate) has_timed_out: bool,
+}
+
+/// The account that each lowercase handle has named.
+pub(super) type Handles = FxHashMap<String, AccountId>;
+
+impl Checks {
+    /// Records and checks an attempt that has just ended.
+    pub(crate) fn record_attempt(&mut self, cluster: &Cluster, attempt: &Attempt) {
+        let end = cluster.get_time();
+        tracing::debug!(time = end.0, ?attempt);
+        // Password operations have a longer time limit than the history allows any write.
+        let token = attempt.request.token.filter(|_| !attempt.request.operation.hashes_password());
+        if let Some(session) = token.and_then(|token| self.cipher.decrypt_session(token.session_id))
+        {
+            let call = self.translator.translate_request(session.account, &attempt.request);
+            let reply = match &attempt.result {
+                Some(Err(_)) if call.is_write() && self.are_frames_duplicated => Reply::Unanswered,
+                Some(result) => self.translator.translate_result(&call, result),
+                None => Reply::Unanswered,
+            };
+            tracing::trace!(time = end.0, account = ?session.account, ?call, ?reply);
+            self.history.push(Record::Operation(zimra_history::Operation {
+                account: session.account,
+                device: attempt.device,
+                clock: 0,
+                start: attempt.start,
+                end,
+                first_retry_signal: None,
+                call,
+                reply,
+            }));
+        }
+        let result = self.check_attempt(cluster, attempt);
+        self.record_result(end, result.map_err(|reason| format!("{reason}: {attempt:?}")));
+    }
+
+    /// Fails if the cluster had to be available at `start`.
+    pub(crate) fn check_retry_signal(&self, start: Timestamp) -> Result<(), String> {
+        match self.available_since {
+            Some(time) if time <= start => Err("a retry signal without a fault".into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_attempt(&mut self, cluster: &Cluster, attempt: &Attempt) -> Result<(), String> {
+        use AccountRequest::{SignIn, SignUp};
+        let responsive_since = cluster.satellites[&attempt.address.satellite].responsive_since;
+        match (&attempt.request.operation, &attempt.result) {
+            (_, None) if attempt.has_timed_out && responsive_since <= attempt.start => {
+                Err("a running satellite did not answer in time".into())
+            }
+            (_, Some(Err(error))) if error.code == ErrorCode::NotHolder => {
+                Err("an internal error code".into())
+            }
+            (_, Some(Err(error))) if is_rate_limited(cluster, error) => Ok(()),
+            (_, Some(Err(error))) if error.code.is_retryable() => {
+                self.check_retry_signal(attempt.start)
+            }
+            (operation, Some(Err(error))) if !self.is_expected_error(operation, error.code) => {
+                Err("an unexpected error".into())
+            }
+            (
+                Operation::Account(SignUp { handle, .. } | SignIn { handle, .. }),
+                Some(Ok(Response::Credentials(credentials))),
+            ) => {
+                let handle = handle.to_lowercase();
+                check_unique(&mut self.handles, handle, credentials.account_id, "accounts")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the workload's own blocks, deletions and membership changes explain `code`.
+    fn is_expected_error(&self, operation: &Operation, code: ErrorCode) -> bool {
+        use ErrorCode::{Blocked, IdempotencyConflict, NotFound};
+        match operation {
+            // The workload compares the first result of these with its own model.
+            Operation::Account(_) => matches!(
+                code,
+                ErrorCode::HandleTaken | ErrorCode::InvalidCredentials | ErrorCode::Unauthenticated
+            ),
+            Operation::Post(PostRequest::CreatePost { text, .. })
+            | Operation::Conversation(ConversationRequest::SendMessage { text, .. })
+                if code == IdempotencyConflict =>
+            {
+                text == CONFLICTING_TEXT
+            }
+            Operation::Post(request) => match request {
+                PostRequest::CreatePost { reply_to: Some(_), .. }
+                | PostRequest::GetPost { .. }
+                | PostRequest::ListReplies { .. } => matches!(code, NotFound | Blocked),
+                // The retry of a post that has since been deleted.
+                PostRequest::CreatePost { .. } => code == NotFound,
+                PostRequest::SetFollowing { .. } | PostRequest::ListPosts { .. } => code == Blocked,
+                _ => false,
+            },
+            Operation::Conversation(request) => self.is_expected_conversation_error(request, code),
+        }
+    }
+
+    fn is_expected_conversation_error(
+        &self,
+        request: &ConversationRequest,
+        code: ErrorCode,
+    ) -> bool {
+        use ConversationRequest::*;
+        use ErrorCode::{Blocked, Forbidden, NotFound};
+        match request {
+            CreateConversation { .. } | SendMessage { .. } | AddMember { .. }
+                if code == Blocked =>
+            {
+                true
+            }
+            SetTitle { .. } | AddMember { .. } | RemoveMember { .. } => {
+                matches!(code, NotFound | Forbidden)
+            }
+            SendMessage { conversation_id, .. }
+            | ListMessages { conversation_id, .. }
+            | GetConversation { conversation_id }
+            | DeleteMessage { conversation_id, .. }
+            | MarkRead { conversation_id, .. } => {
+                let conversation = self.cipher.decrypt_conversation(*conversation_id);
+                code == NotFound && matches!(conversation, Some(ConversationKey::Group { .. }))
+            }
+            CreateConversation { .. } | ListConversations { .. } => false,
+        }
+    }
+}
+
+/// A rate limit that refuses a resent request is reported as `OutcomeUnknown`, with its delay.
+fn is_rate_limited(cluster: &Cluster, error: &Error) -> bool {
+    error.code == ErrorCode::RateLimited
+        || (error.code == ErrorCode::OutcomeUnknown
+            && error.retry_after_ms > 0
+            && cluster.config.limits.account_writes == LOW_WRITE_LIMIT)
+}

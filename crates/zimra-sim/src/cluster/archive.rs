@@ -1,0 +1,40 @@
+//! [`SimulatedArchive`]: a satellite's archive store, and the ways in which it is damaged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use zimra_service::MemoryStore;
+
+use crate::random::Random;
+
+#[derive(Default)]
+pub(crate) struct SimulatedArchive {
+    pub(crate) store: Arc<MemoryStore>,
+    /// The keys whose values had a bit flipped. Only a read of such a value detects the damage.
+    pub(crate) corrupted_keys: BTreeSet<Vec<u8>>,
+    backup: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl SimulatedArchive {
+    pub(super) fn take_backup(&mut self) {
+        self.backup.clone_from(&self.store.lock_entries());
+    }
+
+    pub(crate) fn restore_backup(&mut self) {
+        self.store.lock_entries().clone_from(&self.backup);
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.store.lock_entries().clear();
+    }
+
+    pub(crate) fn corrupt_values(&mut self, random: &Random) {
+        for (key, value) in self.store.lock_entries().iter_mut() {
+            if random.draw_bool(0.1) {
+                let index = random.draw_number(0..value.len());
+                value[index] ^= 1 << random.draw_number(0..8);
+                self.corrupted_keys.insert(key.clone());
+            }
+        }
+    }
+}

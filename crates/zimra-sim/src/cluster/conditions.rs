@@ -1,0 +1,74 @@
+//! The temporary impairments of one satellite. They may overlap.
+
+use std::time::Duration;
+
+use zimra_protocol::{SatelliteId, Timestamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    /// No process runs.
+    Stopped,
+    /// No worker runs, and frames that were produced but have not arrived wait too.
+    Paused,
+    SlowDisk {
+        sync_delay: Duration,
+    },
+    FullDisk,
+    Draining,
+    InboundCutoff,
+    OutboundCutoff,
+    LinkCut {
+        peer: SatelliteId,
+    },
+    LinkThrottle {
+        bytes_per_second: u64,
+    },
+    ClockOffset {
+        offset_us: i64,
+    },
+}
+
+/// Each condition with the time at which it ends, oldest first.
+#[derive(Default)]
+pub(super) struct Conditions(Vec<(Condition, Timestamp)>);
+
+impl Conditions {
+    pub(super) fn insert(&mut self, condition: Condition, end: Timestamp) {
+        self.0.push((condition, end));
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        self.0.retain(|(_, end)| *end > now);
+    }
+
+    pub(super) fn contains(&self, condition: Condition) -> bool {
+        self.find_end(condition).is_some()
+    }
+
+    pub(super) fn find_end(&self, condition: Condition) -> Option<Timestamp> {
+        self.0.iter().filter(|(active, _)| *active == condition).map(|(_, end)| *end).max()
+    }
+
+    /// Returns the extra delay of a sync that starts at `now`. It ends with its condition.
+    pub(super) fn get_sync_delay(&self, now: Timestamp) -> Duration {
+        let delays = self.0.iter().filter_map(|&(condition, end)| match condition {
+            Condition::SlowDisk { sync_delay } => Some(sync_delay.min(end - now)),
+            _ => None,
+        });
+        delays.max().unwrap_or_default()
+    }
+
+    pub(super) fn find_link_rate(&self) -> Option<u64> {
+        self.0.iter().rev().find_map(|(condition, _)| match *condition {
+            Condition::LinkThrottle { bytes_per_second } => Some(bytes_per_second),
+            _ => None,
+        })
+    }
+
+    pub(super) fn find_clock_offset_us(&self) -> Option<i64> {
+        self.0.iter().rev().find_map(|(condition, _)| match *condition {
+            Condition::ClockOffset { offset_us } => Some(offset_us),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! The links between satellites.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use zimra_core::Input;
+use zimra_protocol::{SatelliteId, Timestamp, WorkerAddress};
+
+use super::queue::Event;
+use super::{Cluster, Condition};
+
+const LINK_BYTES_PER_SECOND: u64 = 125_000_000;
+/// A link drops the frames that it could not transmit within this time.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+
+/// The behaviour of all links. The default delivers every frame once and in order.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct NetworkQuality {
+    pub(crate) max_jitter_us: u64,
+    pub(crate) loss_probability: f64,
+    pub(crate) duplication_probability: f64,
+    /// The probability of a delay that can outlast a lease.
+    pub(crate) long_delay_probability: f64,
+}
+
+impl Cluster {
+    pub(super) fn send_peer_frame(&mut self, from: SatelliteId, to: WorkerAddress, frame: Bytes) {
+        let now = self.queue.now;
+        self.traffic_hash.update(&now.0.to_le_bytes());
+        self.traffic_hash.update(&frame);
+        if from == to.satellite {
+            self.queue.schedule_event(now, Event::PeerFrame { from, to, frame });
+            return;
+        }
+        let quality = self.network;
+        if !self.is_connected(from, to.satellite) || self.random.draw_bool(quality.loss_probability)
+        {
+            return;
+        }
+        let Some(sent_at) = self.reserve_link(from, to.satellite, frame.len()) else { return };
+        let route_delay = self.schedule.estimate_delay(from, to.satellite);
+        for _ in 0..=u8::from(self.random.draw_bool(quality.duplication_probability)) {
+            let extra_delay = if self.random.draw_bool(quality.long_delay_probability) {
+                self.random.draw_duration(50..4000)
+            } else {
+                Duration::from_micros(self.random.draw_number(0..=quality.max_jitter_us))
+            };
+            let event = Event::PeerFrame { from, to, frame: frame.clone() };
+            self.queue.schedule_event(sent_at + route_delay + extra_delay, event);
+        }
+    }
+
+    pub(super) fn deliver_peer_frame(
+        &mut self,
+        from: SatelliteId,
+        to: WorkerAddress,
+        frame: Bytes,
+    ) {
+        if from == to.satellite || self.is_connected(from, to.satellite) {
+            self.push_input(to, Input::PeerFrame { from, frame });
+        }
+    }
+
+    fn is_connected(&self, from: SatelliteId, to: SatelliteId) -> bool {
+        let is_open = |satellite, cutoff, peer| {
+            self.satellites.get(&satellite).is_none_or(|state| {
+                !state.conditions.contains(cutoff)
+                    && !state.conditions.contains(Condition::LinkCut { peer })
+            })
+        };
+        is_open(from, Condition::OutboundCutoff, to) && is_open(to, Condition::InboundCutoff, from)
+    }
+
+    /// Queues a frame at the receiver if that is throttled, and otherwise at the sender. Returns
+    /// when it is transmitted, or `None` if the queue is full.
+    fn reserve_link(
+        &mut self,
+        from: SatelliteId,
+        to: SatelliteId,
+        frame_bytes: usize,
+    ) -> Option<Timestamp> {
+        let now = self.queue.now;
+        let is_receiver_throttled = self.get_satellite(to).conditions.find_link_rate().is_some();
+        let bottleneck = self.get_satellite(if is_receiver_throttled { to } else { from });
+        let rate = bottleneck.conditions.find_link_rate().unwrap_or(LINK_BYTES_PER_SECOND);
+        let duration = Duration::from_micros(frame_bytes as u64 * 1_000_000 / rate);
+        let end = bottleneck.link_idle_at.max(now) + duration;
+        (end <= now + MAX_QUEUE_DELAY).then(|| {
+            bottleneck.link_idle_at = end;
+            end
+        })
+    }
+}

@@ -1,0 +1,173 @@
+//! Runs a worker's turn, and carries out its outputs.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zimra_core::{ConnectionId, Input, Job, Outputs};
+use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::api::ServerFrame;
+use zimra_protocol::{Error, LogOperation, Priority, SatelliteId, Timestamp, WorkerAddress};
+
+use super::log::{Submission, get_group};
+use super::queue::Event;
+use super::{Cluster, Condition, Observation};
+
+/// No turn, sync or job takes less time, so a worker that never sleeps cannot stop the clock.
+const MIN_DELAY_US: u64 = 10;
+
+#[derive(Default)]
+struct TurnOutputs {
+    peer_frames: Vec<(WorkerAddress, Bytes)>,
+    client_frames: Vec<(ConnectionId, ServerFrame)>,
+    log_batches: Vec<(u64, Vec<LogOperation>)>,
+    jobs: Vec<Job>,
+    lease_events: Vec<LeaseEvent>,
+}
+
+impl Outputs for TurnOutputs {
+    fn send_to_peer(&mut self, to: WorkerAddress, _priority: Priority, frame: Bytes) {
+        self.peer_frames.push((to, frame));
+    }
+
+    fn send_to_client(&mut self, connection: ConnectionId, frame: &ServerFrame) {
+        self.client_frames.push((connection, frame.clone()));
+    }
+
+    fn reply_to_admin(&mut self, id: u64, _result: Result<(), Error>) {
+        unreachable!("admin request {id} was never sent");
+    }
+
+    fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>) {
+        self.log_batches.push((batch_number, operations));
+    }
+
+    fn run_job(&mut self, job: Job) {
+        self.jobs.push(job);
+    }
+
+    fn prepare_connection(&mut self, _to: SatelliteId) {}
+
+    fn record_lease_event(&mut self, event: LeaseEvent) {
+        self.lease_events.push(event);
+    }
+}
+
+impl Cluster {
+    /// Has a running worker take a turn soon after `time`, unless an earlier one is scheduled.
+    pub(super) fn schedule_turn(&mut self, address: WorkerAddress, time: Timestamp) {
+        let time = time + self.draw_delay(self.hardware.max_turn_delay_us);
+        if let Some(satellite) = self.satellites.get_mut(&address.satellite)
+            && let Some(process) = &mut satellite.process
+            && let Some(worker) = process.workers.get_mut(&address.worker)
+            && worker.next_turn.is_none_or(|turn| time < turn.time)
+        {
+            let turn = self.queue.schedule_event(time, Event::Turn(address));
+            if let Some(later_turn) = worker.next_turn.replace(turn) {
+                self.queue.cancel_event(later_turn);
+            }
+        }
+    }
+
+    pub(super) fn run_turn(&mut self, address: WorkerAddress) {
+        let mut outputs = TurnOutputs::default();
+        if let Some(deadline) = self.advance_core(address, &mut outputs) {
+            self.schedule_turn(address, deadline);
+        }
+        let satellite = address.satellite;
+        for event in outputs.lease_events {
+            self.observations.push(Observation::Lease(satellite, event));
+        }
+        for (to, frame) in outputs.peer_frames {
+            self.send_peer_frame(satellite, to, frame);
+        }
+        for (connection, frame) in outputs.client_frames {
+            self.send_server_frame(satellite, connection, frame);
+        }
+        for (batch_number, operations) in outputs.log_batches {
+            self.observe_log_batch(address, &operations);
+            let submission = Submission { worker: address.worker, batch_number, operations };
+            self.get_satellite(satellite).log.submit_batch(submission);
+        }
+        self.start_sync(satellite);
+        for job in outputs.jobs {
+            let end = self.draw_sync_end(satellite);
+            self.queue.schedule_event(end, Event::Job(address, job));
+        }
+    }
+
+    /// Returns the true time of the core's next timeout. The end of a pause schedules its own turn.
+    fn advance_core(
+        &mut self,
+        address: WorkerAddress,
+        outputs: &mut TurnOutputs,
+    ) -> Option<Timestamp> {
+        let satellite = self.satellites.get_mut(&address.satellite)?;
+        let now = satellite.read_clocks(self.queue.now)?;
+        let process = satellite.process.as_mut()?;
+        let worker = process.workers.get_mut(&address.worker)?;
+        worker.next_turn = None;
+        let [is_paused, is_draining, is_disk_full] =
+            [Condition::Paused, Condition::Draining, Condition::FullDisk]
+                .map(|condition| satellite.conditions.contains(condition));
+        if is_paused {
+            return None;
+        }
+        if mem::replace(&mut worker.is_draining, is_draining) != is_draining {
+            worker.core.handle_input(Input::Draining(is_draining));
+        }
+        if mem::replace(&mut worker.is_disk_full, is_disk_full) != is_disk_full {
+            worker.core.handle_input(Input::DiskFull(is_disk_full));
+        }
+        worker.core.advance(now, outputs);
+        worker.core.poll_timeout().map(|deadline| process.clock.to_true_time(deadline))
+    }
+
+    fn observe_log_batch(&mut self, address: WorkerAddress, operations: &[LogOperation]) {
+        let mut groups = BTreeMap::new();
+        for operation in operations {
+            let is_checkpoint_incomplete = groups.entry(get_group(operation)).or_insert(false);
+            match operation {
+                LogOperation::Mark(_) => *is_checkpoint_incomplete = true,
+                LogOperation::TruncateToMark(_) => *is_checkpoint_incomplete = false,
+                LogOperation::Append(_) => {}
+            }
+        }
+        for (group, is_checkpoint_incomplete) in groups {
+            let observation = Observation::Written { address, group, is_checkpoint_incomplete };
+            self.observations.push(observation);
+        }
+    }
+
+    fn start_sync(&mut self, satellite: SatelliteId) {
+        if self.get_satellite(satellite).log.start_sync() {
+            let end = self.draw_sync_end(satellite);
+            self.queue.schedule_event(end, Event::SyncFinished(satellite));
+        }
+    }
+
+    /// Makes the batch that the satellite is writing, if any, durable.
+    pub(crate) fn finish_sync(&mut self, satellite: SatelliteId) {
+        for submission in self.get_satellite(satellite).log.finish_sync() {
+            let Submission { worker, batch_number, operations } = submission;
+            for operation in operations {
+                if let LogOperation::Append(record) = operation {
+                    self.observations.push(Observation::Synced(satellite, record));
+                }
+            }
+            self.push_input(WorkerAddress { satellite, worker }, Input::LogSynced { batch_number });
+        }
+        self.start_sync(satellite);
+    }
+
+    fn draw_sync_end(&self, satellite: SatelliteId) -> Timestamp {
+        let now = self.queue.now;
+        let fault_delay = self.satellites[&satellite].conditions.get_sync_delay(now);
+        now + fault_delay + self.draw_delay(self.hardware.max_sync_delay_us)
+    }
+
+    fn draw_delay(&self, max_delay_us: u64) -> Duration {
+        Duration::from_micros(self.random.draw_number(MIN_DELAY_US..=max_delay_us))
+    }
+}

@@ -1,0 +1,127 @@
+//! [`FaultKind`]: what each fault does to the cluster.
+
+use std::time::Duration;
+
+use strum::VariantArray;
+use zimra_protocol::SatelliteId;
+
+use crate::cluster::{Cluster, Condition};
+use crate::random::Random;
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
+pub enum FaultKind {
+    /// The process ends, and the batch that it was syncing reaches the disk.
+    Kill,
+    /// The process ends, and the batch that it was syncing is torn.
+    PowerLoss,
+    /// The process is suspended, with replies that it has computed and not sent.
+    Pause,
+    /// The process restarts without its log and archive.
+    EmptyDisk,
+    /// The process restarts with earlier copies of its log and archive.
+    OldDisk,
+    /// The process restarts with a damaged log batch and damaged archive values.
+    BitFlip,
+    /// Syncs take longer, or hang.
+    SlowDisk,
+    /// The disk is nearly full.
+    FullDisk,
+    /// Frames from and to other satellites are lost. Clients stay connected.
+    Cutoff,
+    /// Frames from other satellites are lost.
+    InboundCutoff,
+    /// Frames to other satellites are lost.
+    OutboundCutoff,
+    /// Frames between two satellites are lost.
+    LinkCut,
+    /// The satellite's links are slow.
+    LinkThrottle,
+    /// The wall clock moves to a limit of its tolerance.
+    ClockOffset,
+    /// The wall clock steps by up to two tenures, and later steps back.
+    ClockStep,
+    /// An operator drains the satellite.
+    Drain,
+    /// All satellites lose power, for a short time or for half an orbit.
+    ClusterStop,
+}
+
+impl FaultKind {
+    /// Returns whether the fault destroys synced data.
+    pub(super) fn damages_disk(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::BitFlip)
+    }
+
+    /// Starts the fault on `satellite`, and returns its duration. A link cut separates the
+    /// satellite from `peer`.
+    pub(super) fn start_fault(
+        self,
+        cluster: &mut Cluster,
+        random: &Random,
+        satellite: SatelliteId,
+        peer: SatelliteId,
+    ) -> Duration {
+        // Shorter than the election timeout, close to it, or longer than a tenure.
+        let duration = random.draw_duration(random.choose_item(&[1..300, 300..1500, 1500..6000]));
+        let condition = match self {
+            Self::ClusterStop => {
+                let half_orbit = cluster.schedule.get_orbit_period() / 2;
+                let duration = random.choose_item(&[duration, half_orbit]);
+                cluster.stop_all(duration);
+                return duration + Duration::from_secs(1);
+            }
+            Self::Kill => {
+                cluster.finish_sync(satellite);
+                Condition::Stopped
+            }
+            Self::PowerLoss | Self::EmptyDisk | Self::OldDisk | Self::BitFlip => Condition::Stopped,
+            Self::Pause => Condition::Paused,
+            Self::SlowDisk => Condition::SlowDisk {
+                sync_delay: random.choose_item(&[random.draw_duration(20..400), duration]),
+            },
+            Self::FullDisk => Condition::FullDisk,
+            Self::Cutoff => {
+                cluster.add_condition(satellite, Condition::InboundCutoff, duration);
+                Condition::OutboundCutoff
+            }
+            Self::InboundCutoff => Condition::InboundCutoff,
+            Self::OutboundCutoff => Condition::OutboundCutoff,
+            Self::LinkCut => Condition::LinkCut { peer },
+            Self::LinkThrottle => Condition::LinkThrottle {
+                bytes_per_second: random.choose_item(&[5000, 50_000, 500_000]),
+            },
+            Self::ClockOffset => {
+                Condition::ClockOffset { offset_us: random.choose_item(&[-50_000, 50_000]) }
+            }
+            Self::ClockStep => {
+                let limit_us = 2 * cluster.schedule.get_tenure_length().as_micros() as i64;
+                Condition::ClockOffset { offset_us: random.draw_number(-limit_us..=limit_us) }
+            }
+            Self::Drain => Condition::Draining,
+        };
+        tracing::info!(time = cluster.get_time().0, satellite = satellite.0, ?condition, ?duration);
+        cluster.add_condition(satellite, condition, duration);
+        self.damage_disk(cluster, random, satellite);
+        duration
+    }
+
+    fn damage_disk(self, cluster: &mut Cluster, random: &Random, satellite: SatelliteId) {
+        let satellite = cluster.get_satellite(satellite);
+        match self {
+            Self::EmptyDisk => {
+                satellite.log.clear();
+                satellite.archive.clear();
+            }
+            Self::OldDisk => {
+                satellite.log.roll_back(random);
+                satellite.archive.restore_backup();
+            }
+            Self::BitFlip => {
+                satellite.log.corrupt_batch(random);
+                satellite.archive.corrupt_values(random);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The `zimra-sim` command.
+
+use std::cell::Cell;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::{panic, thread};
+
+use clap::Parser;
+use tracing::Level;
+use zimra_sim::{Summary, simulate_seed};
+
+thread_local! {
+    static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// Simulates clusters under faults and checks Zimra's promises. Exits with 1 if a seed fails.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds
+    #[arg(long, default_value = "1")]
+    count: NonZeroU64,
+    /// The number of seeds that run at once [default: the number of cores]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Print one seed's faults and replica changes (info), or its requests too (debug)
+    #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
+    #[arg(conflicts_with = "count")]
+    trace: Option<Level>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(level) = arguments.trace {
+        tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).init();
+    }
+    let default_hook = panic::take_hook();
+    panic::set_hook(Box::new(move |information| {
+        if let Some(seed) = CURRENT_SEED.get() {
+            eprintln!("seed {seed} panicked");
+        }
+        default_hook(information);
+    }));
+    let summary = simulate_seeds(&arguments);
+    println!("{summary}");
+    if summary.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// Prints each failure as soon as it is known.
+fn simulate_seeds(arguments: &Arguments) -> Summary {
+    let thread_count = arguments.threads.or(thread::available_parallelism().ok());
+    let thread_count = thread_count.map_or(1, NonZeroUsize::get);
+    let next_index = AtomicU64::new(0);
+    let take_seed = || {
+        let index = next_index.fetch_add(1, Ordering::Relaxed);
+        (index < arguments.count.get()).then(|| arguments.seed.wrapping_add(index))
+    };
+    let (sender, reports) = mpsc::sync_channel(thread_count);
+    thread::scope(|scope| {
+        for sender in std::iter::repeat_n(sender, thread_count) {
+            scope.spawn(move || {
+                std::iter::from_fn(take_seed).try_for_each(|seed| {
+                    CURRENT_SEED.set(Some(seed));
+                    sender.send(simulate_seed(seed)).ok()
+                })
+            });
+        }
+        let mut summary = Summary::default();
+        for report in reports {
+            if !report.violations.is_empty() {
+                println!("{report}");
+            }
+            summary.add_report(&report);
+        }
+        summary
+    })
+}

@@ -1,0 +1,158 @@
+//! [`Simulation`]: what the tasks of one run share, and the loop that drives them and the cluster.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::executor::{LocalPool, LocalSpawner};
+use futures::future::{Either, select};
+use futures::task::LocalSpawnExt;
+use zimra_orbit::Schedule;
+use zimra_protocol::{IdCipher, Timestamp};
+
+use crate::checks::Checks;
+use crate::cluster::{Cluster, START_TIME};
+use crate::faults::Faults;
+use crate::parameters::Parameters;
+use crate::random::Random;
+use crate::report::Report;
+use crate::scenario::run_scenario;
+use crate::workload::Workload;
+
+/// Far more than any run needs, unless a worker spins or frames multiply.
+const MAX_EVENT_COUNT: u64 = 3_000_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// No borrow of a field is held across an await.
+pub(crate) struct Simulation {
+    pub(crate) parameters: Parameters,
+    pub(crate) random: Random,
+    pub(crate) schedule: Arc<Schedule>,
+    pub(crate) cipher: IdCipher,
+    pub(crate) cluster: RefCell<Cluster>,
+    pub(crate) checks: RefCell<Checks>,
+    pub(crate) faults: RefCell<Faults>,
+    pub(crate) workload: Workload,
+    spawner: LocalSpawner,
+}
+
+/// Runs the simulation that `seed` determines.
+pub fn simulate_seed(seed: u64) -> Report {
+    simulate_with_overrides(seed, |_| {})
+}
+
+pub(crate) fn simulate_with_overrides(
+    seed: u64,
+    apply_overrides: impl Fn(&mut Parameters),
+) -> Report {
+    let random = Random::new(seed);
+    let mut parameters = Parameters::new(&random);
+    apply_overrides(&mut parameters);
+    tracing::info!(seed, ?parameters);
+    let mut tasks = LocalPool::new();
+    let simulation = Rc::new(Simulation::new(parameters, random, tasks.spawner()));
+    let result = Rc::new(RefCell::new(None));
+    let scenario_result = result.clone();
+    simulation.spawn_task(async move |simulation| {
+        scenario_result.replace(Some(run_scenario(&simulation).await));
+    });
+    let result = loop {
+        // Tasks run after every event, so a fault can land between any two events.
+        tasks.run_until_stalled();
+        if let Some(result) = result.take() {
+            break result;
+        }
+        if simulation.handle_next_event() > MAX_EVENT_COUNT {
+            break Err(format!("the run exceeded {MAX_EVENT_COUNT} events"));
+        }
+    };
+    // Dropping the tasks records the requests that are still unanswered.
+    drop(tasks);
+    simulation.build_report(seed, result)
+}
+
+impl Simulation {
+    fn new(parameters: Parameters, random: Random, spawner: LocalSpawner) -> Self {
+        let Parameters { ref config, hardware, network, .. } = parameters;
+        let cluster = Cluster::new(config.clone(), hardware, network, random.clone());
+        let cipher = cluster.cipher.clone();
+        Self {
+            parameters,
+            random,
+            schedule: cluster.schedule.clone(),
+            checks: Checks::new(cipher.clone(), network.duplication_probability > 0.0).into(),
+            cipher,
+            cluster: cluster.into(),
+            faults: RefCell::default(),
+            workload: Workload::default(),
+            spawner,
+        }
+    }
+
+    /// Returns the number of events so far.
+    fn handle_next_event(&self) -> u64 {
+        let mut cluster = self.cluster.borrow_mut();
+        cluster.handle_next_event();
+        for observation in std::mem::take(&mut cluster.observations) {
+            self.checks.borrow_mut().check_observation(&cluster, &observation);
+            self.faults.borrow_mut().steps.handle_observation(&cluster, &observation);
+        }
+        cluster.event_count
+    }
+
+    fn build_report(&self, seed: u64, result: Result<(), String>) -> Report {
+        let cluster = self.cluster.borrow();
+        let mut checks = self.checks.borrow_mut();
+        checks.record_result(cluster.get_time(), result);
+        let (violations, statistics) = checks.collect_findings();
+        Report {
+            seed,
+            violations,
+            injections: self.faults.borrow().injections.clone(),
+            statistics,
+            event_count: cluster.event_count,
+            duration: cluster.get_time() - START_TIME,
+            traffic_hash: cluster.traffic_hash.digest(),
+        }
+    }
+
+    pub(crate) fn get_time(&self) -> Timestamp {
+        self.cluster.borrow().get_time()
+    }
+
+    /// Records a violation if `result` is an error.
+    pub(crate) fn record_result(&self, result: Result<(), String>) {
+        self.checks.borrow_mut().record_result(self.get_time(), result);
+    }
+
+    pub(crate) fn spawn_task(self: &Rc<Self>, task: impl AsyncFnOnce(Rc<Self>) + 'static) {
+        let simulation = self.clone();
+        let result = self.spawner.spawn_local(async move { task(simulation).await });
+        result.expect("tasks are spawned only while the pool exists");
+    }
+
+    pub(crate) fn sleep_for(&self, duration: Duration) -> impl Future<Output = ()> + Unpin + use<> {
+        self.cluster.borrow_mut().start_timer(duration).map(drop)
+    }
+
+    pub(crate) async fn wait_until(&self, mut is_satisfied: impl FnMut() -> bool) {
+        while !is_satisfied() {
+            self.sleep_for(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the output of `future`, or `None` if `timeout` passes first.
+    pub(crate) async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        match select(pin!(future), self.sleep_for(timeout)).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The checks can fail: each deliberate defect is caught, with the violation that it should cause.
+
+use zimra_replication::Defect as ReplicationDefect;
+use zimra_social::defects::Defect as SocialDefect;
+
+use super::simulate_seeds;
+use crate::{FaultKind, Target};
+
+const MAX_SEED_COUNT: u64 = 1000;
+
+/// Asserts that some seed with `fault_kinds` has a violation that contains one of `expected_texts`.
+fn assert_caught(fault_kinds: &[FaultKind], expected_texts: &[&str]) {
+    let mut reports = simulate_seeds(MAX_SEED_COUNT, |parameters| {
+        parameters.fault_kinds = fault_kinds.to_vec();
+        parameters.fault_targets = vec![Target::Owner, Target::Voter];
+    });
+    let is_expected = |violation: &String| expected_texts.iter().any(|it| violation.contains(it));
+    let report = reports.find(|report| report.violations.iter().any(is_expected));
+    println!("{}", report.unwrap_or_else(|| panic!("no seed reported {expected_texts:?}")));
+}
+
+#[test]
+fn acknowledging_before_second_sync_is_caught() {
+    zimra_replication::set_defect(Some(ReplicationDefect::AcknowledgeBeforeSecondSync));
+    assert_caught(&[FaultKind::PowerLoss], &["is synced only on"]);
+}
+
+#[test]
+fn accepting_old_lease_is_caught() {
+    zimra_replication::set_defect(Some(ReplicationDefect::AcceptOldLease));
+    assert_caught(
+        &[FaultKind::Pause, FaultKind::Cutoff, FaultKind::LinkCut],
+        &["StaleLeaseWrite", "DivergentOrder", "LostWrite", "two states"],
+    );
+}
+
+#[test]
+fn reading_without_lease_is_caught() {
+    zimra_replication::set_defect(Some(ReplicationDefect::ReadWithoutLease));
+    assert_caught(&[FaultKind::Cutoff], &["UnreadOwnWrite", "BackwardRead"]);
+}
+
+#[test]
+fn voting_from_old_disk_is_caught() {
+    zimra_replication::set_defect(Some(ReplicationDefect::VoteFromOldDisk));
+    assert_caught(
+        &[FaultKind::OldDisk, FaultKind::Cutoff],
+        &["DivergentOrder", "LostWrite", "two holders", "two states"],
+    );
+}
+
+#[test]
+fn dropping_idempotency_keys_is_caught() {
+    zimra_social::defects::set_defect(Some(SocialDefect::DropIdempotencyKeys));
+    assert_caught(&[FaultKind::Kill], &["DuplicateWrite"]);
+}
+
+#[test]
+fn dropping_outbox_entry_is_caught() {
+    zimra_social::defects::set_defect(Some(SocialDefect::DropOutboxEntry));
+    assert_caught(&[FaultKind::Kill], &["DeliveryGap", "MissingFeedEntry"]);
+}

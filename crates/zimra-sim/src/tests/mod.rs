@@ -1,0 +1,24 @@
+//! Directed simulations. A seed's run changes with any change of the product, so a test names no
+//! seed, and instead sets the parameters under which its situation arises within a few seeds.
+
+// Builds without debug assertions cannot enable a defect.
+#[cfg(debug_assertions)]
+mod defects;
+mod regressions;
+
+use crate::Report;
+use crate::parameters::{FaultMode, Parameters};
+use crate::simulation::simulate_with_overrides;
+
+/// Simulates the first `seed_count` seeds lazily, by default with overlapping faults.
+fn simulate_seeds(
+    seed_count: u64,
+    apply_overrides: impl Fn(&mut Parameters),
+) -> impl Iterator<Item = Report> {
+    (0..seed_count).map(move |seed| {
+        simulate_with_overrides(seed, |parameters| {
+            parameters.fault_mode = FaultMode::Overlapping;
+            apply_overrides(parameters);
+        })
+    })
+}

@@ -1,0 +1,124 @@
+//! The final reads. Every user reads everything, which lets the history checker find lost writes.
+//! All changes have had time to propagate, so copies of one fact in different cells must agree.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+
+use futures::future::try_join_all;
+use zimra_history::{Call, Reply};
+use zimra_protocol::api::{
+    AccountRequest, ConversationRequest, MessageRange, Operation, PageQuery, Post, PostRequest,
+    Profile, Response, SyncPosition,
+};
+use zimra_protocol::limits::MAX_PAGE_ITEMS;
+use zimra_protocol::{AccountId, ConversationId};
+
+use super::Session;
+use crate::simulation::Simulation;
+
+const FIRST_PAGE: PageQuery = PageQuery { cursor: None, limit: MAX_PAGE_ITEMS };
+
+/// What one user read about its own account.
+struct AccountView {
+    profile: Profile,
+    following: BTreeSet<AccountId>,
+    blocks: BTreeSet<AccountId>,
+    posts: Vec<Post>,
+    feed: Vec<Post>,
+}
+
+pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
+    let sessions = simulation.workload.sessions.borrow().clone();
+    let views = try_join_all(sessions.iter().map(|session| session.read_account())).await?;
+    let views = BTreeMap::from_iter(views.iter().map(|it| (it.profile.account.account_id, it)));
+    check_equal("the number of accounts", views.len(), sessions.len())?;
+    for (account_id, view) in &views {
+        let AccountView { profile, following, blocks, posts, feed } = view;
+        let followers = views.iter().filter(|(_, other)| other.following.contains(account_id));
+        let followers = BTreeSet::from_iter(followers.map(|(account_id, _)| *account_id));
+        check_equal("follower_count", profile.follower_count as usize, followers.len())?;
+        check_equal("following_count", profile.following_count as usize, following.len())?;
+        check_equal("post_count", profile.post_count as usize, posts.len())?;
+        let related = blocks.iter().find(|it| following.contains(it) || followers.contains(it));
+        check_equal("a follow between blocked accounts", related, None)?;
+        for post in feed {
+            let author = views.get(&post.author.account_id);
+            let original =
+                author.and_then(|it| it.posts.iter().find(|it| it.post_id == post.post_id));
+            check_equal("a post in a feed", Some(post), original)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_equal<T: Debug + PartialEq>(name: &str, actual: T, expected: T) -> Result<(), String> {
+    if actual != expected {
+        return Err(format!("in the final reads, {name} is {actual:?}, expected {expected:?}"));
+    }
+    Ok(())
+}
+
+/// Executes a read, and returns `$value` if the response matches `$pattern`.
+macro_rules! read_value {
+    ($session:expr, $request:expr, $pattern:pat => $value:expr) => {{
+        let operation = Operation::from($request);
+        match $session.device.execute_operation(operation.clone()).await {
+            Ok($pattern) => $value,
+            result => return Err(format!("the final read {operation:?} returned {result:?}")),
+        }
+    }};
+}
+
+impl Session {
+    async fn read_account(&self) -> Result<AccountView, String> {
+        self.record_operation(self.device.simulation.get_time(), Call::StartReadBack, Reply::Done);
+        // Lists come first, because reading a conversation or a post would bring them up to date.
+        let (position, limit) = (SyncPosition::Newest, MAX_PAGE_ITEMS);
+        let request = PostRequest::GetFeed { position, limit };
+        let feed = read_value!(self, request, Response::Feed(page) => page.items);
+        let request = ConversationRequest::ListConversations { position, limit };
+        for row in read_value!(self, request, Response::Conversations(page) => page.items) {
+            let last_sequence = self.read_messages(row.conversation_id).await?;
+            check_equal("last_sequence", row.last_sequence, last_sequence)?;
+        }
+        let mut posts = Vec::new();
+        let mut next_page = Some(FIRST_PAGE);
+        while let Some(page) = next_page {
+            let request = PostRequest::ListPosts { account_id: None, page };
+            let page = read_value!(self, request, Response::Posts(page) => page);
+            posts.extend(page.items);
+            next_page = page.next_cursor.map(|cursor| PageQuery { cursor: Some(cursor), limit });
+        }
+        let [posts, feed] = [posts, feed].map(|items| {
+            let posts = items.iter().map(|post| post.decode().map_err(|error| error.to_string()));
+            posts.collect::<Result<_, _>>()
+        });
+        let request = AccountRequest::GetProfile { account_id: None };
+        Ok(AccountView {
+            profile: read_value!(self, request, Response::Profile(profile) => profile),
+            following: self.read_accounts(PostRequest::ListFollowing { page: FIRST_PAGE }).await?,
+            blocks: self.read_accounts(PostRequest::ListBlocks { page: FIRST_PAGE }).await?,
+            posts: posts?,
+            feed: feed?,
+        })
+    }
+
+    async fn read_accounts(&self, request: PostRequest) -> Result<BTreeSet<AccountId>, String> {
+        let accounts = read_value!(self, request, Response::Accounts(page) => page.items);
+        Ok(accounts.iter().map(|account| account.account_id).collect())
+    }
+
+    /// Reads a whole conversation, and returns its last sequence number.
+    async fn read_messages(&self, conversation_id: ConversationId) -> Result<u64, String> {
+        let mut last_sequence = 0;
+        loop {
+            let (range, limit) = (MessageRange::After(last_sequence), MAX_PAGE_ITEMS);
+            let request = ConversationRequest::ListMessages { conversation_id, range, limit };
+            let (items, has_more) = read_value!(self, request, Response::Messages { items, has_more } => (items, has_more));
+            last_sequence = items.last().map_or(last_sequence, |message| message.sequence);
+            if !has_more {
+                return Ok(last_sequence);
+            }
+        }
+    }
+}
