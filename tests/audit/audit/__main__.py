@@ -1,0 +1,98 @@
+"""Audits a cluster under faults. Exits with 1 for a safety violation, or 3 for timing alone."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import closing
+from pathlib import Path
+
+from .checks import SAFETY_CHECKS, TIMING_CHECKS
+from .checks.feeds import FEED_LAG_LIMIT_S
+from .cluster import Cluster
+from .faults import inject_faults
+from .history import History
+from .limits import probe_limits
+from .recorder import Device
+from .workload import Workload
+
+DEFAULT_BINARY = Path(__file__).resolve().parents[3] / "target/debug/zimra"
+PRINTED_VIOLATION_COUNT = 5
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="tests/audit/run", description=__doc__)
+    parser.add_argument("--duration", type=float, default=60, help="seconds of faults (60)")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="the zimra command")
+    parser.add_argument("--base-port", type=int, default=15000, help="first of 104 ports (15000)")
+    parser.add_argument("--history", type=Path, help="check this file, and start no cluster")
+    return parser.parse_args()
+
+
+def record_history(cluster: Cluster, history: History, duration_s: float) -> list[str]:
+    """Fills `history`, and returns the violations of limits, whose calls are not part of it."""
+    cluster.start_satellites()
+    cluster.start_terminals()
+    workload = Workload(history, cluster.terminal_ports)
+    workload.run_users(lambda: inject_faults(cluster, history, duration_s))
+    workload.read_final_state(FEED_LAG_LIMIT_S)
+    if not cluster.get_status()["metrics"]["archive_queries_total"]:
+        raise RuntimeError("no read reached the archive; raise --duration")
+    return list(probe_limits(Device(History(), cluster.terminal_ports)))
+
+
+def print_counts(history: History) -> None:
+    receipts = [call.body["receipt"] for call in history.calls if "receipt" in call.body]
+    leases = {(receipt["cell"], receipt["lease_number"]) for receipt in receipts}
+    print(
+        f"{len(history.calls)} requests, {len(history.events)} events, "
+        f"{len(history.faults)} faults, {len(leases)} leases with writes"
+    )
+    print("operations:", dict(Counter(call.operation for call in history.calls).most_common()))
+    results = Counter(call.body.get("code", call.status) for call in history.calls)
+    print("results:", dict(results.most_common()))
+
+
+def report_violations(name: str, violations: Iterable[str]) -> int:
+    descriptions = list(violations)
+    print(f"{name}: {len(descriptions)} violations")
+    for description in descriptions[:PRINTED_VIOLATION_COUNT]:
+        print("   ", description)
+    return len(descriptions)
+
+
+def check_history(history: History) -> int:
+    """Prints the result of every check, and returns the exit code."""
+    print_counts(history)
+    safety_count, timing_count = (
+        sum(report_violations(f"{kind} {check.__name__}", check(history)) for check in checks)
+        for kind, checks in (("safety", SAFETY_CHECKS), ("timing", TIMING_CHECKS))
+    )
+    return 1 if safety_count else 3 if timing_count else 0
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.history:
+        return check_history(History.read_file(arguments.history))
+    output_directory = Path(tempfile.mkdtemp(prefix="zimra-audit-"))
+    print(f"output in {output_directory}, which is kept after a failure", flush=True)
+    history = History()
+    with closing(Cluster(arguments.binary, output_directory, arguments.base_port)) as cluster:
+        try:
+            limit_violations = record_history(cluster, history, arguments.duration)
+        finally:
+            history.log = cluster.log_path.read_text(errors="replace")
+            history.write_file(output_directory / "history.json")
+    exit_code = check_history(history)
+    if report_violations("safety probe_limits", limit_violations):
+        return 1
+    if exit_code == 0:
+        shutil.rmtree(output_directory)
+    return exit_code
+
+
+if __name__ == "__main__":
+    sys.exit(main())

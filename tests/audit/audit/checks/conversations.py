@@ -1,0 +1,184 @@
+"""Checks of conversations, against each one's records as they were read back at the end."""
+
+from collections.abc import Hashable, Iterator
+
+from ..history import Call, History, Json
+from .observations import (
+    RunningMaximum,
+    get_final_records,
+    get_record_id,
+    group_values,
+    list_observations,
+)
+
+Member = tuple[str, str]
+"""An account id and a conversation id."""
+
+MEMBERSHIP_KINDS = {"add_member": "member_added", "remove_member": "member_removed"}
+
+
+def get_final_messages(history: History) -> dict[str, list[Json]]:
+    messages = [record for record in get_final_records(history).values() if "sequence" in record]
+    messages.sort(key=lambda message: message["sequence"])
+    return group_values((message["conversation_id"], message) for message in messages)
+
+
+def get_visible_messages(history: History) -> dict[Member, list[Json]]:
+    """Returns what each member may read: the records from joining to leaving, both included."""
+    creations = history.list_successes("create_conversation")
+    final_messages = get_final_messages(history)
+    visible: dict[Member, list[Json]] = {}
+    for conversation_id, call in {call.body["conversation_id"]: call for call in creations}.items():
+        member_ids = {call.account_id, *call.arguments["member_ids"]}
+        visible |= {(member_id, conversation_id): [] for member_id in member_ids}
+        for message in final_messages.get(conversation_id, []):
+            if message["kind"] == "member_added":
+                member_ids.add(message["account_id"])
+            for member_id in member_ids:
+                visible.setdefault((member_id, conversation_id), []).append(message)
+            if message["kind"] == "member_removed":
+                member_ids.discard(message["account_id"])
+    return visible
+
+
+def list_sequences(messages: list[Json]) -> list[int]:
+    return [message["sequence"] for message in messages]
+
+
+def check_total_order(history: History) -> Iterator[str]:
+    """P2: the numbers have no gap, mean the same to everybody, and follow real time."""
+    for conversation_id, messages in get_final_messages(history).items():
+        if list_sequences(messages) != list(range(1, len(messages) + 1)):
+            yield f"{conversation_id} has a gap"
+    identities = {
+        (get_record_id(record), (record["sender_id"], record["created_at"]))
+        for *_, record in list_observations(history)
+        if "sequence" in record
+    }
+    for record_id, variants in group_values(identities).items():
+        if len(variants) > 1:
+            yield f"{record_id} names different messages: {variants}"
+    sent = RunningMaximum(
+        (call.body["conversation_id"], call.end_s, call.body["sequence"])
+        for call in history.list_successes("send_message")
+    )
+    starts = group_values((call.key, call.start_s) for call in history.list_calls("send_message"))
+    for call in history.list_successes("send_message"):
+        previous = sent.get_value_before(call.body["conversation_id"], min(starts[call.key]))
+        if call.body["sequence"] <= previous:
+            yield f"{call} got sequence {call.body['sequence']} after {previous} was acknowledged"
+
+
+def check_message_pages(history: History) -> Iterator[str]:
+    """P2, P3: a page is exactly the requested part of a prefix of what its reader may read."""
+    visible = {key: list_sequences(value) for key, value in get_visible_messages(history).items()}
+    positions = RunningMaximum(list_position_samples(history))
+    for call in history.list_successes("list_messages"):
+        query, actual = call.arguments, list_sequences(call.body["items"])
+        member = call.account_id, query["conversation_id"]
+        known = positions.get_value_before((member, "last_sequence"), call.start_s)
+        last = max([0 if "cursor" in query else known, *actual])
+        last = min(last, query.get("before", last + 1) - 1)
+        prefix = [
+            value for value in visible.get(member, []) if query.get("after", 0) < value <= last
+        ]
+        expected = prefix[: query["limit"]] if "after" in query else prefix[-query["limit"] :]
+        if actual != expected:
+            yield f"{call} returned {actual}, expected {expected}"
+
+
+def check_memberships(history: History) -> Iterator[str]:
+    """Only members send, and each membership change is one record, however often it is retried."""
+    final_messages = [message for log in get_final_messages(history).values() for message in log]
+    permitted_ids = {
+        get_record_id(message)
+        for (account_id, _), messages in get_visible_messages(history).items()
+        for message in messages
+        if message["sender_id"] == account_id
+    }
+    for record_id in set(map(get_record_id, final_messages)) - permitted_ids:
+        yield f"the sender of {record_id} was not a member"
+    changes = {call.key: call for call in history.list_successes(*MEMBERSHIP_KINDS)}.values()
+    expected = group_values(
+        (call.arguments["conversation_id"], MEMBERSHIP_KINDS[call.operation]) for call in changes
+    )
+    actual = group_values(
+        (message["conversation_id"], message["kind"])
+        for message in final_messages
+        if message["kind"] in MEMBERSHIP_KINDS.values()
+    )
+    for group_id in expected.keys() | actual.keys():
+        if actual[group_id] != expected[group_id]:
+            yield f"{group_id} has the changes {actual[group_id]}, expected {expected[group_id]}"
+
+
+def list_rows(history: History) -> Iterator[tuple[Call, Json]]:
+    for call in history.list_successes("list_conversations", "get_conversation"):
+        yield from ((call, row) for row in call.body.get("items", [call.body]))
+
+
+def list_position_samples(history: History) -> Iterator[tuple[Hashable, float, int]]:
+    """Lists every `last_sequence` and `read_sequence` that a member has learnt."""
+    samples = [
+        (account_id, record, end_s, "last_sequence", record["sequence"])
+        for account_id, _, end_s, record in list_observations(history)
+        if "sequence" in record
+    ]
+    for call, row in list_rows(history):
+        samples.append((call.account_id, row, call.end_s, "read_sequence", row["read_sequence"]))
+    for call in history.list_successes("send_message", "mark_read"):
+        fields = call.arguments | call.body
+        samples.append((call.account_id, fields, call.end_s, "read_sequence", fields["sequence"]))
+    for event in history.events:
+        if event.name == "read":
+            sequence = event.data["sequence"]
+            samples.append((event.account_id, event.data, event.time_s, "read_sequence", sequence))
+    for account_id, fields, time_s, name, value in samples:
+        yield ((account_id, fields["conversation_id"]), name), time_s, value
+
+
+def check_monotonic_positions(history: History) -> Iterator[str]:
+    """P3: on any device, a list omits no known conversation and lowers none of its numbers."""
+    positions = RunningMaximum(list_position_samples(history))
+    for call, row in list_rows(history):
+        member = call.account_id, row["conversation_id"]
+        for name in "last_sequence", "read_sequence":
+            known = positions.get_value_before((member, name), call.start_s)
+            if row[name] < known:
+                yield f"{call}: {name} of {member[1]} is {row[name]}, after {known}"
+    conversation_ids = group_values(iter(get_visible_messages(history)))
+    for call in history.list_successes("list_conversations"):
+        listed_ids = {row["conversation_id"] for row in call.body["items"]}
+        for missing_id in set(conversation_ids[call.account_id]) - listed_ids:
+            key = (call.account_id, missing_id), "last_sequence"
+            if not call.body["next_cursor"] and positions.get_value_before(key, call.start_s):
+                yield f"{call} omits {missing_id}"
+
+
+def check_event_streams(history: History) -> Iterator[str]:
+    """P2: across resumptions, a stream has every visible record once, in order, and each deletion.
+
+    Streams of sessions that are never revoked start before the first conversation.
+    """
+    revoked_ids = {call.arguments["session_id"] for call in history.list_calls("revoke_session")}
+    events = [event for event in history.events if event.session_id not in revoked_ids]
+    for event in events:
+        if event.name == "error" and event.data["status"] != 503:
+            yield f"the stream of session {event.session_id} failed: {event.data}"
+    session_ids = group_values({(event.account_id, event.session_id) for event in events})
+    streams = group_values(
+        ((event.session_id, event.data.get("conversation_id"), event.name), event.data)
+        for event in events
+    )
+    for (account_id, conversation_id), messages in get_visible_messages(history).items():
+        expected = list_sequences(messages)
+        deleted = {message["sequence"] for message in messages if message["kind"] == "deleted"}
+        for session_id in session_ids[account_id]:
+            name = f"the stream of {conversation_id} for session {session_id}"
+            actual = list_sequences(streams[session_id, conversation_id, "message"])
+            if actual != expected:
+                difference = sorted(set(actual) ^ set(expected))[:20]
+                yield f"{name} has {len(actual)} of {len(expected)} records; differs: {difference}"
+            notices = streams[session_id, conversation_id, "conversation"]
+            if missing := deleted - {notice["deleted_sequence"] for notice in notices}:
+                yield f"{name} lacks the deletions {sorted(missing)}"
