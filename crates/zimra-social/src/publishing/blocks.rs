@@ -31,6 +31,8 @@ pub struct BlockNotice {
     blocker: AccountKey,
     target: AccountKey,
     block: IncomingBlock,
+    /// The `version` of the last block that has ended, or 0. Its own notice may never be sent.
+    ended_block_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -45,13 +47,15 @@ struct IncomingBlock {
 pub struct Blocks {
     /// The `version` at which the local account blocked the other.
     outgoing: Table<(u32, AccountKey), u64>,
+    /// The same for the last block that has ended.
+    ended: Table<(u32, AccountKey), u64>,
     /// An unblock stays, so that its version rejects a late copy of the block.
     incoming: Table<(u32, AccountKey), IncomingBlock>,
     /// Rises with every block and unblock by a local account.
     version: u64,
 }
 
-checkpoint_fields!(Blocks { outgoing, incoming, version });
+checkpoint_fields!(Blocks { outgoing, ended, incoming, version });
 
 impl Blocks {
     /// Lists the accounts that the account `index` blocks, each with a number that is higher for
@@ -73,7 +77,9 @@ impl Blocks {
 
     pub(super) fn build_notice(&self, blocker: AccountKey, target: AccountKey) -> BlockNotice {
         let is_blocked = self.is_blocking(blocker.index, target);
-        BlockNotice { blocker, target, block: IncomingBlock { version: self.version, is_blocked } }
+        let block = IncomingBlock { version: self.version, is_blocked };
+        let ended_block_version = self.ended.get(&(blocker.index, target)).copied().unwrap_or(0);
+        BlockNotice { blocker, target, block, ended_block_version }
     }
 }
 
@@ -92,8 +98,8 @@ pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<
         if is_blocked {
             blocks.outgoing.insert((blocker_index, target), blocks.version);
             remove_follow(state, blocker_index, target);
-        } else {
-            blocks.outgoing.remove(&(blocker_index, target));
+        } else if let Some(version) = blocks.outgoing.remove(&(blocker_index, target)) {
+            blocks.ended.insert((blocker_index, target), version);
         }
         publish_topic(state, Topic::Block { blocker_index, target }, 0);
     }
@@ -102,14 +108,15 @@ pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<
 }
 
 pub(super) fn record_block(state: &mut CellState, notice: BlockNotice) {
-    let BlockNotice { blocker, target, block } = notice;
+    let BlockNotice { blocker, target, block, ended_block_version } = notice;
     if !is_local_account(state, target) {
         return;
     }
     let stored = state.publishing.blocks.incoming.get_or_default((target.index, blocker));
     if block.version > stored.version {
+        let has_missed_block = ended_block_version > stored.version;
         *stored = block;
-        if block.is_blocked {
+        if block.is_blocked || has_missed_block {
             remove_follow(state, target.index, blocker);
         }
     }

@@ -187,3 +187,20 @@ fn r25_late_unblock_undoes_no_block_after_many_other_writes() {
     cluster.execute_request(&unblock).unwrap();
     assert_eq!(set_following(bob, alice, true), Err(ErrorCode::Blocked));
 }
+
+#[test]
+fn block_ends_a_follow_even_if_the_unblock_overtakes_its_notice() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    let satellite = get_satellite(&cluster, bob.key.cell);
+    cluster.set_reachable(satellite, false);
+    for is_blocked in [true, false] {
+        assert_eq!(set_blocked(alice, bob, is_blocked), Err(ErrorCode::OutcomeUnknown));
+    }
+    cluster.move_lease(alice.key.cell);
+    wait_for_delivery(&cluster);
+    cluster.set_reachable(satellite, true);
+    wait_for_delivery(&cluster);
+    assert_eq!(get_profile(bob).following_count, 0);
+}
