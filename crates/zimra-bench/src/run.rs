@@ -1,5 +1,6 @@
 //! `zimra-bench run`: starts or joins a cluster, preloads it, loads it, checks it and reports.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use zimra_admin::{AdminClient, Cluster, ClusterStatus, Launcher};
 use zimra_history::{CheckOptions, Record};
-use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 
 use crate::faults::{self, PlannedFault};
 use crate::monitor::{Monitor, SatelliteLogs};
@@ -19,6 +20,8 @@ use crate::scenario::{Override, Scenario};
 use crate::{clock, generator, history_files, preload, progress};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
+const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const SATELLITE_NICE_INCREMENT: i32 = 10;
 /// The time that generators get to start.
 const GENERATOR_START_DELAY: Duration = Duration::from_millis(500);
 
@@ -146,13 +149,13 @@ async fn run_cluster(
     plan: &mut RunPlan,
 ) -> Result<(SatelliteLogs, Vec<PlannedFault>, usize)> {
     zimra_admin::raise_descriptor_limit(cluster)?;
-    let executable = std::env::current_exe()?.with_file_name("zimra");
-    let _launcher = is_new.then(|| Launcher::start(cluster, 0, &executable)).transpose()?;
+    let _launcher = is_new.then(|| start_satellites(cluster)).transpose()?;
     let admin = AdminClient::new(cluster)?;
     let cell_count = wait_until_healthy(&admin, "waiting for the cluster").await?.cell_count;
     ensure!(cell_count == 0, "--join needs an empty cluster, but this one has {cell_count} cells");
     let history_path = get_preload_history_path(plan);
     preload::preload_population(&admin, load_cipher(cluster)?, population, &history_path).await?;
+    wait_until_archived(&admin).await;
     wait_until_healthy(&admin, "waiting for replication").await?;
 
     plan.load_start = clock::get_time() + GENERATOR_START_DELAY;
@@ -178,6 +181,39 @@ async fn count_unhealthy_groups(admin: &AdminClient, faults: &[PlannedFault]) ->
     }
     let status = admin.wait_for_status(faults::RECOVERY_TIME, |status| status.healthy).await;
     status.unavailable.len() + status.under_replicated.len()
+}
+
+/// Satellites get a lower CPU priority than generators, which thousands of runnable satellite threads
+/// would otherwise starve. On Linux a thread has its own priority, which its descendants inherit.
+fn start_satellites(cluster: &Cluster) -> Result<Launcher> {
+    let start_launcher = || {
+        rustix::process::nice(SATELLITE_NICE_INCREMENT)?;
+        Launcher::start(cluster, 0, &std::env::current_exe()?.with_file_name("zimra"))
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(start_launcher).join().expect("the thread does not panic")
+    })
+}
+
+/// Waits until the preloaded history has stopped moving to the archive in bulk.
+async fn wait_until_archived(admin: &AdminClient) {
+    let _progress = progress::start_stage("waiting for the archive", 1);
+    let (mut counts, mut previous_count) = (BTreeMap::new(), 0);
+    loop {
+        tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
+        let reports = admin.fetch_reports(admin.list_satellites(), ReplicaFilter::None).await;
+        // A satellite that is too busy to answer keeps its last count.
+        for status in reports.into_values().flatten() {
+            counts.extend(
+                status.metrics.get("archive_records_total").map(|it| (status.satellite, *it)),
+            );
+        }
+        let count: u64 = counts.values().sum();
+        if count <= previous_count + previous_count / 200 {
+            return;
+        }
+        previous_count = count;
+    }
 }
 
 pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {
