@@ -141,7 +141,7 @@ impl Streams {
         permission: Result<(), Error>,
     ) -> Result<AppendOutcome, Error> {
         let Append { stream, record, checked_sequence } = append;
-        let id = self.resolve_key(stream);
+        let id = self.require_local_stream(stream)?;
         if let Some((sequence, original)) = self.tail.find_original(id, &record) {
             original.check_retry(&record)?;
             return Ok(AppendOutcome::Duplicate(sequence, original.clone()));
@@ -176,12 +176,7 @@ impl Streams {
         first_sequence: u64,
         records: impl IntoIterator<Item = Record>,
     ) -> Result<(), Error> {
-        if stream.get_home_cell() != self.cell {
-            return Err(Error::new(
-                ErrorCode::InvalidRequest,
-                "the stream belongs to another cell",
-            ));
-        }
+        self.require_local_stream(stream)?;
         let next_sequence = self.get_last_sequence(stream) + 1;
         if !(1..=next_sequence).contains(&first_sequence) {
             let detail =
@@ -209,6 +204,13 @@ impl Streams {
             self.erasures.insert(id, ());
         }
         true
+    }
+
+    fn require_local_stream(&self, stream: StreamKey) -> Result<StreamId, Error> {
+        let id = Some(self.resolve_key(stream)).filter(|&id| id != StreamId::FOREIGN);
+        id.ok_or_else(|| {
+            Error::new(ErrorCode::InvalidRequest, "the stream belongs to another cell")
+        })
     }
 
     fn resolve_key(&self, stream: StreamKey) -> StreamId {

@@ -194,3 +194,10 @@ fn defect_stores_a_retry_again_after_a_checkpoint() {
     let outcome = append_text(&mut copy_by_checkpoint(&streams), ALICE, 5, "a");
     assert_eq!(outcome, Ok(AppendOutcome::Appended(2)));
 }
+
+#[test]
+fn append_to_a_stream_of_another_cell_is_refused() {
+    let mut streams = Streams::new(BOB.cell);
+    assert_eq!(append_text(&mut streams, ALICE, 5, "a"), Err(ErrorCode::InvalidRequest));
+    assert_eq!(streams.get_last_sequence(CHAT), 0);
+}
