@@ -1,6 +1,7 @@
 """Audits a cluster under faults. Exits with 1 for a safety violation, or 3 for timing alone."""
 
 import argparse
+import gc
 import shutil
 import sys
 import tempfile
@@ -75,6 +76,8 @@ def check_history(history: History) -> int:
 
 def main() -> int:
     arguments = parse_arguments()
+    # A collection scans the whole history and stops every client, which would count as latency.
+    gc.disable()
     if arguments.history:
         return check_history(History.read_file(arguments.history))
     output_directory = Path(tempfile.mkdtemp(prefix="zimra-audit-"))
