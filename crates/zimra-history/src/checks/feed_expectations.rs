@@ -157,7 +157,9 @@ impl<'a> FeedExpectations<'a> {
         let block_time = self.relations.find_first_block([account, key.author]);
         let hiding_times = [deletion_time, block_time].into_iter().flatten();
         let follows = self.relations.get_timeline(account, Relation::Follow, key.author);
+        // A post that is due by the lag limit is required only until the unfollow anyway.
         let visible_from = first_load
+            .filter(|_| absence_kind == ViolationKind::BackwardRead)
             .filter(|load| follows.may_change_within(false, sent_at, load.start, global_timing))
             .map_or(Timestamp(0), |load| load.start);
         FeedPost {

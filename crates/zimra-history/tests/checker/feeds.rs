@@ -173,6 +173,17 @@ fn post_restored_by_a_second_follow_is_required_only_in_later_views() {
 }
 
 #[test]
+fn second_follow_does_not_excuse_a_late_post() {
+    let mut history = create_history(1);
+    history.advance_ms(10_000);
+    history.load_feed(&[]);
+    history.set_relation(Relation::Follow, false);
+    history.set_relation(Relation::Follow, true);
+    history.load_feed(&[1]);
+    history.assert_violations(&[LateFeedEntry]);
+}
+
+#[test]
 fn late_duplicate_of_a_follow_undoes_nothing() {
     let mut history = History::default();
     let follow = history.set_relation(Relation::Follow, true).call;
