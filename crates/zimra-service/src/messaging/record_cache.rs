@@ -80,11 +80,13 @@ pub(crate) fn build_envelopes(
 ) {
     let notices = build_notices(state, topic, versions.last, service.host.get_time().wall);
     let attachment = build_attachment(state, topic.get_conversation(), versions);
-    let attachments = std::iter::repeat_n(attachment, notices.len());
+    let attachments = [outbox::Attachment::Messaging(attachment)]
+        .into_iter()
+        .chain(std::iter::repeat(outbox::Attachment::Shared));
     envelopes.extend(notices.into_iter().zip(attachments).map(|((cell, notice), attachment)| {
         outbox::Envelope {
             notice: Notice::Messaging(notice),
-            attachment: Some(outbox::Attachment::Messaging(attachment)),
+            attachment: Some(attachment),
             destinations: smallvec![cell],
         }
     }));

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
-use zimra_protocol::{CellId, WorkerAddress, codec};
+use zimra_protocol::{CellId, SatelliteId, WorkerAddress, codec};
 use zimra_social::TypedRequest;
 
-use super::Envelope;
+use super::{Attachment, Envelope};
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
 
 /// A call takes no further envelope once it has this size.
@@ -23,51 +23,63 @@ pub(super) struct Batches {
 struct Batch {
     envelopes: Vec<Envelope>,
     size_bytes: usize,
+    /// The index of the source envelope whose attachment was added last.
+    attachment_index: Option<usize>,
 }
 
 impl Batches {
     /// Groups `envelopes` by `route_cell`, which is called once for each distinct destination.
+    ///
+    /// On every satellite but `local_satellite`, the envelopes that share an attachment all go to
+    /// the first one's worker, so that the attachment crosses the link once.
     pub(super) fn new(
         envelopes: &[Envelope],
+        local_satellite: SatelliteId,
         route_cell: impl Fn(CellId) -> WorkerAddress,
     ) -> Self {
         let mut result = Self::default();
         let mut routes = FxHashMap::default();
+        let mut entry_workers = FxHashMap::default();
         let mut routed_cells = Vec::new();
-        for Envelope { notice, attachment, destinations } in envelopes {
-            let size_bytes = codec::measure_size(&(notice, attachment));
+        let mut attachment_index = 0;
+        for (index, Envelope { notice, attachment, destinations }) in envelopes.iter().enumerate() {
+            if !matches!(attachment, Some(Attachment::Shared)) {
+                attachment_index = index;
+                entry_workers.clear();
+            }
             routed_cells.clear();
-            routed_cells.extend(
-                destinations
-                    .iter()
-                    .map(|&cell| (*routes.entry(cell).or_insert_with(|| route_cell(cell)), cell)),
-            );
+            routed_cells.extend(destinations.iter().map(|&cell| {
+                let address = *routes.entry(cell).or_insert_with(|| route_cell(cell));
+                let entry_address = *entry_workers.entry(address.satellite).or_insert(address);
+                (if address.satellite == local_satellite { address } else { entry_address }, cell)
+            }));
             routed_cells.sort_unstable();
             for group in routed_cells.chunk_by(|first, second| first.0 == second.0) {
+                let batch = result.get_open_batch(group[0].0);
+                let is_attached =
+                    batch.attachment_index.replace(attachment_index) == Some(attachment_index);
                 let envelope = Envelope {
                     notice: notice.clone(),
-                    attachment: attachment.clone(),
+                    attachment: if is_attached {
+                        Some(Attachment::Shared)
+                    } else {
+                        envelopes[attachment_index].attachment.clone()
+                    },
                     destinations: group.iter().map(|&(_, cell)| cell).collect(),
                 };
-                result.add_envelope(
-                    group[0].0,
-                    envelope,
-                    size_bytes + size_of::<CellId>() * group.len(),
-                );
+                batch.size_bytes += codec::measure_size(&envelope);
+                batch.envelopes.push(envelope);
             }
         }
         result
     }
 
-    fn add_envelope(&mut self, address: WorkerAddress, envelope: Envelope, size_bytes: usize) {
+    fn get_open_batch(&mut self, address: WorkerAddress) -> &mut Batch {
         let batches = self.batches.entry(address).or_default();
-        match batches.last_mut() {
-            Some(batch) if batch.size_bytes < MAX_CALL_BYTES => {
-                batch.envelopes.push(envelope);
-                batch.size_bytes += size_bytes;
-            }
-            _ => batches.push(Batch { envelopes: vec![envelope], size_bytes }),
+        if batches.last().is_none_or(|batch| batch.size_bytes >= MAX_CALL_BYTES) {
+            batches.push(Batch::default());
         }
+        batches.last_mut().expect("there is at least one batch")
     }
 
     /// Returns the number of calls and their total size in bytes.

@@ -25,6 +25,8 @@ pub(crate) struct Envelope {
 pub(crate) enum Attachment {
     Messaging(messaging::Attachment),
     Publishing(publishing::Attachment),
+    /// The attachment of the preceding envelope, which a worker accepts only once.
+    Shared,
 }
 
 /// Appends the envelopes that cover `versions` of `topic`, built from the current state.
@@ -55,5 +57,6 @@ pub(super) fn accept_attachment(
         Attachment::Publishing(attachment) => {
             publishing::accept_attachment(service, attachment, destinations)
         }
+        Attachment::Shared => {}
     }
 }

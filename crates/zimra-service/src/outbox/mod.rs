@@ -84,8 +84,10 @@ pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
     vec![
         ("outbox_interactive_notices_total", interactive.notice_count),
         ("outbox_interactive_calls_total", interactive.call_count),
+        ("outbox_interactive_bytes_total", interactive.sent_bytes),
         ("outbox_bulk_notices_total", bulk.notice_count),
         ("outbox_bulk_calls_total", bulk.call_count),
+        ("outbox_bulk_bytes_total", bulk.sent_bytes),
         ("outbox_failed_notices_total", interactive.failure_count + bulk.failure_count),
     ]
 }

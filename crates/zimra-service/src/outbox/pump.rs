@@ -27,6 +27,7 @@ pub(super) struct Counters {
     /// Pairs of a notice and a destination, retries included.
     pub(super) notice_count: u64,
     pub(super) call_count: u64,
+    pub(super) sent_bytes: u64,
     pub(super) failure_count: u64,
 }
 
@@ -146,7 +147,7 @@ impl Pump {
 
     /// Returns the cells that may not have committed their notices.
     async fn send_envelopes(&self, service: &Service, envelopes: &[Envelope]) -> FxHashSet<CellId> {
-        let batches = Batches::new(envelopes, |cell| WorkerAddress {
+        let batches = Batches::new(envelopes, service.address.satellite, |cell| WorkerAddress {
             satellite: service.host.locate_cell(cell),
             worker: match self.class {
                 DeliveryClass::Interactive => cell.select_worker(service.cluster.worker_count),
@@ -165,6 +166,7 @@ impl Pump {
         self.in_flight_bytes.update(|bytes| bytes - size_bytes);
         let mut counters = self.counters.borrow_mut();
         counters.call_count += call_count;
+        counters.sent_bytes += size_bytes as u64;
         for cell in list_destinations(envelopes) {
             counters.notice_count += 1;
             counters.failure_count += u64::from(failed_cells.contains(&cell));

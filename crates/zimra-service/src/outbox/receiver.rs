@@ -1,7 +1,8 @@
 //! The receiving side of the outbox. Each call returns the cells that may not have committed.
 //!
-//! Interactive envelopes go straight to the worker of their cells. Bulk envelopes cross once to the
-//! satellite; it relays them to its workers on one tick, and they commit on a slightly later one.
+//! Interactive envelopes go straight to the worker of their cells, except that one worker relays
+//! those that share an attachment. Bulk envelopes cross once to the satellite; it relays them to its
+//! workers on one tick, and they commit on a slightly later one.
 //! So a cell commits the bulk notices of all senders together, once in each interval.
 
 use std::cell::RefCell;
@@ -49,7 +50,7 @@ const fn build_options(timeout_ms: u64, priority: Priority) -> CallOptions {
     }
 }
 
-/// Interactive envelopes for the cells of the receiving worker.
+/// Interactive envelopes for the cells of the receiving satellite, usually all of one worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitNow(pub(super) Vec<Envelope>);
 
@@ -108,7 +109,13 @@ pub(crate) async fn handle_worker_call(
 ) -> Result<WorkerReply, Error> {
     match call {
         WorkerCall::CommitNow(CommitNow(envelopes)) => {
-            let failed_cells = commit_envelopes(service, envelopes).await;
+            let is_local = |cell| locate_worker(service, cell) == service.address;
+            let failed_cells = if list_destinations(envelopes).all(is_local) {
+                commit_envelopes(service, envelopes).await
+            } else {
+                let batches = group_by_worker(service, envelopes);
+                batches.send_calls(service, CommitNow, COMMIT_NOW_OPTIONS).await
+            };
             Ok(WorkerReply::CommitNow(select_failed(envelopes, &failed_cells)))
         }
         WorkerCall::RelayOnTick(RelayOnTick(envelopes)) => {
@@ -171,11 +178,17 @@ fn select_failed(envelopes: &[Envelope], failed_cells: &FxHashSet<CellId>) -> Ve
 }
 
 async fn relay_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSet<CellId> {
-    let batches = Batches::new(envelopes, |cell| WorkerAddress {
-        worker: cell.select_worker(service.cluster.worker_count),
-        ..service.address
-    });
+    let batches = group_by_worker(service, envelopes);
     batches.send_calls(service, CommitOnTick, COMMIT_ON_TICK_OPTIONS).await
+}
+
+fn group_by_worker(service: &Service, envelopes: &[Envelope]) -> Batches {
+    Batches::new(envelopes, service.address.satellite, |cell| locate_worker(service, cell))
+}
+
+/// Returns the worker of `cell` on this satellite.
+fn locate_worker(service: &Service, cell: CellId) -> WorkerAddress {
+    WorkerAddress { worker: cell.select_worker(service.cluster.worker_count), ..service.address }
 }
 
 /// Commits each notice in its destinations, and follows those that have left this worker.

@@ -1,5 +1,6 @@
 //! Creation, size limits and former members of groups. `model.rs` covers roles and spans.
 
+use zimra_protocol::SatelliteId;
 use zimra_protocol::api::{ConversationKind, MessageContent, Role};
 use zimra_protocol::limits::MAX_GROUP_MEMBERS;
 
@@ -97,5 +98,33 @@ fn successor_of_the_last_admin_does_not_depend_on_home_cells() {
         let account = members[0].id.min(members[1].id);
         let promotion = MessageContent::RoleChanged { account, role: Role::Admin };
         assert_eq!(members[0].list_history(conversation_id)[0].content, promotion);
+    }
+}
+
+#[test]
+fn group_message_crosses_once_to_each_satellite() {
+    let cluster = create_cluster();
+    let sign_up = |index| TestUser::sign_up(&cluster, &format!("user{index}"), (0.0, index as f64));
+    let users: Vec<_> = (0..13).map(sign_up).collect();
+    let (sender, members) = (users[0], &users[1..]);
+    let conversation_id = sender.create_conversation(members, Some("title")).unwrap();
+    for (index, member) in (0..).zip(members) {
+        cluster.move_lease_to(member.key.cell, SatelliteId(20 + index % 2));
+    }
+    cluster.advance_time(DELIVERY_TIME);
+    let streams: Vec<_> = members.iter().map(|member| member.subscribe(None)).collect();
+    let get_metric = |user: &TestUser, name| {
+        let metrics = cluster.get_holder(user.key.cell).list_metrics();
+        metrics.into_iter().find(|metric| metric.0 == name).unwrap().1
+    };
+    let previous_bytes = get_metric(&sender, "outbox_interactive_bytes_total");
+    sender.send_text(conversation_id, &"x".repeat(2000)).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+
+    let sent_bytes = get_metric(&sender, "outbox_interactive_bytes_total") - previous_bytes;
+    assert!((4000..6000).contains(&sent_bytes), "{sent_bytes}");
+    for (member, stream) in members.iter().zip(streams) {
+        assert_eq!(select_messages(&stream.take_events()).len(), 1);
+        assert_eq!(get_metric(member, "event_fetches_total"), 0);
     }
 }
