@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, SatelliteId};
 
-use crate::admission::TaskKind;
+use crate::admission::{TaskKind, get_backlog_limit};
 use crate::caller::convert_after_interruption;
+use crate::clients::convert_to_retry_signal;
 use crate::pending_calls::Answer;
 use crate::replicas::Resolution;
 use crate::wire::{Caller, HolderCall, PeerMessage, Reply, Route, Target};
@@ -35,12 +36,12 @@ impl Worker {
                 }
                 PeerMessage::HolderCall(caller, route, body) => {
                     let body = frame.slice_ref(body);
-                    self.spawn_call(caller, async move |worker| {
+                    self.spawn_call(caller, route.was_interrupted, async move |worker| {
                         worker.route_call(caller, route, body).await
                     });
                 }
                 PeerMessage::WorkerCall(caller, call) => {
-                    self.spawn_call(caller, async move |worker| {
+                    self.spawn_call(caller, false, async move |worker| {
                         let result = worker.get_service().handle_worker_call(&call).await;
                         worker.send_reply(caller, None, 1, result.map(Reply::Worker));
                     });
@@ -60,6 +61,7 @@ impl Worker {
     fn spawn_call(
         self: &Rc<Self>,
         caller: Caller,
+        was_interrupted: bool,
         handle_call: impl AsyncFnOnce(Rc<Self>) + 'static,
     ) {
         match self.admit_task(TaskKind::PeerCall) {
@@ -69,6 +71,9 @@ impl Worker {
                     handle_call(worker).await;
                     drop(permit);
                 }));
+            }
+            Err(error) if was_interrupted => {
+                self.send_reply(caller, None, 1, Err(convert_after_interruption(error)))
             }
             Err(error) => self.send_reply(caller, None, 1, Err(error)),
         }
@@ -92,7 +97,10 @@ impl Worker {
                         return;
                     }
                     self.executing_calls.borrow_mut().insert(caller, route.attempt_count);
-                    let result = self.execute_call(route.target, &call).await;
+                    let result = match self.admit_forwarded_call(route, &call) {
+                        Ok(()) => self.execute_call(route.target, &call).await,
+                        Err(error) => Some(Err(error)),
+                    };
                     route.attempt_count =
                         self.executing_calls.borrow_mut().remove(&caller).unwrap_or_default();
                     if let Some(mut result) = result {
@@ -129,6 +137,16 @@ impl Worker {
         }
     }
 
+    /// Keeps clients from bypassing this worker's admission control through another satellite.
+    fn admit_forwarded_call(&self, route: Route, call: &HolderCall) -> Result<(), Error> {
+        match call {
+            HolderCall::Client { request, .. } if !route.was_interrupted => {
+                self.check_backlog(self.admission.backlog.get(), get_backlog_limit(request))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Runs the handler of `call` on this worker, which serves `target`. Returns `None`, in a later
     /// turn, if the lease ended first, so that the call must be routed again.
     pub(crate) async fn execute_call(
@@ -139,12 +157,17 @@ impl Worker {
         let service = self.get_service();
         let result = match (target, call) {
             (_, HolderCall::Client { request, .. })
-                if self.is_disk_full.get() && request.operation.is_write() =>
+                if request.operation.is_write() && !self.has_write_capacity(target) =>
             {
                 Err(self.refuse_work())
             }
             (_, HolderCall::Client { request, terminal }) => {
-                service.handle_request(request, *terminal).await.map(Reply::Client)
+                match service.handle_request(request, *terminal).await {
+                    Err(error) if error.code != ErrorCode::NotHolder => {
+                        Err(convert_to_retry_signal(error, request.operation.is_write()))
+                    }
+                    result => result.map(Reply::Client),
+                }
             }
             (Target::Cell(cell), HolderCall::Cell(call)) => {
                 service.handle_cell_call(cell, call).await.map(Reply::Cell)

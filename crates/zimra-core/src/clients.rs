@@ -10,7 +10,7 @@ use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
 use zimra_protocol::{Cursor, Error, ErrorCode, Token};
 use zimra_service::CallOptions;
 
-use crate::admission::TaskKind;
+use crate::admission::{MAX_WRITE_BACKLOG, TaskKind, get_backlog_limit};
 use crate::io::{ConnectionId, Outputs};
 use crate::wire::{HolderCall, Reply, Target};
 use crate::worker::{TaskHandle, Worker};
@@ -51,6 +51,7 @@ impl Clients {
         &self,
         connection: ConnectionId,
         frame: ClientFrame,
+        backlog: Duration,
         outputs: &mut impl Outputs,
     ) {
         let Some(Connection { terminal, streams }) = self.connections.get(&connection) else {
@@ -58,11 +59,13 @@ impl Clients {
         };
         let immediate_answer = match frame {
             ClientFrame::Request { id, request } => self
-                .start_request(connection, id, request, *terminal)
+                .start_request(connection, id, request, *terminal, backlog)
                 .transpose()
                 .map(|result| ServerFrame::Response { id, result }),
             ClientFrame::Subscribe { id, token, since } => self
-                .start_stream(connection, streams, id, token, since)
+                .worker
+                .check_backlog(backlog, MAX_WRITE_BACKLOG)
+                .and_then(|()| self.start_stream(connection, streams, id, token, since))
                 .err()
                 .map(|error| ServerFrame::StreamClosed { id, error }),
             ClientFrame::Unsubscribe { id } => {
@@ -83,21 +86,26 @@ impl Clients {
         id: u64,
         request: Request,
         terminal: u64,
+        backlog: Duration,
     ) -> Result<Option<Response>, Error> {
         let worker = self.worker.clone();
         worker.counters.client_requests.increment();
-        worker.check_backlog()?;
+        worker.check_backlog(backlog, get_backlog_limit(&request))?;
         if let Some(response) = worker.get_service().try_handle_request(&request) {
             return Ok(Some(response));
         }
-        let permit = worker.admit_task(TaskKind::ClientRequest)?;
+        let permit = worker.admit_task(if request.operation.hashes_password() {
+            TaskKind::PasswordRequest
+        } else {
+            TaskKind::ClientRequest
+        })?;
         self.worker.spawn_task(Box::pin(async move {
             let is_write = request.operation.is_write();
             let result = worker.execute_request(request, terminal).await.map_err(|error| {
                 if error.code == ErrorCode::OutcomeUnknown {
                     worker.counters.request_timeouts.increment();
                 }
-                convert_to_retry_signal(error, is_write)
+                if is_write { error } else { convert_to_retry_signal(error, false) }
             });
             worker.send_to_client(connection, ServerFrame::Response { id, result });
             drop(permit);
@@ -114,7 +122,6 @@ impl Clients {
         since: Option<Cursor>,
     ) -> Result<(), Error> {
         let worker = self.worker.clone();
-        worker.check_backlog()?;
         let permit = worker.admit_task(TaskKind::EventStream)?;
         let open_streams = Rc::downgrade(streams);
         let task = self.worker.spawn_cancellable_task(async move {
@@ -149,11 +156,9 @@ impl Worker {
         let Some(cell) = service.find_home_cell(&request)? else {
             let deadline = self.get_time().monotonic + timeout;
             let handler = Box::pin(service.handle_request(&request, terminal));
-            return self
-                .timers
-                .run_until(deadline, handler)
-                .await
-                .ok_or(ErrorCode::OutcomeUnknown)?;
+            let result = self.timers.run_until(deadline, handler).await;
+            return (result.ok_or(ErrorCode::OutcomeUnknown)?)
+                .map_err(|error| convert_to_retry_signal(error, request.operation.is_write()));
         };
         let call = HolderCall::Client { request, terminal };
         let options = CallOptions { timeout, ..CallOptions::default() };
@@ -170,7 +175,7 @@ impl Worker {
 
 /// Makes the code of an admitted request's transient failure true of the whole request. A write may
 /// have committed in one cell before a later step was refused, and a read has no outcome.
-fn convert_to_retry_signal(error: Error, is_write: bool) -> Error {
+pub(crate) fn convert_to_retry_signal(error: Error, is_write: bool) -> Error {
     use ErrorCode::{NotHolder, OutcomeUnknown, Overloaded, Unavailable};
     match error.code {
         Overloaded | Unavailable | NotHolder if is_write => error.with_code(OutcomeUnknown),

@@ -35,7 +35,8 @@ pub enum Input {
     Draining(bool),
     /// Whether the disk is nearly full.
     DiskFull(bool),
-    /// How long input waits before the core receives it. The value holds until the next one.
+    /// How long the client frames that follow have waited. The last value before a turn also applies
+    /// to the requests that other satellites forward.
     Backlog(Duration),
 }
 

@@ -8,12 +8,13 @@ use zimra_protocol::{Error, ErrorCode, JobPool};
 
 use crate::io::{FinishedJob, Job, JobFunction, JobResult, Outputs};
 
+/// At about 25 ms a hash, a longer queue would outlast its requests' timeout.
+pub(crate) const MAX_PASSWORD_HASH_COUNT: usize = 64;
 const FULL_POOL_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 const fn get_job_limit(pool: JobPool) -> usize {
     match pool {
-        // At about 25 ms a hash, a longer queue would outlast its requests' timeout.
-        JobPool::PasswordHash => 64,
+        JobPool::PasswordHash => MAX_PASSWORD_HASH_COUNT,
         JobPool::Archive | JobPool::Cleanup => 4096,
     }
 }

@@ -46,7 +46,8 @@ pub struct NodeCore {
     clients: Clients,
     tasks: LocalPool,
     inputs: Vec<Input>,
-    client_frames: Vec<(ConnectionId, ClientFrame)>,
+    /// Each with the time for which it has waited.
+    client_frames: Vec<(ConnectionId, ClientFrame, Duration)>,
 }
 
 impl NodeCore {
@@ -98,8 +99,8 @@ impl NodeCore {
         self.inputs = inputs;
         // The service learns of every applied command before a request reads the state.
         self.worker.handle_engine_events(outputs);
-        for (connection, frame) in self.client_frames.drain(..) {
-            self.clients.handle_frame(connection, frame, outputs);
+        for (connection, frame, backlog) in self.client_frames.drain(..) {
+            self.clients.handle_frame(connection, frame, backlog, outputs);
         }
         loop {
             self.tasks.run_until_stalled();
@@ -167,7 +168,7 @@ impl NodeCore {
                 self.clients.open_connection(connection, terminal)
             }
             Input::ClientFrame { connection, frame } => {
-                self.client_frames.push((connection, frame))
+                self.client_frames.push((connection, frame, worker.admission.backlog.get()))
             }
             Input::ClientClosed { connection } => self.clients.close_connection(connection),
             Input::Admin { id, request } => {

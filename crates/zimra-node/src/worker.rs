@@ -59,6 +59,8 @@ pub(crate) fn run_worker(
         is_draining: false,
         is_disk_full: false,
         recent_turn_durations: [Duration::ZERO; 3],
+        reported_backlog: Duration::ZERO,
+        longest_queue_delay: Duration::ZERO,
     };
     let mut messages = Vec::new();
     loop {
@@ -80,7 +82,10 @@ struct Worker {
     /// The satellite's state as the core last heard it.
     is_draining: bool,
     is_disk_full: bool,
+    reported_backlog: Duration,
     recent_turn_durations: [Duration; 3],
+    /// Among the client frames of this turn.
+    longest_queue_delay: Duration,
 }
 
 impl Worker {
@@ -121,7 +126,9 @@ impl Worker {
             Event::TerminalConnected { connection, terminal } => {
                 Input::ClientConnected { connection: ConnectionId(connection.0), terminal }
             }
-            Event::TerminalFrame { connection, frame } => {
+            Event::TerminalFrame { connection, frame, queue_delay } => {
+                self.report_backlog(queue_delay);
+                self.longest_queue_delay = self.longest_queue_delay.max(queue_delay);
                 Input::ClientFrame { connection: ConnectionId(connection.0), frame }
             }
             Event::TerminalClosed { connection } => {
@@ -148,7 +155,8 @@ impl Worker {
         if self.deadline.is_none_or(|deadline| deadline > now.monotonic) {
             return;
         }
-        self.core.handle_input(Input::Backlog(self.estimate_backlog()));
+        let longest_queue_delay = mem::take(&mut self.longest_queue_delay);
+        self.report_backlog(longest_queue_delay);
         self.core.advance(now, &mut self.io);
         if let Some((batch_number, operations)) = self.io.log_batch.take() {
             self.io.satellite.wal.submit_batch(self.io.index, batch_number, operations);
@@ -165,9 +173,12 @@ impl Worker {
 
     /// Input waits in the kernel during a turn, and then for the read budget. The shortest recent
     /// turn counts, because a single long one is no overload.
-    fn estimate_backlog(&self) -> Duration {
-        let turn_duration = self.recent_turn_durations.into_iter().min().unwrap_or_default();
-        turn_duration + self.io.event_loop.endpoint.get_backlog()
+    fn report_backlog(&mut self, queue_delay: Duration) {
+        let backlog =
+            self.recent_turn_durations.into_iter().min().unwrap_or_default() + queue_delay;
+        if mem::replace(&mut self.reported_backlog, backlog) != backlog {
+            self.core.handle_input(Input::Backlog(backlog));
+        }
     }
 
     fn report_status(&self, id: u64, filter: ReplicaFilter) {

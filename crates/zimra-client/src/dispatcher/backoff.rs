@@ -1,4 +1,4 @@
-//! Retry delays.
+//! Retry delays, and the budget for retries during an overload.
 
 use std::time::Duration;
 
@@ -7,6 +7,31 @@ use zimra_protocol::{Error, ErrorCode};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A success earns one token.
+const TOKENS_PER_RETRY: u32 = 10;
+/// Covers the queued writes of a terminal that reconnects.
+pub(super) const MAX_RETRY_BURST: u32 = 512;
+
+/// Limits the retries of requests that were refused as overloaded. A delay alone only postpones the
+/// load: in a long overload, every refused request would still arrive several times.
+#[derive(Default)]
+pub(super) struct RetryBudget {
+    spent_tokens: u32,
+}
+
+impl RetryBudget {
+    pub(super) fn record_success(&mut self) {
+        self.spent_tokens = self.spent_tokens.saturating_sub(1);
+    }
+
+    /// Returns whether a retry is allowed. Reads leave half of the budget to writes.
+    pub(super) fn take_retry(&mut self, is_write: bool) -> bool {
+        let burst = if is_write { MAX_RETRY_BURST } else { MAX_RETRY_BURST / 2 };
+        let is_allowed = self.spent_tokens + TOKENS_PER_RETRY <= burst * TOKENS_PER_RETRY;
+        self.spent_tokens += TOKENS_PER_RETRY * u32::from(is_allowed);
+        is_allowed
+    }
+}
 
 /// Returns the delay before retrying work that started `elapsed` ago and failed with `error`.
 ///

@@ -85,6 +85,7 @@ struct Context<N> {
     router: Router,
     pool: Pool<N>,
     rng: SmallRng,
+    retry_budget: backoff::RetryBudget,
     status: SharedStatus,
     last_frame_id: u64,
     /// Whether a satellite became suspected or the primary changed since the last `advance`.
@@ -153,8 +154,16 @@ impl<N: Network> Dispatcher<N> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let router = Router::new(schedule, location, now, &mut rng);
         let pool = Pool::new(network, status.clone());
-        let context =
-            Context { now, router, pool, rng, status, last_frame_id: 0, has_route_changed: false };
+        let context = Context {
+            now,
+            router,
+            pool,
+            rng,
+            retry_budget: Default::default(),
+            status,
+            last_frame_id: 0,
+            has_route_changed: false,
+        };
         Self {
             context,
             requests: Requests::default(),
@@ -216,6 +225,7 @@ impl<N: Network> Dispatcher<N> {
             ServerFrame::Response { id, result } => {
                 if result.is_ok() {
                     context.router.remove_suspect(satellite);
+                    context.retry_budget.record_success();
                 }
                 self.requests.handle_response(satellite, id, result, context);
             }

@@ -169,7 +169,9 @@ impl PendingRequest {
         self.trace.signal_count += 1;
         self.trace.first_signal.get_or_insert((error.code, elapsed));
         let delay = backoff::compute_delay(&error, elapsed, &mut context.rng);
-        self.retry_at = self.retry_at.max(now + delay);
+        let may_retry =
+            error.code != ErrorCode::Overloaded || context.retry_budget.take_retry(self.is_write);
+        self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         // Another satellite would forward to the same overloaded holder. But a satellite that is
         // cut off reports overload too, once its queues are full, so that cannot last.
         let is_brief_overload = error.code == ErrorCode::Overloaded && elapsed < self.hedge_delay;

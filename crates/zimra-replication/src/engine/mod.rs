@@ -118,6 +118,14 @@ impl<M: StateMachine> Engine<M> {
             .unwrap_or(Err(ProposeError::NotHolder))
     }
 
+    /// Returns whether the group's uncommitted commands have half of their maximum size. The caller
+    /// should then start no new work, which leaves the other half to the work in progress.
+    pub fn is_backlogged(&self, group: GroupId) -> bool {
+        self.replicas.get(&group).is_some_and(|replica| {
+            replica.count_uncommitted_bytes() >= self.context.config.max_uncommitted_bytes / 2
+        })
+    }
+
     /// Returns the group's state if this satellite holds its read lease. The state then includes
     /// every write acknowledged before `now`, which must be read after the request arrived.
     ///

@@ -64,7 +64,7 @@ impl Election {
     }
 
     /// Waits long enough for a vote in progress to finish over the longest route.
-    fn pause_campaign<M: StateMachine>(&mut self, context: &mut Context<M>) {
+    pub(super) fn pause_campaign<M: StateMachine>(&mut self, context: &mut Context<M>) {
         self.is_campaigning = false;
         self.next_attempt_at = context.draw_deadline(context.config.election_timeout / 2);
     }

@@ -20,7 +20,8 @@ use crate::peers::Peers;
 use crate::tombstones::History;
 use crate::{Defect, Event, Placement, ProposalId, ProposeError};
 
-/// The number of heartbeat intervals without a quorum after which a leader resigns.
+/// The number of heartbeat intervals without a quorum after which a new leader resigns. It may
+/// begin with outdated suspicions. A leader that has committed in its term waits one interval.
 const QUORUM_GRACE_INTERVAL_COUNT: u32 = 3;
 
 pub(super) struct Leader {
@@ -142,7 +143,7 @@ impl<M: StateMachine> Replica<M> {
         if !self.is_leader() {
             return Err(ProposeError::NotHolder);
         }
-        if self.log.count_bytes_after(self.commit.index) >= context.config.max_uncommitted_bytes {
+        if self.count_uncommitted_bytes() >= context.config.max_uncommitted_bytes {
             return Err(ProposeError::Overloaded);
         }
         let id = ProposalId(context.allocate_id());
@@ -150,6 +151,10 @@ impl<M: StateMachine> Replica<M> {
         let expires_at = context.now + context.config.proposal_timeout;
         self.proposals.push_back(PendingProposal { id, index, expires_at });
         Ok(id)
+    }
+
+    pub(crate) fn count_uncommitted_bytes(&self) -> u64 {
+        self.log.count_bytes_after(self.commit.index)
     }
 
     fn is_readable(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
@@ -274,6 +279,10 @@ impl<M: StateMachine> Replica<M> {
     ) -> Option<MonotonicTime> {
         if self.must_resign(context) {
             self.become_leaderless(context);
+            // The others would yield to its longer log, although it may be unable to hear them.
+            if let RoleState::Leaderless(election) = &mut self.role {
+                election.pause_campaign(context);
+            }
         }
         if !self.is_leader() {
             return None;
@@ -342,6 +351,8 @@ impl<M: StateMachine> Replica<M> {
             return false;
         }
         let lost_at = *leader.quorum_lost_at.get_or_insert(context.now);
-        context.now - lost_at >= QUORUM_GRACE_INTERVAL_COUNT * context.config.heartbeat_interval
+        let interval_count =
+            if self.commit.term == self.term { 1 } else { QUORUM_GRACE_INTERVAL_COUNT };
+        context.now - lost_at >= interval_count * context.config.heartbeat_interval
     }
 }

@@ -30,9 +30,18 @@ fn r10_idle_holder_with_a_stalled_disk_is_replaced() {
 
 #[test]
 fn holder_that_sends_but_does_not_receive_resigns() {
-    let mut cluster = Cluster::start();
-    cluster.cut_links.extend([(1, 0), (2, 0)]);
-    cluster.wait_until(from_ms(1200), has_failed_over);
+    for seed in 0..50 {
+        let mut cluster = Cluster::start_with(3, Config::default(), seed);
+        cluster.run_for(from_ms(2 * seed));
+        cluster.cut_links.extend([(1, 0), (2, 0)]);
+        let cut_at = cluster.now;
+        // The last proposals make the holder's log the longest.
+        while cluster.get_role(0) == Some(Role::Holder) && cluster.now - cut_at < from_ms(950) {
+            cluster.propose_everywhere(0);
+            cluster.run_for(from_ms(10));
+        }
+        cluster.wait_until(from_ms(100), has_failed_over);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use zimra_protocol::admin::AdminFrame;
 use zimra_protocol::api::ClientFrame;
 use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
-use zimra_protocol::{MonotonicTime, SatelliteId, Timestamp, codec};
+use zimra_protocol::{CellId, MonotonicTime, SatelliteId, Timestamp, codec};
 
 use super::Network;
 use super::admission::check_hello;
@@ -28,7 +28,8 @@ pub(super) enum State {
     /// Waiting for this satellite's reply to the hello.
     Connecting(SatelliteId),
     Peer(SatelliteId, Reassembler),
-    Terminal,
+    /// A terminal in this cell.
+    Terminal(CellId),
     Admin,
 }
 
@@ -52,6 +53,10 @@ pub(super) struct Connection {
     /// The end of the handshake timeout, of the ground link, or of a peer's idle interval.
     pub(super) deadline: Option<MonotonicTime>,
     pub(super) is_queued_for_read: bool,
+    /// A time by which the socket's next input had arrived.
+    pub(super) input_arrived_by: MonotonicTime,
+    /// The part of the socket's input for which `input_arrived_by` holds, if that was measured.
+    pub(super) timed_input_bytes: usize,
     pub(super) is_queued_for_write: bool,
     /// Whether the socket took no more output, and has not reported being writable since.
     pub(super) is_write_blocked: bool,
@@ -68,6 +73,8 @@ impl Connection {
             state,
             deadline: None,
             is_queued_for_read: false,
+            input_arrived_by: MonotonicTime(0),
+            timed_input_bytes: 0,
             is_queued_for_write: false,
             is_write_blocked: false,
             is_hung_up: false,
@@ -79,7 +86,7 @@ impl Connection {
     pub(super) fn get_peer(&self) -> Option<SatelliteId> {
         match self.state {
             State::Connecting(peer) | State::Peer(peer, _) => Some(peer),
-            State::Accepting(_) | State::Terminal | State::Admin => None,
+            State::Accepting(_) | State::Terminal(_) | State::Admin => None,
         }
     }
 
@@ -108,7 +115,7 @@ impl Connection {
             let Some(frame) = take_frame(&mut input, self.get_frame_limit_bytes())? else { break };
             decoded_bytes = self.stream.input.len() - input.len();
             match &mut self.state {
-                State::Terminal => received.push(Received::TerminalFrame(codec::decode(frame)?)),
+                State::Terminal(_) => received.push(Received::TerminalFrame(codec::decode(frame)?)),
                 State::Admin => received.push(Received::AdminFrame(codec::decode(frame)?)),
                 State::Peer(peer, reassembler) => {
                     received
@@ -133,7 +140,7 @@ impl Connection {
         match self.state {
             State::Accepting(_) | State::Connecting(_) => MAX_HELLO_BYTES,
             State::Peer(..) => MAX_FRAGMENT_BYTES,
-            State::Terminal => MAX_REQUEST_BYTES,
+            State::Terminal(_) => MAX_REQUEST_BYTES,
             State::Admin => MAX_FRAME_BYTES,
         }
     }
@@ -160,8 +167,8 @@ impl Connection {
             Origin::Satellite(peer) => {
                 (State::Peer(peer, Reassembler::default()), Received::PeerConnected(peer))
             }
-            Origin::Terminal(_) => (
-                State::Terminal,
+            Origin::Terminal(location) => (
+                State::Terminal(location.to_cell()),
                 Received::TerminalConnected { terminal: hasher.finish(), lifetime },
             ),
             Origin::Admin => (State::Admin, Received::AdminConnected),

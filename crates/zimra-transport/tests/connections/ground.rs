@@ -18,7 +18,7 @@ fn create_reply(id: u64) -> ServerFrame {
 }
 
 fn answer_frame(endpoint: &mut Endpoint, event: Event) {
-    if let Event::TerminalFrame { connection, frame: ClientFrame::Unsubscribe { id } } = event {
+    if let Event::TerminalFrame { connection, frame: ClientFrame::Unsubscribe { id }, .. } = event {
         endpoint.send_to_client(connection, &create_reply(id));
     }
 }
@@ -95,4 +95,33 @@ fn client_that_does_not_read_is_disconnected() {
     satellite.serve_client(client, answer_frame);
     assert_eq!(satellite.get_metric("slow_client_disconnects_total"), 1);
     assert_eq!(satellite.get_metric("terminal_connections"), 0);
+}
+
+#[test]
+fn queue_delay_accumulates_while_one_connection_has_a_backlog() {
+    const TURN_DURATION: Duration = Duration::from_millis(100);
+    /// About as many frames as one read returns.
+    const FRAMES_PER_READ: u64 = 1000;
+    let mut cluster = TestCluster::without_emulation();
+    let connector = cluster.create_connector(Role::Terminal);
+    let client = async move {
+        let (sender, mut receiver) =
+            connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap();
+        for _ in 0..8 * FRAMES_PER_READ {
+            sender.send(&ClientFrame::Unsubscribe { id: u64::MAX }).unwrap();
+        }
+        receiver.receive().await.unwrap()
+    };
+    let (mut frame_count, mut longest_delay) = (0, Duration::ZERO);
+    cluster.start_worker(FIRST).serve_client(client, |endpoint, event| {
+        let Event::TerminalFrame { connection, queue_delay, .. } = event else { return };
+        frame_count += 1;
+        longest_delay = longest_delay.max(queue_delay);
+        if frame_count == 8 * FRAMES_PER_READ {
+            endpoint.send_to_client(connection, &ServerFrame::Pong);
+        } else if frame_count % FRAMES_PER_READ == 1 {
+            std::thread::sleep(TURN_DURATION);
+        }
+    });
+    assert!(longest_delay >= 2 * TURN_DURATION, "{longest_delay:?}");
 }

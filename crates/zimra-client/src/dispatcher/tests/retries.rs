@@ -6,6 +6,7 @@ use zimra_protocol::{Error, ErrorCode};
 
 use super::harness::Harness;
 use super::network::Behaviour;
+use crate::dispatcher::backoff::MAX_RETRY_BURST;
 
 fn start_with(behaviour: Behaviour) -> Harness {
     let mut harness = Harness::start(0);
@@ -76,4 +77,20 @@ fn cancelled_request_is_not_retried() {
     drop(harness.submit_write());
     harness.run_for(2000);
     assert_eq!(harness.get_network().requests.len(), 1);
+}
+
+#[test]
+fn long_overload_exhausts_retry_budget_and_successes_refill_it() {
+    let overload = Behaviour::Failing(ErrorCode::Overloaded.into());
+    let mut harness = start_with(overload.clone());
+    let receivers: Vec<_> = (0..1000).map(|_| harness.submit_write()).collect();
+    for receiver in receivers {
+        assert_eq!(harness.wait_for_reply(receiver).0, Err(ErrorCode::Overloaded.into()));
+    }
+    assert_eq!(harness.get_network().requests.len(), 1000 + MAX_RETRY_BURST as usize);
+
+    harness.get_network().default_behaviour = Behaviour::Healthy;
+    harness.measure_worst_latency_ms(20, 1);
+    harness.get_network().default_behaviour = overload;
+    assert_eq!(harness.execute_write().1.retry_count, 2);
 }

@@ -129,7 +129,7 @@ impl Endpoint {
             State::Accepting(_) | State::Connecting(_) => {
                 self.close_connection(id, &TransportError::HandshakeTimeout);
             }
-            State::Peer(..) | State::Terminal | State::Admin => {
+            State::Peer(..) | State::Terminal(_) | State::Admin => {
                 self.close_connection(id, &TransportError::Closed);
             }
         }
@@ -149,7 +149,7 @@ impl Endpoint {
             State::Connecting(satellite) | State::Peer(satellite, _) => {
                 self.detach_peer(id, satellite)
             }
-            State::Terminal => self.events.push_back(Event::TerminalClosed { connection: id }),
+            State::Terminal(_) => self.events.push_back(Event::TerminalClosed { connection: id }),
             State::Admin => {}
         }
     }

@@ -1,5 +1,6 @@
 //! [`Endpoint`]: all connections of one thread.
 
+mod fair_queue;
 mod lifecycle;
 mod receive;
 mod send;
@@ -7,6 +8,7 @@ mod send;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use mio::Waker;
@@ -33,8 +35,8 @@ pub enum Event {
     PeerFrame { from: SatelliteId, worker: u8, frame: Bytes },
     /// A terminal connected. `terminal` is a hash of its certificate and IP address.
     TerminalConnected { connection: ConnectionId, terminal: u64 },
-    /// A terminal sent a frame.
-    TerminalFrame { connection: ConnectionId, frame: ClientFrame },
+    /// A terminal sent a frame, which waited at least `queue_delay` for the read budget.
+    TerminalFrame { connection: ConnectionId, frame: ClientFrame, queue_delay: Duration },
     /// A terminal's connection closed.
     TerminalClosed { connection: ConnectionId },
     /// An operator sent a frame.
@@ -134,7 +136,10 @@ impl Endpoint {
         };
         vec![
             ("peer_connections", count_connections(|state| matches!(state, State::Peer(..)))),
-            ("terminal_connections", count_connections(|state| matches!(state, State::Terminal))),
+            (
+                "terminal_connections",
+                count_connections(|state| matches!(state, State::Terminal(_))),
+            ),
             ("peer_sent_bytes_total", metrics.peer_traffic.sent_bytes),
             ("peer_received_bytes_total", metrics.peer_traffic.received_bytes),
             ("ground_sent_bytes_total", metrics.client_traffic.sent_bytes),

@@ -2,14 +2,14 @@
 //!
 //! Peers and clients have separate budgets, so a turn is short and no amount of client input keeps
 //! a heartbeat unread. Within each, connections take turns. Unread input stays in the kernel, where
-//! TCP slows its sender.
+//! TCP slows its sender. Each client frame reports how long it waited there, for admission control.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 use std::{io, mem};
 
 use zimra_protocol::MonotonicTime;
 
+use super::fair_queue::FairQueue;
 use super::{Endpoint, Event};
 use crate::emulation::Direction;
 use crate::satellite::connection::{Connection, Received, State};
@@ -30,13 +30,10 @@ const CLIENT_BUDGET: ReadBudget = ReadBudget { turn_bytes: 96 * 1024, read_bytes
 const READ_COST_BYTES: usize = 256;
 const HANDSHAKE_READ_COST_BYTES: usize = 4096;
 
-/// Connections with unread input, and since when each has waited.
-type ReadQueue = VecDeque<(ConnectionId, MonotonicTime)>;
-
 #[derive(Default)]
 pub(super) struct ReadQueues {
-    peers: ReadQueue,
-    clients: ReadQueue,
+    peers: FairQueue,
+    clients: FairQueue,
 }
 
 impl ReadQueues {
@@ -44,13 +41,16 @@ impl ReadQueues {
         &mut self,
         id: ConnectionId,
         connection: &mut Connection,
-        now: MonotonicTime,
+        input_arrived_by: MonotonicTime,
     ) {
-        if !mem::replace(&mut connection.is_queued_for_read, true) {
-            match connection.get_peer() {
-                Some(_) => self.peers.push_back((id, now)),
-                None => self.clients.push_back((id, now)),
-            }
+        if mem::replace(&mut connection.is_queued_for_read, true) {
+            return;
+        }
+        connection.input_arrived_by = input_arrived_by;
+        match connection.state {
+            State::Connecting(_) | State::Peer(..) => self.peers.push_connection(None, id),
+            State::Terminal(cell) => self.clients.push_connection(Some(cell), id),
+            State::Accepting(_) | State::Admin => self.clients.push_connection(None, id),
         }
     }
 }
@@ -66,14 +66,6 @@ impl Endpoint {
         self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
         self.handle_timers();
         Ok(())
-    }
-
-    /// Returns how long the oldest client input that exceeded the budget has waited.
-    pub fn get_backlog(&self) -> Duration {
-        self.readable
-            .clients
-            .front()
-            .map_or(Duration::ZERO, |(_, since)| self.now.monotonic - *since)
     }
 
     fn poll_timeout(&self) -> Option<MonotonicTime> {
@@ -101,11 +93,13 @@ impl Endpoint {
         }
     }
 
-    fn read_connections(&mut self, get_queue: fn(&mut Self) -> &mut ReadQueue, budget: ReadBudget) {
+    fn read_connections(&mut self, get_queue: fn(&mut Self) -> &mut FairQueue, budget: ReadBudget) {
         let mut spent_bytes = 0;
         for _ in 0..get_queue(self).len() {
-            let has_budget = |_: &mut _| spent_bytes < budget.turn_bytes;
-            let Some((id, _)) = get_queue(self).pop_front_if(has_budget) else { break };
+            if spent_bytes >= budget.turn_bytes {
+                break;
+            }
+            let Some(id) = get_queue(self).pop_connection() else { break };
             if let Err(error) = self.read_connection(id, budget.read_bytes, &mut spent_bytes) {
                 self.close_connection(id, &error);
             }
@@ -136,19 +130,30 @@ impl Endpoint {
         let result =
             connection.decode_input(&self.network, self.service, self.now.wall, &mut received);
         connection.is_queued_for_read = false;
-        if byte_count == limit_bytes || (connection.is_hung_up && byte_count > 0) {
+        let queue_delay = self.now.monotonic - connection.input_arrived_by;
+        connection.timed_input_bytes = connection.timed_input_bytes.saturating_sub(byte_count);
+        if connection.timed_input_bytes > 0 && byte_count > 0 {
+            self.readable.push_connection(id, connection, connection.input_arrived_by);
+        } else if byte_count == limit_bytes || (connection.is_hung_up && byte_count > 0) {
+            let unread_bytes = rustix::io::ioctl_fionread(&connection.stream.socket);
+            connection.timed_input_bytes = unread_bytes.map_err(io::Error::from)? as usize;
             self.readable.push_connection(id, connection, self.now.monotonic);
         }
-        received.drain(..).for_each(|item| self.handle_received(id, item));
+        received.drain(..).for_each(|item| self.handle_received(id, item, queue_delay));
         self.received = received;
         result?;
         if has_remote_finished { Err(TransportError::Closed) } else { Ok(()) }
     }
 
-    fn handle_received(&mut self, connection: ConnectionId, received: Received) {
+    fn handle_received(
+        &mut self,
+        connection: ConnectionId,
+        received: Received,
+        queue_delay: Duration,
+    ) {
         match received {
             Received::TerminalFrame(frame) => {
-                self.events.push_back(Event::TerminalFrame { connection, frame });
+                self.events.push_back(Event::TerminalFrame { connection, frame, queue_delay });
             }
             Received::AdminFrame(frame) => {
                 self.events.push_back(Event::AdminFrame { connection, frame });
