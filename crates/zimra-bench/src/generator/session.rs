@@ -154,7 +154,7 @@ impl Session {
         let Generator { plan, measurement, .. } = self.device.get_generator();
         let region = self.device.terminal.get_region();
         let list_phases = || plan.scenario.load.list_phases(region);
-        let peak_multiplier: f64 = list_phases().map(|it| it.multiplier.0.max(1.0)).product();
+        let peak_multiplier = plan.scenario.load.get_peak_multiplier(region);
         let mean_interval_s = 1.0 / (rates.get_total() * peak_multiplier);
         let mut time = interval.start;
         loop {

@@ -121,6 +121,17 @@ impl Load {
         self.phases.iter().filter(move |phase| is_in_scope(phase.region.as_deref(), region))
     }
 
+    /// Returns an upper bound on the product of the multipliers of `region` at any one time.
+    pub(crate) fn get_peak_multiplier(&self, region: Option<&str>) -> f64 {
+        let get_bound = |time_s: f64| {
+            (self.list_phases(region))
+                .filter(|phase| (0.0..phase.duration_s.0).contains(&(time_s - phase.at_s.0)))
+                .map(|phase| phase.multiplier.0.max(1.0))
+                .product()
+        };
+        self.list_phases(region).map(|phase| get_bound(phase.at_s.0)).fold(1.0, f64::max)
+    }
+
     /// Returns the first outage of `region` that ends after `now` and starts within `measurement`.
     pub(crate) fn find_next_outage(
         &self,
