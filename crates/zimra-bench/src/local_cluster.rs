@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 use zimra_admin::{AdminClient, Cluster, Launcher};
 use zimra_config::{ClusterConfig, RateLimit};
+use zimra_orbit::Location;
 use zimra_protocol::import::ImportedAccount;
-use zimra_protocol::{AccountKey, IdCipher};
+use zimra_protocol::{AccountKey, CellId, IdCipher};
 
 use crate::plan::load_cipher;
 use crate::population::derive_token;
@@ -52,6 +53,33 @@ impl LocalCluster {
             token_hashes: vec![derive_token(&self.cipher, account).hash_secret()],
             ..ImportedAccount::default()
         }
+    }
+}
+
+/// Numbers accounts round-robin over the cells around Lagos, starting with that of Lagos.
+pub(crate) struct AccountLayout {
+    pub(crate) cells: Vec<CellId>,
+}
+
+impl AccountLayout {
+    pub(crate) fn new(cell_count: usize) -> Result<Self> {
+        let centre = h3o::CellIndex::try_from(Location::LAGOS.to_cell().to_h3())?;
+        let cells = centre.grid_disk_safe(cell_count as u32).take(cell_count);
+        Ok(Self { cells: cells.map(|cell| CellId::from_h3(cell.into())).collect() })
+    }
+
+    pub(crate) fn get_account(&self, number: u32) -> AccountKey {
+        let cell_count = self.cells.len() as u32;
+        AccountKey { cell: self.cells[(number % cell_count) as usize], index: number / cell_count }
+    }
+
+    /// Lists the numbers below `account_count` whose home is `cells[cell_index]`.
+    pub(crate) fn list_numbers(
+        &self,
+        cell_index: usize,
+        account_count: u32,
+    ) -> impl Iterator<Item = u32> {
+        (cell_index as u32..account_count).step_by(self.cells.len())
     }
 }
 

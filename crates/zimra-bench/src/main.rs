@@ -17,6 +17,7 @@ mod preload;
 mod progress;
 mod random;
 mod report;
+mod routes;
 mod run;
 mod samples;
 mod scenario;
@@ -58,6 +59,8 @@ enum Command {
     },
     /// Measure the CPU cost of sends and feed pages beside Valkey and NATS
     Compare(compare::Arguments),
+    /// Time every route through the Rust client and HTTP, on small and large inputs
+    Routes(routes::Arguments),
     /// Run one generator, for `run`
     #[command(hide = true)]
     Generate,
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => arguments.run_scenario(options),
         Command::Check { history } => check_history(&history, options),
         Command::Compare(arguments) => arguments.compare_systems().map(|()| Outcome::Passed),
+        Command::Routes(arguments) => arguments.measure_routes().map(|()| Outcome::Passed),
         Command::Generate => generator::serve_coordinator().map(|()| Outcome::Passed),
     };
     match result {

@@ -63,6 +63,19 @@ fn run_keeps_the_promises_and_its_history_can_be_checked() {
 }
 
 #[test]
+fn compare_and_routes_check_every_answer_and_print_their_tables() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let arguments = format!(
+        "compare --system zimra,bare-socket --keys 100 --connections 4 --runs 1 --duration 0.1 \
+         --base-port {port}"
+    );
+    assert_command(directory, &arguments, 0, "| page | 16 | bare-socket |");
+    let arguments = format!("routes --small-only --samples 1 --base-port {port}");
+    assert_command(directory, &arguments, 0, "| `zimra status` |");
+}
+
+#[test]
 fn invalid_input_is_named_before_a_cluster_starts() {
     let directory = tempfile::tempdir().unwrap();
     let cases = [
@@ -70,6 +83,7 @@ fn invalid_input_is_named_before_a_cluster_starts() {
         ("run smoke.toml --set load.send_rate=1", "send_rate"),
         ("run smoke.toml --set criteria.latency.maximum=1", "unknown metric `latency`"),
         ("run smoke.toml --report absent/report.json", "absent/report.json"),
+        ("compare --system nats --operation page", "no selected --system supports"),
         ("check smoke.toml", "not a Zimra history"),
     ];
     for (arguments, expected_text) in cases {

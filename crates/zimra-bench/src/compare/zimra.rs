@@ -15,7 +15,7 @@ use zimra_protocol::api::{
     PostRequest, Request, Response, ServerFrame, SyncPage, SyncPosition,
 };
 use zimra_protocol::import::ImportedAccount;
-use zimra_protocol::{AccountKey, CellId, ConversationKey, IdCipher, PostKey, WorkerAddress};
+use zimra_protocol::{ConversationKey, IdCipher, PostKey, WorkerAddress};
 use zimra_transport::{FrameReceiver, FrameSender, Role};
 
 use super::load::{Connection, Measurement};
@@ -23,13 +23,10 @@ use super::servers::get_stat_path;
 use super::workload::{PAGE_POST_COUNT, TEXT_BYTES, Workload};
 use super::{Operation, Trial};
 use crate::clock;
-use crate::local_cluster::LocalCluster;
+use crate::local_cluster::{AccountLayout, LocalCluster};
 use crate::population::derive_token;
 use crate::preload::BatchSender;
 use crate::run::wait_until_healthy;
-
-/// The cells within this grid distance of Lagos number 91.
-const MAX_GRID_DISTANCE: u32 = 5;
 
 pub(super) async fn measure_cluster(
     trial: &Trial<'_>,
@@ -40,17 +37,15 @@ pub(super) async fn measure_cluster(
     (config.worker_count, config.phase_offsets) = (1, false);
     let start = LocalCluster::start(config, &trial.arguments.temp_dir);
     let local = trial.cores.start_servers(start).await?;
-    let centre = h3o::CellIndex::try_from(Location::LAGOS.to_cell().to_h3())?;
-    let cells = centre.grid_disk::<Vec<_>>(MAX_GRID_DISTANCE).into_iter().take(cell_count);
-    let cells = cells.map(|cell| CellId::from_h3(cell.into())).collect();
-    let accounts = Arc::new(Accounts { cells, cipher: local.cipher.clone() });
+    let layout = AccountLayout::new(cell_count)?;
+    let accounts = Arc::new(Accounts { layout, cipher: local.cipher.clone() });
     let imports = (0..cell_count).map(|index| accounts.import_cell(&local, &trial.workload, index));
     futures::future::try_join_all(imports).await?;
     wait_until_healthy(&local.admin, "waiting for replication").await?;
 
     let cluster = local.admin.get_cluster();
     let connector = cluster.create_connector(Role::Terminal)?;
-    let satellite = cluster.schedule.get_tenure(accounts.cells[0], clock::get_time()).owner;
+    let satellite = cluster.schedule.get_tenure(accounts.layout.cells[0], clock::get_time()).owner;
     let open_connection = async || {
         let address = WorkerAddress { satellite, worker: 0 };
         let (sender, receiver) = connector.connect_terminal(address, Location::LAGOS).await?;
@@ -60,27 +55,22 @@ pub(super) async fn measure_cluster(
     trial.measure_load(&Vec::from_iter(pids.map(get_stat_path)), open_connection).await
 }
 
-/// Maps keys to accounts, round-robin over `cells`.
 struct Accounts {
-    cells: Vec<CellId>,
+    layout: AccountLayout,
     cipher: IdCipher,
 }
 
 impl Accounts {
-    fn get_account(&self, key: u32) -> AccountKey {
-        let cell_count = self.cells.len() as u32;
-        AccountKey { cell: self.cells[(key % cell_count) as usize], index: key / cell_count }
-    }
-
     async fn import_cell(
         &self,
         local: &LocalCluster,
         workload: &Workload,
         cell_index: usize,
     ) -> Result<()> {
-        let mut sender = BatchSender::new(&local.admin, self.cells[cell_index], clock::get_time());
-        for key in (cell_index as u32..workload.key_count).step_by(self.cells.len()) {
-            let mut account = local.build_account(self.get_account(key));
+        let mut sender =
+            BatchSender::new(&local.admin, self.layout.cells[cell_index], clock::get_time());
+        for key in self.layout.list_numbers(cell_index, workload.key_count) {
+            let mut account = local.build_account(self.layout.get_account(key));
             if workload.operation == Operation::Page {
                 self.add_feed(workload, key, &mut account);
             }
@@ -93,17 +83,19 @@ impl Accounts {
         let mut following = workload.list_following(key);
         // Sorting scatters the page's authors over the list, as in a feed that grew naturally.
         following.sort_unstable();
-        account.following = following.into_iter().map(|key| (self.get_account(key), 1)).collect();
-        let authors = workload.get_page(key).into_iter().rev().map(|key| self.get_account(key));
+        account.following =
+            following.into_iter().map(|key| (self.layout.get_account(key), 1)).collect();
+        let authors =
+            workload.get_page(key).into_iter().rev().map(|key| self.layout.get_account(key));
         account.feed = authors.map(|author| PostKey { author, sequence: 1 }).collect();
         account.posts = vec![workload.get_post(key)[..TEXT_BYTES].to_owned()];
     }
 
     fn build_request(&self, workload: &Workload, key: u32, random: &mut SmallRng) -> Request {
-        let account = self.get_account(key);
+        let account = self.layout.get_account(key);
         let operation: ApiOperation = match workload.operation {
             Operation::Send => {
-                let peer = self.get_account((key + 1) % workload.key_count);
+                let peer = self.layout.get_account((key + 1) % workload.key_count);
                 let conversation = ConversationKey::from_pair(account, peer);
                 let conversation_id = self.cipher.encrypt_conversation(conversation);
                 let text = workload.sample_text(random).to_owned();

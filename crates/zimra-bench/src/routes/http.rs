@@ -1,0 +1,202 @@
+//! The HTTP form of each operation, and a client of a terminal that runs in this process.
+
+use std::fmt::Display;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use ureq::http::{Request, Response};
+use ureq::{Agent, Body};
+use zimra_client::{Client, generate_key};
+use zimra_protocol::Token;
+use zimra_protocol::api::{
+    AccountRequest, ConversationRequest, MessageRange, Operation, PostRequest, SyncPosition,
+};
+use zimra_terminal::Terminal;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct HttpClient {
+    agent: Agent,
+    url: String,
+}
+
+impl HttpClient {
+    pub(super) async fn start_terminal(client: Client) -> Result<Self> {
+        let terminal = Terminal::bind(client, (Ipv4Addr::LOCALHOST, 0).into(), None).await?;
+        let url = terminal.get_url();
+        tokio::spawn(terminal.serve());
+        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+        Ok(Self { agent: config.timeout_global(Some(REQUEST_TIMEOUT)).build().into(), url })
+    }
+
+    /// Blocks until the reply is decompressed and parsed, and returns the length of its list.
+    pub(super) fn send_request(&self, token: Token, request: &HttpRequest) -> Result<usize> {
+        let body = self.start_request(token, request)?.body_mut().read_to_vec()?;
+        let reply = if body.is_empty() { Value::Null } else { serde_json::from_slice(&body)? };
+        Ok(reply["items"].as_array().or(reply["members"].as_array()).map_or(0, Vec::len))
+    }
+
+    /// Blocks until the response's header arrives.
+    pub(super) fn open_event_stream(&self, token: Token) -> Result<()> {
+        self.start_request(token, &HttpRequest::new("GET", "/events", &[])).map(drop)
+    }
+
+    fn start_request(&self, token: Token, request: &HttpRequest) -> Result<Response<Body>> {
+        let builder = Request::builder()
+            .method(request.method)
+            .uri(format!("{}/v1{}", self.url, request.path))
+            .header("Authorization", format!("Bearer {}", token.to_text()))
+            .header("Idempotency-Key", generate_key().to_string())
+            .header("Content-Type", "application/json");
+        let mut response = match &request.body {
+            Value::Null => self.agent.run(builder.body(())?)?,
+            body => self.agent.run(builder.body(body.to_string())?)?,
+        };
+        ensure!(response.status().is_success(), response.body_mut().read_to_string()?);
+        Ok(response)
+    }
+}
+
+pub(super) struct HttpRequest {
+    method: &'static str,
+    /// The path after `/v1`, with `*` for each parameter.
+    template: String,
+    path: String,
+    body: Value,
+}
+
+impl HttpRequest {
+    fn new(method: &'static str, template: &str, parameters: &[&dyn Display]) -> Self {
+        let path = parameters.iter().fold(template.to_owned(), |path, parameter| {
+            path.replacen('*', &parameter.to_string(), 1)
+        });
+        Self { method, template: template.to_owned(), path, body: Value::Null }
+    }
+
+    fn from_position(path: &str, position: SyncPosition, limit: u32) -> Self {
+        let (query, cursor) = match position {
+            SyncPosition::Newest => ("", String::new()),
+            SyncPosition::Before(cursor) => ("&cursor=*", cursor.to_string()),
+            SyncPosition::Since(cursor) => ("&since=*", cursor.to_string()),
+        };
+        Self::new("GET", &format!("{path}?limit=*{query}"), &[&limit, &cursor])
+    }
+
+    fn with_body(self, body: Value) -> Self {
+        Self { body, ..self }
+    }
+
+    pub(super) fn get_route(&self) -> String {
+        format!("`{} /v1{}`", self.method, self.template)
+    }
+}
+
+impl From<&Operation> for HttpRequest {
+    fn from(operation: &Operation) -> Self {
+        match operation {
+            Operation::Account(request) => request.into(),
+            Operation::Post(request) => request.into(),
+            Operation::Conversation(request) => request.into(),
+        }
+    }
+}
+
+impl From<&AccountRequest> for HttpRequest {
+    fn from(request: &AccountRequest) -> Self {
+        use AccountRequest::*;
+        match request {
+            SignUp { handle, password, .. } => Self::new("POST", "/accounts", &[])
+                .with_body(json!({"handle": handle, "password": password})),
+            SignIn { handle, password } => Self::new("POST", "/sessions", &[])
+                .with_body(json!({"handle": handle, "password": password})),
+            ListSessions => Self::new("GET", "/sessions", &[]),
+            RevokeSession { session_id } => Self::new("DELETE", "/sessions/*", &[session_id]),
+            GetProfile { account_id: None } => Self::new("GET", "/accounts/me", &[]),
+            GetProfile { account_id: Some(id) } => Self::new("GET", "/accounts/*", &[id]),
+            LookUpHandle { handle } => Self::new("GET", "/accounts/lookup?handle=*", &[handle]),
+            UpdateProfile { display_name, bio } => Self::new("PATCH", "/accounts/me", &[])
+                .with_body(json!({"display_name": display_name, "bio": bio})),
+            ChangePassword { current_password, password } => {
+                Self::new("PUT", "/accounts/me/password", &[])
+                    .with_body(json!({"current_password": current_password, "password": password}))
+            }
+        }
+    }
+}
+
+impl From<&PostRequest> for HttpRequest {
+    fn from(request: &PostRequest) -> Self {
+        use PostRequest::*;
+        let select_method = |is_set| if is_set { "PUT" } else { "DELETE" };
+        match request {
+            GetFeed { position, limit } => Self::from_position("/feed", *position, *limit),
+            CreatePost { text, reply_to } => Self::new("POST", "/posts", &[])
+                .with_body(json!({"text": text, "reply_to": reply_to.map(|id| id.to_string())})),
+            GetPost { post_id } => Self::new("GET", "/posts/*", &[post_id]),
+            DeletePost { post_id } => Self::new("DELETE", "/posts/*", &[post_id]),
+            ListReplies { post_id, page } => {
+                Self::new("GET", "/posts/*/replies?limit=*", &[post_id, &page.limit])
+            }
+            ListPosts { account_id, page } => {
+                let id = account_id.map_or("me".to_owned(), |id| id.to_string());
+                Self::new("GET", "/accounts/*/posts?limit=*", &[&id, &page.limit])
+            }
+            SetFollowing { account_id, is_following } => {
+                Self::new(select_method(*is_following), "/following/*", &[account_id])
+            }
+            ListFollowing { page } => Self::new("GET", "/following?limit=*", &[&page.limit]),
+            SetBlocked { account_id, is_blocked } => {
+                Self::new(select_method(*is_blocked), "/blocks/*", &[account_id])
+            }
+            ListBlocks { page } => Self::new("GET", "/blocks?limit=*", &[&page.limit]),
+        }
+    }
+}
+
+impl From<&ConversationRequest> for HttpRequest {
+    fn from(request: &ConversationRequest) -> Self {
+        use ConversationRequest::*;
+        match request {
+            SendMessage { conversation_id: id, text } => {
+                Self::new("POST", "/conversations/*/messages", &[id])
+                    .with_body(json!({"text": text}))
+            }
+            ListMessages { conversation_id: id, range, limit } => {
+                let (query, sequence) = match *range {
+                    MessageRange::Newest => ("", 0),
+                    MessageRange::After(sequence) => ("&after=*", sequence),
+                    MessageRange::Before(sequence) => ("&before=*", sequence),
+                };
+                let template = format!("/conversations/*/messages?limit=*{query}");
+                Self::new("GET", &template, &[id, limit, &sequence])
+            }
+            CreateConversation { member_ids, title } => {
+                let member_ids = Vec::from_iter(member_ids.iter().map(ToString::to_string));
+                Self::new("POST", "/conversations", &[])
+                    .with_body(json!({"member_ids": member_ids, "title": title}))
+            }
+            ListConversations { position, limit } => {
+                Self::from_position("/conversations", *position, *limit)
+            }
+            GetConversation { conversation_id: id } => Self::new("GET", "/conversations/*", &[id]),
+            SetTitle { conversation_id: id, title } => {
+                Self::new("PATCH", "/conversations/*", &[id]).with_body(json!({"title": title}))
+            }
+            DeleteMessage { conversation_id: id, sequence } => {
+                Self::new("DELETE", "/conversations/*/messages/*", &[id, sequence])
+            }
+            MarkRead { conversation_id: id, sequence } => {
+                Self::new("PUT", "/conversations/*/read", &[id])
+                    .with_body(json!({"sequence": sequence}))
+            }
+            AddMember { conversation_id: id, account_id, .. } => {
+                Self::new("PUT", "/conversations/*/members/*", &[id, account_id])
+            }
+            RemoveMember { conversation_id: id, account_id } => {
+                Self::new("DELETE", "/conversations/*/members/*", &[id, account_id])
+            }
+        }
+    }
+}
