@@ -20,6 +20,15 @@ pub enum IdempotencyKey {
 }
 
 impl IdempotencyKey {
+    /// Returns the time field of a UUIDv7, in milliseconds since the Unix epoch.
+    #[inline]
+    pub fn get_time_ms(&self) -> Option<u64> {
+        match self {
+            Self::TimeOrdered(uuid) => Some((u128::from_be_bytes(*uuid) >> 80) as u64),
+            Self::Text(_) => None,
+        }
+    }
+
     /// Checks the length of a key that arrived in a frame.
     pub fn validate(&self) -> Result<(), Error> {
         match self {

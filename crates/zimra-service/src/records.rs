@@ -151,7 +151,7 @@ fn plan_read(
         };
         read.add_range(state, archived);
         let tail_records = state.streams.list_tail_records(stream, sequences);
-        let tail_records = tail_records.map(|(sequence, record)| (sequence, record.clone()));
+        let tail_records = tail_records.map(|(sequence, record)| (sequence, record.into_owned()));
         DividedRange { stream, archived, tail_records: tail_records.collect() }
     });
     let parts = parts.collect();

@@ -30,7 +30,7 @@ const BATCH_BYTES_PER_ACCOUNT: usize = 256;
 const MIN_DUE_BYTES: usize = 4 * 1024;
 const MAX_DUE_BYTES: usize = 512 * 1024;
 /// Above this size, a partition's tail is archived whatever its age.
-const MAX_TAIL_PAYLOAD_BYTES: usize = 8 * 1024 * 1024;
+const MAX_TAIL_BYTES: usize = 8 * 1024 * 1024;
 /// How long trimming waits for the third holder after the second has synced.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -168,7 +168,7 @@ fn plan_due_batch(
     Inspection { partition: id, is_audit, is_continuation }: Inspection,
 ) -> Result<Option<(Manifest, bool)>, Error> {
     let now = service.host.get_time().wall;
-    let cutoff = if get_partition(service, id)?.tail_payload_bytes > MAX_TAIL_PAYLOAD_BYTES {
+    let cutoff = if get_partition(service, id)?.tail_bytes > MAX_TAIL_BYTES {
         Timestamp(u64::MAX)
     } else {
         now - Duration::from_secs(service.cluster.archive_tail_age_s.into())

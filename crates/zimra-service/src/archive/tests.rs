@@ -75,7 +75,7 @@ impl<'a> Chat<'a> {
             self.send_request(&self.build_send(text)).unwrap();
         }
         self.cluster.advance_time(AUDIT_TIME);
-        assert_eq!(self.get_partition().tail_payload_bytes, 0);
+        assert_eq!(self.get_partition().tail_bytes, 0);
     }
 
     fn delete_message(&self, sequence: u64) -> Result<Response, ErrorCode> {
@@ -258,7 +258,7 @@ fn single_copy_is_never_trimmed_and_sends_continue() {
     chat.set_reachable_holders(&[0]);
     cluster.advance_time(AUDIT_TIME);
     assert_eq!(chat.count_copies("new"), 1);
-    assert!(chat.get_partition().tail_payload_bytes > 0);
+    assert!(chat.get_partition().tail_bytes > 0);
 
     chat.move_lease();
     chat.set_reachable_holders(&[0, 1, 2]);

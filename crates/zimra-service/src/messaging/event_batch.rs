@@ -97,7 +97,8 @@ fn build_batch(
             missing.entry(conversation).or_insert((sequence, 0)).1 += 1;
         }
         if missing.is_empty() {
-            let body = build_body(Membership { service, caller, conversation }, change, record)?;
+            let body =
+                build_body(Membership { service, caller, conversation }, change, record.as_ref())?;
             let cursor = encrypt_cursor(service, caller, position);
             batch.events.extend(body.map(|body| Event { cursor, body }));
             batch.position = position;
@@ -107,26 +108,27 @@ fn build_batch(
 }
 
 /// Returns a copy of the record that reflects every deletion that `reader` may have seen.
-fn find_record<'a>(
-    state: &'a CellState,
-    cache: &'a RecordCache,
-    fetched: &'a FetchedPages,
+fn find_record(
+    state: &CellState,
+    cache: &RecordCache,
+    fetched: &FetchedPages,
     reader: AccountKey,
     change: Change,
-) -> Option<&'a Record> {
+) -> Option<Record> {
     let Change { conversation, sequence, .. } = change;
     if conversation.get_home_cell() == state.cell
         && let Some(record) = state.streams.get_tail_record(conversation.into(), sequence)
     {
-        return Some(record);
+        return Some(record.into_owned());
     }
     let row = state.messaging.inboxes.get_row(reader, conversation)?;
     let deletion_count = row.progress.deletion_count;
-    cache.get_record(conversation, sequence, deletion_count).or_else(|| {
+    let record = cache.get_record(conversation, sequence, deletion_count).or_else(|| {
         let page = fetched.get(&conversation)?;
         let index = page.records.binary_search_by_key(&sequence, |(sequence, _)| *sequence).ok()?;
         (page.min_deletion_count >= deletion_count).then(|| &page.records[index].1)
-    })
+    });
+    record.cloned()
 }
 
 /// `record` is given for a message.

@@ -67,7 +67,7 @@ impl RecordCache {
     }
 }
 
-fn estimate_size(record: &Record) -> usize {
+fn estimate_size(record: &Record<impl AsRef<[u8]>>) -> usize {
     size_of::<Record>() + record.get_payload().map_or(0, |payload| payload.len())
 }
 
@@ -107,7 +107,7 @@ fn build_attachment(
     Attachment {
         conversation,
         deletion_count: state.messaging.conversations.get_deletion_count(conversation),
-        records: newest_records.map(|(sequence, record)| (sequence, record.clone())).collect(),
+        records: newest_records.map(|(sequence, record)| (sequence, record.into_owned())).collect(),
     }
 }
 

@@ -53,7 +53,7 @@ fn encode_new_posts(
     let records = state.streams.list_tail_records(stream, sequences.first..=sequences.last);
     for (sequence, record) in records.rev().take(DEFAULT_PAGE_ITEMS as usize) {
         if bodies.get_size_bytes() < MAX_ATTACHMENT_BYTES
-            && let Some(content) = PostContent::from_record(record)
+            && let Some(content) = PostContent::from_record(&record)
         {
             let post = PostKey { author, sequence: sequence as u32 };
             let summary = service.get_local_summary(state, author.index).ok()?;

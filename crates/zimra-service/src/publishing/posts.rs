@@ -64,7 +64,7 @@ fn encode_and_cache_post(
     let author = service.get_local_summary(&state, index)?;
     let body = encode_post(service, post, author, content, stored.record.created_at);
     let record = state.streams.get_tail_record(StreamKey::Posts(post.author), stored.sequence);
-    if record.and_then(Record::get_payload).is_some() {
+    if record.is_some_and(|record| record.get_payload().is_some()) {
         let version = PostVersion { post, revision: state.publishing.get_head(index).revision };
         cache_posts(service, [(version, body.as_bytes())]);
         warming::forward_posts(service, cell, None, [version]);

@@ -138,7 +138,7 @@ fn append_change(
     let ChangeGroup { conversation, actor, now, .. } = *command;
     let body = encode_content(&content);
     let record = Record { sender: actor, idempotency_key: None, created_at: now, body };
-    let sequence = state.streams.push_record(conversation.into(), record);
+    let sequence = state.streams.push_record(conversation.into(), &record);
     let conversations = &mut state.messaging.conversations;
     match content {
         Content::MemberAdded { account, role } | Content::RoleChanged { account, role } => {

@@ -18,7 +18,7 @@ pub struct PostContent<'a> {
 
 impl<'a> PostContent<'a> {
     /// Returns the content of `record`, or `None` if the post is deleted.
-    pub fn from_record(record: &'a Record) -> Option<Self> {
+    pub fn from_record(record: &'a Record<impl AsRef<[u8]>>) -> Option<Self> {
         codec::decode(record.get_payload()?).ok()
     }
 

@@ -5,6 +5,7 @@
 //! key that may be archived is accepted only if the proposer searched the archive up to the
 //! boundary that is current at that moment.
 
+mod block;
 mod key;
 mod partition;
 mod record;
@@ -23,13 +24,12 @@ pub use key::{StreamId, StreamKey};
 pub use partition::{
     BatchPlan, Command, Manifest, Outcome, Partition, RecordRange, SealBatch, TrimBatch,
 };
-pub use record::{Body, Record};
+pub use record::{Body, Record, RecordRef};
 
 use crate::Table;
 use crate::checkpoint::checkpoint_fields;
 use refusals::Refusals;
-use tail::Tail;
-use watermarks::Watermarks;
+use tail::{Tail, Tails};
 
 /// A stream and a sequence number.
 pub type RecordId = (StreamId, u64);
@@ -56,39 +56,23 @@ pub enum AppendOutcome {
     NeedsArchiveCheck,
 }
 
-/// All that remains in the cell of a fully archived stream.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Header {
-    archived_sequence: u64,
-    tail_length: u64,
-    watermarks: Watermarks,
-}
-
-impl Header {
-    fn get_last_sequence(&self) -> u64 {
-        self.archived_sequence + self.tail_length
-    }
-}
-
 /// The streams whose home is one cell. A stream of another cell reads as empty.
 pub struct Streams {
     cell: CellId,
-    headers: Table<StreamId, Header>,
-    tail: Tail,
+    tails: Tails,
     /// Deleted records whose payload an archive holder may still have.
     erasures: Table<RecordId, ()>,
     partitions: Table<u32, Partition>,
     refusals: Refusals,
 }
 
-checkpoint_fields!(Streams { headers, tail, erasures, partitions, refusals });
+checkpoint_fields!(Streams { tails, erasures, partitions, refusals });
 
 impl Streams {
     pub(crate) fn new(cell: CellId) -> Self {
         Self {
             cell,
-            headers: Table::default(),
-            tail: Tail::default(),
+            tails: Tails::default(),
             erasures: Table::default(),
             partitions: Table::default(),
             refusals: Refusals::default(),
@@ -97,17 +81,18 @@ impl Streams {
 
     /// Returns the sequence number of the last record, or 0. Records are numbered from 1.
     pub fn get_last_sequence(&self, stream: StreamKey) -> u64 {
-        self.headers.get(&self.resolve_key(stream)).map_or(0, Header::get_last_sequence)
+        self.get_tail(stream).map_or(0, Tail::get_last_sequence)
     }
 
     /// Returns the sequence number of the last record that is only in the archive, or 0.
     pub fn get_archived_sequence(&self, stream: StreamKey) -> u64 {
-        self.headers.get(&self.resolve_key(stream)).map_or(0, |header| header.archived_sequence)
+        self.get_tail(stream).map_or(0, Tail::get_archived_sequence)
     }
 
     /// Returns a record, unless it is archived or does not exist.
-    pub fn get_tail_record(&self, stream: StreamKey, sequence: u64) -> Option<&Record> {
-        self.tail.get_record((self.resolve_key(stream), sequence))
+    pub fn get_tail_record(&self, stream: StreamKey, sequence: u64) -> Option<RecordRef<'_>> {
+        let (_, record) = self.get_tail(stream)?.list_records(sequence..=sequence).next()?;
+        Some(record)
     }
 
     /// Lists the records within `sequences` that are not archived, with their sequence numbers.
@@ -115,15 +100,13 @@ impl Streams {
         &self,
         stream: StreamKey,
         sequences: RangeInclusive<u64>,
-    ) -> impl DoubleEndedIterator<Item = (u64, &Record)> {
-        let id = self.resolve_key(stream);
-        let records = self.tail.list_records((id, *sequences.start())..=(id, *sequences.end()));
-        records.map(|((_, sequence), record)| (sequence, record))
+    ) -> impl DoubleEndedIterator<Item = (u64, RecordRef<'_>)> {
+        self.get_tail(stream).map(|tail| tail.list_records(sequences)).into_iter().flatten()
     }
 
     /// Returns the sequence number of the record of the tail that has the sender and key of `retry`.
     pub fn find_tail_key(&self, stream: StreamKey, retry: &Record) -> Option<u64> {
-        self.tail.find_original(self.resolve_key(stream), retry).map(|(sequence, _)| sequence)
+        self.get_tail(stream)?.find_original(retry).map(|(sequence, _)| sequence)
     }
 
     /// Returns whether a record is deleted although the archive may still return its payload.
@@ -142,30 +125,27 @@ impl Streams {
     ) -> Result<AppendOutcome, Error> {
         let Append { stream, record, checked_sequence } = append;
         let id = self.require_local_stream(stream)?;
-        if let Some((sequence, original)) = self.tail.find_original(id, &record) {
-            original.check_retry(&record)?;
-            return Ok(AppendOutcome::Duplicate(sequence, original.clone()));
-        }
-        if let Some(header) = self.headers.get(&id)
-            && checked_sequence < header.archived_sequence
-            && header.watermarks.may_contain_key(id, &record)
-        {
-            return Ok(AppendOutcome::NeedsArchiveCheck);
+        if let Some(tail) = self.tails.get_tail(id) {
+            if let Some((sequence, original)) = tail.find_original(&record) {
+                original.check_retry(&record)?;
+                return Ok(AppendOutcome::Duplicate(sequence, original.into_owned()));
+            }
+            if checked_sequence < tail.get_archived_sequence()
+                && tail.may_have_archived_key(&record)
+            {
+                return Ok(AppendOutcome::NeedsArchiveCheck);
+            }
         }
         self.refusals.check_permission(id, &record, permission)?;
-        Ok(AppendOutcome::Appended(self.push_record(stream, record)))
+        Ok(AppendOutcome::Appended(self.push_record(stream, &record)))
     }
 
     /// Appends a record without deduplication, and returns its sequence number.
-    pub fn push_record(&mut self, stream: StreamKey, record: Record) -> u64 {
+    pub fn push_record(&mut self, stream: StreamKey, record: &Record) -> u64 {
         debug_assert_eq!(stream.get_home_cell(), self.cell, "the stream belongs to another cell");
         let id = self.resolve_key(stream);
-        let partition = self.partitions.get_or_default(id.get_partition());
-        partition.tail_payload_bytes += record.get_payload_length();
-        let header = self.headers.get_or_default(id);
-        header.tail_length += 1;
-        let sequence = header.get_last_sequence();
-        self.tail.insert_record((id, sequence), record);
+        let (sequence, size_bytes) = self.tails.push_record(id, record);
+        self.partitions.get_or_default(id.get_partition()).tail_bytes += size_bytes;
         sequence
     }
 
@@ -184,7 +164,7 @@ impl Streams {
             return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("first_sequence"));
         }
         for record in records.into_iter().skip((next_sequence - first_sequence) as usize) {
-            self.push_record(stream, record);
+            self.push_record(stream, &record);
         }
         Ok(())
     }
@@ -198,8 +178,9 @@ impl Streams {
         if (1..=self.get_archived_sequence(stream)).contains(&sequence) {
             return self.erasures.insert(id, ()).is_none();
         }
-        let Some(payload_length) = self.tail.erase_payload(id) else { return false };
-        self.partitions.get_or_default(id.0.get_partition()).tail_payload_bytes -= payload_length;
+        let Some(change_bytes) = self.tails.erase_payload(id) else { return false };
+        let partition = self.partitions.get_or_default(id.0.get_partition());
+        partition.tail_bytes = partition.tail_bytes.saturating_add_signed(change_bytes);
         if self.is_sealed(id) {
             self.erasures.insert(id, ());
         }
@@ -211,6 +192,10 @@ impl Streams {
         id.ok_or_else(|| {
             Error::new(ErrorCode::InvalidRequest, "the stream belongs to another cell")
         })
+    }
+
+    fn get_tail(&self, stream: StreamKey) -> Option<Tail<'_>> {
+        self.tails.get_tail(self.resolve_key(stream))
     }
 
     fn resolve_key(&self, stream: StreamKey) -> StreamId {

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Timestamp, codec};
 
-use super::{Record, RecordId, StreamId, Streams};
+use super::{Record, RecordId, RecordRef, StreamId, Streams};
 use crate::{Shared, define_requests};
 
 /// Bounds the time for which trimming a batch occupies a worker.
@@ -62,8 +62,8 @@ pub struct Partition {
     pub erasure_version: u64,
     /// Whether one of the three archive holders has not confirmed `version`.
     pub is_under_replicated: bool,
-    /// The size of the payloads that are still in the tail.
-    pub tail_payload_bytes: usize,
+    /// The size of the records that are still in the tail.
+    pub tail_bytes: usize,
     /// The batch that is sealed but not trimmed.
     pub sealed_batch: Option<Shared<Manifest>>,
 }
@@ -120,9 +120,9 @@ impl Streams {
     /// Plans a batch of the pending erasures of `partition` and its records created by `cutoff`.
     pub fn plan_batch(&self, partition: u32, cutoff: Timestamp, now: Timestamp) -> BatchPlan {
         let (first_owner, last_owner) = StreamId::list_owners(partition).into_inner();
-        let ids = (StreamId { owner: first_owner, discriminator: 0 }, 0)
-            ..=(StreamId { owner: last_owner, discriminator: u64::MAX }, u64::MAX);
-        let erasures = self.erasures.range(ids.clone()).map(|(id, ())| *id);
+        let first = StreamId { owner: first_owner, discriminator: 0 };
+        let last = StreamId { owner: last_owner, discriminator: u64::MAX };
+        let erasures = self.erasures.range((first, 0)..=(last, u64::MAX)).map(|(id, ())| *id);
         let erasures: Vec<_> = erasures.take(MAX_BATCH_RECORDS).collect();
         let base_version = self.get_partition(partition).map_or(0, |partition| partition.version);
         let version = now.0.max(base_version + 1);
@@ -132,15 +132,13 @@ impl Streams {
             size_bytes: 0,
         };
         // Holders' clocks differ, so an old record can follow a recent one. Only a prefix leaves.
-        let mut recent_stream = None;
-        let old_records = self.tail.list_records(ids).filter(|((stream, _), record)| {
-            if record.created_at > cutoff {
-                recent_stream = Some(*stream);
-            }
-            recent_stream != Some(*stream)
+        let old_records = self.tails.list_tails(first..=last).flat_map(|tail| {
+            (tail.list_records(0..=u64::MAX))
+                .take_while(move |(_, record)| record.created_at <= cutoff)
+                .map(move |(sequence, record)| ((tail.stream, sequence), record))
         });
         for (record_count, (id, record)) in (1..).zip(old_records) {
-            plan.add_record(id, record);
+            plan.add_record(id, &record);
             if record_count == MAX_BATCH_RECORDS || plan.size_bytes >= MAX_BATCH_BYTES {
                 plan.is_full = true;
                 break;
@@ -151,10 +149,10 @@ impl Streams {
 
     /// Returns the records of a sealed batch, in the order of its ranges.
     pub fn copy_batch_records(&self, manifest: &Manifest) -> Vec<Record> {
-        let records = manifest.ranges.iter().flat_map(|range| {
-            self.tail.list_records((range.stream, range.first)..=(range.stream, range.last))
+        let ranges = manifest.ranges.iter().filter_map(|range| {
+            Some(self.tails.get_tail(range.stream)?.list_records(range.first..=range.last))
         });
-        records.map(|(_, record)| record.clone()).collect()
+        ranges.flatten().map(|(_, record)| record.into_owned()).collect()
     }
 
     pub(crate) fn apply_command(&mut self, command: Command) -> Outcome {
@@ -195,20 +193,13 @@ impl Streams {
             self.erasures.remove(id);
         }
         for range in &manifest.ranges {
-            let Some(header) = self.headers.get_mut(&range.stream) else { continue };
-            // Removal in descending order moves the fewest entries of a page.
-            for record in range.list_ids().rev().map_while(|id| self.tail.remove_record(id)) {
-                header.watermarks.add_key(range.stream, &record);
-                partition.tail_payload_bytes -= record.get_payload_length();
-                header.archived_sequence += 1;
-                header.tail_length -= 1;
-            }
+            partition.tail_bytes -= self.tails.trim_records(range.stream, range.last);
         }
     }
 }
 
 impl BatchPlan {
-    fn add_record(&mut self, (stream, sequence): RecordId, record: &Record) {
+    fn add_record(&mut self, (stream, sequence): RecordId, record: &RecordRef) {
         match self.manifest.ranges.last_mut() {
             Some(range) if range.stream == stream => range.last = sequence,
             _ => self.manifest.ranges.push(RecordRange { stream, first: sequence, last: sequence }),

@@ -9,7 +9,7 @@ use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, Timestamp};
 
 /// One element of a stream. Deletion is the only change that it ever undergoes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
+pub struct Record<Payload: AsRef<[u8]> = Bytes> {
     /// The account that wrote the record.
     pub sender: AccountKey,
     /// The key of the write. A record without a key is never deduplicated.
@@ -17,23 +17,38 @@ pub struct Record {
     /// The time at which the holder accepted the write.
     pub created_at: Timestamp,
     /// The content.
-    pub body: Body,
+    pub body: Body<Payload>,
 }
+
+/// A record that borrows its payload from its encoding.
+pub type RecordRef<'a> = Record<&'a serde_bytes::Bytes>;
 
 /// The content of a record. Its `Debug` form omits users' text.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Body {
+pub enum Body<Payload = Bytes> {
     /// Bytes that the stream's module encodes. A retry must produce the same bytes.
-    Payload(Bytes),
+    Payload(Payload),
     /// The truncated SHA-256 hash of a deleted payload.
     Tombstone([u8; 16]),
 }
 
-impl Record {
+impl RecordRef<'_> {
+    /// Copies the payload.
+    pub fn into_owned(self) -> Record {
+        let Self { sender, idempotency_key, created_at, body } = self;
+        let body = match body {
+            Body::Payload(payload) => Body::Payload(Bytes::copy_from_slice(payload)),
+            Body::Tombstone(hash) => Body::Tombstone(hash),
+        };
+        Record { sender, idempotency_key, created_at, body }
+    }
+}
+
+impl<Payload: AsRef<[u8]>> Record<Payload> {
     /// Returns the payload, or `None` if the record is deleted.
-    pub fn get_payload(&self) -> Option<&Bytes> {
+    pub fn get_payload(&self) -> Option<&[u8]> {
         match &self.body {
-            Body::Payload(payload) => Some(payload),
+            Body::Payload(payload) => Some(payload.as_ref()),
             Body::Tombstone(_) => None,
         }
     }
@@ -44,20 +59,16 @@ impl Record {
     }
 
     /// Returns whether `retry` has this record's sender and idempotency key.
-    pub fn has_same_key(&self, retry: &Self) -> bool {
+    pub fn has_same_key(&self, retry: &Record) -> bool {
         self.sender == retry.sender && self.idempotency_key == retry.idempotency_key
     }
 
     /// Returns `IdempotencyConflict` unless `retry` has the payload that this record was given.
-    pub fn check_retry(&self, retry: &Self) -> Result<(), Error> {
-        if self.body == retry.body || self.hash_payload() == retry.hash_payload() {
+    pub fn check_retry(&self, retry: &Record) -> Result<(), Error> {
+        if self.hash_payload() == retry.hash_payload() {
             return Ok(());
         }
         Err(Error::from(ErrorCode::IdempotencyConflict).with_field("Idempotency-Key"))
-    }
-
-    pub(super) fn get_payload_length(&self) -> usize {
-        self.get_payload().map_or(0, Bytes::len)
     }
 
     fn hash_payload(&self) -> [u8; 16] {
@@ -71,10 +82,12 @@ impl Record {
     }
 }
 
-impl fmt::Debug for Body {
+impl<Payload: AsRef<[u8]>> fmt::Debug for Body<Payload> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Payload(payload) => write!(formatter, "Payload({} bytes)", payload.len()),
+            Self::Payload(payload) => {
+                write!(formatter, "Payload({} bytes)", payload.as_ref().len())
+            }
             Self::Tombstone(_) => formatter.write_str("Tombstone"),
         }
     }

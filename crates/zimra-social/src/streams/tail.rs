@@ -1,88 +1,171 @@
-//! [`Tail`]: the records that a cell has not yet trimmed, with an index of their keys.
+//! [`Tails`]: the position of every stream, and the records that the cell has not yet trimmed.
+//!
+//! A stream's tail is any number of closed blocks followed by its open block, so an append costs
+//! one table lookup and no table entry grows without bound. Keys need no index: a search goes back
+//! only to the first block whose keys are all older, which for a new UUIDv7 is the open block.
 
-use std::collections::BTreeSet;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
 
-use zimra_protocol::codec::DecodeError;
+use serde::{Deserialize, Serialize};
 
-use super::{Record, RecordId, StreamId};
-use crate::Table;
-use crate::checkpoint::{Encoder, Section, decode_entry};
+use super::block::{Block, hash_key};
+use super::watermarks::Watermarks;
+use super::{Record, RecordId, RecordRef, StreamId};
+use crate::checkpoint::checkpoint_fields;
+use crate::{Shared, Table};
 
-/// The records of all streams share one table, so an idle stream owns no allocation and a hot
-/// stream spans many pages and chunks.
-#[derive(Default)]
-pub(super) struct Tail {
-    records: Table<RecordId, Record>,
-    /// The key hash and id of each record that has a key. It is rebuilt on loading,
-    /// and every match is verified, so no result depends on the hash function.
-    key_index: BTreeSet<(u64, RecordId)>,
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Header {
+    archived_sequence: u64,
+    watermarks: Watermarks,
+    /// The newest records. It is never empty, and absent only if all records are archived.
+    open_block: Option<Shared<Block>>,
 }
 
-impl Tail {
-    pub(super) fn get_record(&self, id: RecordId) -> Option<&Record> {
-        self.records.get(&id)
+impl Header {
+    fn get_last_sequence(&self) -> u64 {
+        let open_block = self.open_block.as_ref();
+        open_block.map_or(self.archived_sequence, |block| block.get_sequences().end - 1)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Tails {
+    headers: Table<StreamId, Header>,
+    /// By the id of each block's last record.
+    closed_blocks: Table<RecordId, Shared<Block>>,
+}
+
+checkpoint_fields!(Tails { headers, closed_blocks });
+
+impl Tails {
+    /// Returns the tail of a stream that has at least one record, even if that is archived.
+    pub(super) fn get_tail(&self, stream: StreamId) -> Option<Tail<'_>> {
+        Some(Tail { stream, header: self.headers.get(&stream)?, tails: self })
+    }
+
+    pub(super) fn list_tails(
+        &self,
+        streams: RangeInclusive<StreamId>,
+    ) -> impl Iterator<Item = Tail<'_>> {
+        self.headers.range(streams).map(|(&stream, header)| Tail { stream, header, tails: self })
+    }
+
+    /// Appends `record`, and returns its sequence number and its size in bytes.
+    pub(super) fn push_record(&mut self, stream: StreamId, record: &Record) -> (u64, usize) {
+        let header = self.headers.get_or_default(stream);
+        let sequence = header.get_last_sequence() + 1;
+        let closed_block = header.open_block.take_if(|block| block.is_full());
+        let create_block = || Shared::new(Block::new(sequence, closed_block.as_deref()));
+        let size_bytes = header.open_block.get_or_insert_with(create_block).push_record(record);
+        if let Some(block) = closed_block {
+            self.closed_blocks.insert((stream, sequence - 1), block);
+        }
+        (sequence, size_bytes)
+    }
+
+    /// Returns the change of the tail's size in bytes, if the record exists and had a payload.
+    pub(super) fn erase_payload(&mut self, (stream, sequence): RecordId) -> Option<isize> {
+        let block = match self.find_closed_block((stream, sequence)) {
+            Some(key) => self.closed_blocks.get_mut(&key)?,
+            None => self.headers.get_mut(&stream)?.open_block.as_mut()?,
+        };
+        let previous_bytes = block.get_size_bytes() as isize;
+        block.erase_payload(sequence).then(|| block.get_size_bytes() as isize - previous_bytes)
+    }
+
+    /// Removes the records up to `last_sequence`, and returns their size in bytes.
+    pub(super) fn trim_records(&mut self, stream: StreamId, last_sequence: u64) -> usize {
+        let mut removed_bytes = 0;
+        loop {
+            let closed_key = self.find_closed_block((stream, 0));
+            let Some(header) = self.headers.get_mut(&stream) else { return removed_bytes };
+            let oldest_block = match &closed_key {
+                Some(key) => self.closed_blocks.get_mut(key),
+                None => header.open_block.as_mut(),
+            };
+            let Some(block) = oldest_block else { return removed_bytes };
+            for (sequence, record) in block.list_records(0..=last_sequence) {
+                header.watermarks.add_key(stream, &record);
+                header.archived_sequence = sequence;
+            }
+            removed_bytes += block.get_size_bytes();
+            if block.get_sequences().contains(&(header.archived_sequence + 1)) {
+                block.remove_prefix(header.archived_sequence + 1);
+                return removed_bytes - block.get_size_bytes();
+            }
+            match closed_key {
+                Some(key) => drop(self.closed_blocks.remove(&key)),
+                None => header.open_block = None,
+            }
+            if header.archived_sequence >= last_sequence {
+                return removed_bytes;
+            }
+        }
+    }
+
+    /// Returns the key of the stream's first closed block that ends at or after `id`.
+    fn find_closed_block(&self, id @ (stream, _): RecordId) -> Option<RecordId> {
+        let (&key, _) = self.closed_blocks.range(id..).next()?;
+        (key.0 == stream).then_some(key)
+    }
+}
+
+/// One stream of [`Tails`].
+#[derive(Clone, Copy)]
+pub(super) struct Tail<'a> {
+    pub(super) stream: StreamId,
+    header: &'a Header,
+    tails: &'a Tails,
+}
+
+impl<'a> Tail<'a> {
+    pub(super) fn get_last_sequence(self) -> u64 {
+        self.header.get_last_sequence()
+    }
+
+    pub(super) fn get_archived_sequence(self) -> u64 {
+        self.header.archived_sequence
+    }
+
+    /// Returns `false` only if no archived record has the sender and key of `record`.
+    pub(super) fn may_have_archived_key(self, record: &Record) -> bool {
+        self.header.watermarks.may_contain_key(self.stream, record)
     }
 
     pub(super) fn list_records(
-        &self,
-        ids: RangeInclusive<RecordId>,
-    ) -> impl DoubleEndedIterator<Item = (RecordId, &Record)> {
-        self.records.range(ids).map(|(id, record)| (*id, record))
+        self,
+        sequences: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = (u64, RecordRef<'a>)> {
+        self.list_blocks(sequences.clone())
+            .flat_map(move |block| block.list_records(sequences.clone()))
     }
 
-    /// Returns the record of `stream` that has the sender and key of `retry`.
-    pub(super) fn find_original(&self, stream: StreamId, retry: &Record) -> Option<(u64, &Record)> {
-        let hash = hash_key(stream, retry)?;
-        let mut candidates = self.key_index.range((hash, (stream, 0))..=(hash, (stream, u64::MAX)));
-        candidates.find_map(|&(_, (_, sequence))| {
-            let record = self.get_record((stream, sequence))?;
-            record.has_same_key(retry).then_some((sequence, record))
-        })
-    }
-
-    pub(super) fn insert_record(&mut self, (stream, sequence): RecordId, record: Record) {
-        self.key_index.extend(hash_key(stream, &record).map(|hash| (hash, (stream, sequence))));
-        self.records.insert((stream, sequence), record);
-    }
-
-    pub(super) fn remove_record(&mut self, (stream, sequence): RecordId) -> Option<Record> {
-        let record = self.records.remove(&(stream, sequence))?;
-        if let Some(hash) = hash_key(stream, &record) {
-            self.key_index.remove(&(hash, (stream, sequence)));
+    /// Returns the record that has the sender and key of `retry`.
+    pub(super) fn find_original(self, retry: &Record) -> Option<(u64, RecordRef<'a>)> {
+        if !self.header.open_block.as_ref()?.may_cover_key(retry) {
+            return None;
         }
-        Some(record)
+        let (hash, blocks) = (hash_key(retry), self.list_blocks(0..=u64::MAX).rev());
+        blocks
+            .take_while(|block| block.may_cover_key(retry))
+            .find_map(|block| block.find_original(retry, hash))
     }
 
-    /// Returns the length of the payload, if the record exists and had one.
-    pub(super) fn erase_payload(&mut self, id: RecordId) -> Option<usize> {
-        let record = self.records.get_mut(&id)?;
-        let payload_length = record.get_payload()?.len();
-        record.erase_payload();
-        Some(payload_length)
-    }
-}
-
-/// Uses SipHash, because users choose the keys.
-fn hash_key(stream: StreamId, record: &Record) -> Option<u64> {
-    let scoped_key = (stream, record.sender, record.idempotency_key.as_ref()?);
-    Some(BuildHasherDefault::<DefaultHasher>::default().hash_one(scoped_key))
-}
-
-impl Section for Tail {
-    fn create_encoder(&self) -> Encoder {
-        self.records.create_encoder()
-    }
-
-    fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
-        let (id, record): (RecordId, Record) = decode_entry(input)?;
-        #[cfg(feature = "defects")]
-        if crate::defects::is_enabled(crate::defects::Defect::DropIdempotencyKeys) {
-            self.insert_record(id, Record { idempotency_key: None, ..record });
-            return Ok(());
-        }
-        self.insert_record(id, record);
-        Ok(())
+    /// Lists the closed blocks that hold any of `sequences`, and the open block.
+    fn list_blocks(
+        self,
+        sequences: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = &'a Block> {
+        let Self { stream, header, tails } = self;
+        let (first, last) =
+            ((header.archived_sequence + 1).max(*sequences.start()), *sequences.end());
+        let open_block = header.open_block.as_deref();
+        let closed_blocks =
+            open_block.filter(|block| first < block.get_sequences().start).map(|_| {
+                let last_key = tails.find_closed_block((stream, last)).unwrap_or((stream, last));
+                tails.closed_blocks.range((stream, first)..=last_key).map(|(_, block)| &**block)
+            });
+        closed_blocks.into_iter().flatten().chain(open_block)
     }
 }

@@ -1,4 +1,6 @@
-use zimra_protocol::{AccountKey, ConversationKey, IdempotencyKey, PostKey, Timestamp};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use zimra_protocol::{AccountKey, ConversationKey, IdempotencyKey, PostKey, Timestamp, codec};
 
 use super::*;
 use crate::checkpoint::{load_chunk, take_checkpoint};
@@ -29,7 +31,11 @@ fn append_text(
 }
 
 fn seal_batch(streams: &mut Streams) -> Manifest {
-    let manifest = streams.plan_batch(0, Timestamp(1), Timestamp(0)).manifest;
+    seal_records(streams, Timestamp(1))
+}
+
+fn seal_records(streams: &mut Streams, cutoff: Timestamp) -> Manifest {
+    let manifest = streams.plan_batch(0, cutoff, Timestamp(0)).manifest;
     streams
         .apply_command(Command::SealBatch(SealBatch { partition: 0, manifest: manifest.clone() }));
     manifest
@@ -120,7 +126,7 @@ fn deletion_after_sealing_is_erased_by_the_next_batch() {
     assert!(streams.is_erasure_pending(CHAT, 1));
     trim_batch(&mut streams, second_batch.version);
     assert!(!streams.is_erasure_pending(CHAT, 1));
-    assert_eq!(streams.get_partition(0).unwrap().tail_payload_bytes, 0);
+    assert_eq!(streams.get_partition(0).unwrap().tail_bytes, 0);
 }
 
 #[test]
@@ -130,7 +136,7 @@ fn batch_takes_only_a_prefix_of_each_stream() {
         let record = build_append(ALICE, build_key(0), "a").record;
         streams.push_record(
             CHAT,
-            Record { created_at: Timestamp(time), idempotency_key: None, ..record },
+            &Record { created_at: Timestamp(time), idempotency_key: None, ..record },
         );
     }
     assert_eq!(
@@ -157,6 +163,58 @@ fn checkpoint_of_an_archived_stream_does_not_grow_with_its_history() {
 }
 
 #[test]
+fn tail_of_many_blocks_matches_a_vector() {
+    for seed in 0..20 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut streams, mut expected) = (Streams::new(CELL), Vec::<Record>::new());
+        for step in 0..400 {
+            let key = match random.random_range(0..10) {
+                0 => format!("key {}", random.random_range(0..20)).parse().unwrap(),
+                _ => build_key(step + random.random_range(0..100)),
+            };
+            let archived_count = streams.get_archived_sequence(CHAT) as usize;
+            let mut append = build_append([ALICE, BOB][step as usize % 2], key, "");
+            let length_bytes = if random.random_ratio(1, 20) { 5000 } else { step as usize };
+            append.record.body = Body::Payload(vec![step as u8; length_bytes].into());
+            (append.record.created_at, append.checked_sequence) = (Timestamp(step), u64::MAX);
+            let record = append.record.clone();
+            let outcome = streams.append_record(append, Ok(())).map_err(|error| error.code);
+            if expected[archived_count..].iter().any(|other| other.has_same_key(&record)) {
+                assert_eq!(outcome, Err(ErrorCode::IdempotencyConflict), "seed {seed}");
+            } else {
+                expected.push(record);
+                assert_eq!(outcome, Ok(AppendOutcome::Appended(expected.len() as u64)));
+            }
+            match random.random_range(0..100) {
+                0..2 => streams = copy_by_checkpoint(&streams),
+                2..4 => {
+                    let cutoff = Timestamp(random.random_range(0..=step));
+                    let version = seal_records(&mut streams, cutoff).version;
+                    trim_batch(&mut streams, version);
+                }
+                4..14 => {
+                    let index = random.random_range(..expected.len());
+                    streams.delete_record(CHAT, index as u64 + 1);
+                    expected[index].erase_payload();
+                }
+                _ => {}
+            }
+            let tail = (1..).zip(expected.iter().cloned());
+            let tail = tail.skip(streams.get_archived_sequence(CHAT) as usize);
+            let size_bytes = tail.clone().map(|(_, record)| codec::measure_size(&record)).sum();
+            assert_eq!(streams.get_partition(0).map(|it| it.tail_bytes), Some(size_bytes));
+            let range = random.random_range(0..=step)..=random.random_range(0..=2 * step);
+            let actual = streams.list_tail_records(CHAT, range.clone());
+            let actual = actual.map(|(sequence, record)| (sequence, record.into_owned()));
+            assert!(
+                actual.eq(tail.filter(|(sequence, _)| range.contains(sequence))),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
 fn streams_with_equal_indexes_are_distinct() {
     let mut streams = Streams::new(CELL);
     let local_streams = [
@@ -167,7 +225,7 @@ fn streams_with_equal_indexes_are_distinct() {
         StreamKey::Conversation(ConversationKey::Group { creator: ALICE, number: 0 }),
     ];
     for stream in local_streams {
-        assert_eq!(streams.push_record(stream, build_append(ALICE, build_key(0), "a").record), 1);
+        assert_eq!(streams.push_record(stream, &build_append(ALICE, build_key(0), "a").record), 1);
     }
     assert_eq!(streams.get_last_sequence(StreamKey::Posts(BOB)), 0);
 }

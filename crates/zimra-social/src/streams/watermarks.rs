@@ -6,9 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::IdempotencyKey;
 
-use super::{Record, StreamId};
+use super::{Record, RecordRef, StreamId};
 
 /// With a time field of 41 significant bits, a watermark encodes to 8 bytes.
 const BUCKET_BITS: u32 = 15;
@@ -30,7 +29,7 @@ impl Watermarks {
         })
     }
 
-    pub(super) fn add_key(&mut self, stream: StreamId, record: &Record) {
+    pub(super) fn add_key(&mut self, stream: StreamId, record: &RecordRef) {
         let Some(watermark) = compute_watermark(stream, record) else { return };
         match self.find_bucket(watermark) {
             Ok(index) => self.0[index] = self.0[index].max(watermark),
@@ -44,11 +43,10 @@ impl Watermarks {
 }
 
 /// The result is part of the checkpoint format, so it uses no library hasher.
-fn compute_watermark(stream: StreamId, record: &Record) -> Option<u64> {
-    let IdempotencyKey::TimeOrdered(uuid) = record.idempotency_key.as_ref()? else {
+fn compute_watermark(stream: StreamId, record: &Record<impl AsRef<[u8]>>) -> Option<u64> {
+    let Some(time_ms) = record.idempotency_key.as_ref()?.get_time_ms() else {
         return Some(UNORDERED_WATERMARK);
     };
-    let time_ms = (u128::from_be_bytes(*uuid) >> 80) as u64;
     let sender = u64::from(record.sender.cell.0) << 32 | u64::from(record.sender.index);
     let sender_hash = sender.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
     let bucket = if stream.is_reply_list() { REPLY_BUCKET } else { 1 + sender_hash % BUCKET_MASK };
