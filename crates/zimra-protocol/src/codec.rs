@@ -17,7 +17,35 @@ pub struct DecodeError(pub String);
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("every encoded sequence has a known length");
+    postcard::serialize_with_flavor(value, VecOutput(buffer))
+        .expect("every encoded sequence has a known length");
+}
+
+/// Unlike postcard's adapter for `io::Write`, this stores a single byte without calling `memcpy`.
+struct VecOutput<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for VecOutput<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            // Most tags, lengths and numbers take one byte.
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Encodes `value` into one allocation of the exact size.
