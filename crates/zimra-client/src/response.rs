@@ -4,7 +4,7 @@ use zimra_protocol::api::{
     AccountSummary, Conversation, Credentials, Message, Page, Post, Profile, Receipt, Response,
     SessionInfo, SyncPage,
 };
-use zimra_protocol::codec::Encoded;
+use zimra_protocol::codec::{DecodeError, Encoded};
 use zimra_protocol::{Error, ErrorCode};
 
 /// A post or message that is stored on at least two satellites.
@@ -56,9 +56,7 @@ implement_from_response! {
     Page<Post>: Response::Posts(Page { items, next_cursor }) => {
         Self { items: decode_posts(&items)?, next_cursor }
     },
-    SyncPage<Post>: Response::Feed(SyncPage { items, next_cursor, since_cursor, has_more }) => {
-        Self { items: decode_posts(&items)?, next_cursor, since_cursor, has_more }
-    },
+    SyncPage<Post>: Response::Feed(page) => page.decode().map_err(convert_error)?,
     Conversation: Response::Conversation(conversation) => *conversation,
     SyncPage<Conversation>: Response::Conversations(page) => page,
     Acknowledged<Message>: Response::Message(value, receipt) => Self { value, receipt },
@@ -66,7 +64,11 @@ implement_from_response! {
 }
 
 fn decode_post(post: &Encoded<Post>) -> Result<Post, Error> {
-    post.decode().map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))
+    post.decode().map_err(convert_error)
+}
+
+fn convert_error(error: DecodeError) -> Error {
+    Error::new(ErrorCode::Internal, error.to_string())
 }
 
 fn decode_posts(posts: &[Encoded<Post>]) -> Result<Vec<Post>, Error> {

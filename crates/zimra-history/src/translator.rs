@@ -162,7 +162,7 @@ impl Translator {
             },
             (Call::Append { stream, .. }, Response::Post(post, receipt)) => {
                 let (key, digest) = self
-                    .translate_post(post)
+                    .translate_encoded_post(post)
                     .filter(|(key, _)| stream == StreamKey::Posts(key.author))?;
                 let entry = Entry { sequence: key.sequence.into(), content: Content::Text(digest) };
                 Reply::Appended { entry, receipt: receipt.clone() }
@@ -180,15 +180,17 @@ impl Translator {
                 Reply::Conversations { rows, has_more: false }
             }
             (Call::ListPosts { .. } | Call::OtherRead, Response::Posts(page)) => Reply::Posts {
-                posts: map_all(&page.items, |item| self.translate_post(item))?,
+                posts: map_all(&page.items, |item| self.translate_encoded_post(item))?,
                 has_more: page.next_cursor.is_some(),
             },
             (Call::GetPost(requested), Response::Post(post, _)) => Reply::Posts {
-                posts: vec![self.translate_post(post).filter(|(key, _)| *key == requested)?],
+                posts: vec![
+                    self.translate_encoded_post(post).filter(|(key, _)| *key == requested)?,
+                ],
                 has_more: false,
             },
             (Call::GetFeed(_), Response::Feed(page)) => Reply::Feed {
-                posts: map_all(&page.items, |item| self.translate_post(item))?,
+                posts: map_all(&page.items.decode().ok()?, |post| self.translate_post(post))?,
                 next_cursor: page.next_cursor.map(|cursor| Fingerprint::new(&cursor.0)),
                 since_cursor: Fingerprint::new(&page.since_cursor.0),
                 has_more: page.has_more,
@@ -199,8 +201,11 @@ impl Translator {
         })
     }
 
-    fn translate_post(&self, post: &Encoded<Post>) -> Option<(PostKey, Digest)> {
-        let post = post.decode().ok()?;
+    fn translate_encoded_post(&self, post: &Encoded<Post>) -> Option<(PostKey, Digest)> {
+        self.translate_post(&post.decode().ok()?)
+    }
+
+    fn translate_post(&self, post: &Post) -> Option<(PostKey, Digest)> {
         let digest = Digest::new(post.author.account_id, post.text.as_bytes());
         Some((self.cipher.decrypt_post(post.post_id)?, digest))
     }

@@ -109,6 +109,17 @@ impl<T: Serialize + DeserializeOwned> Encoded<T> {
     }
 }
 
+impl<T> Encoded<Vec<T>> {
+    /// Concatenates the encodings of `items`, in one allocation.
+    pub fn from_items<'a>(items: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> Self {
+        let size_bytes = measure_size(&items.len()) + items.clone().map(<[u8]>::len).sum::<usize>();
+        let mut buffer = Vec::with_capacity(size_bytes);
+        encode_into(&items.len(), &mut buffer);
+        items.for_each(|item| buffer.extend_from_slice(item));
+        Self { bytes: buffer.into(), value_type: PhantomData }
+    }
+}
+
 impl<T> fmt::Debug for Encoded<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Encoded({} bytes)", self.bytes.len())

@@ -13,6 +13,7 @@ mod command;
 pub mod defects;
 pub mod messaging;
 pub mod outbox;
+mod prefetch;
 pub mod publishing;
 mod state;
 pub mod streams;
@@ -20,6 +21,7 @@ mod table;
 mod typed_request;
 
 pub use command::{Applied, Command, Effect, Effects, Outcome};
+pub use prefetch::prefetch_bytes;
 pub use state::CellState;
 pub use table::{DenseTable, Shared, Table};
 pub use typed_request::TypedRequest;

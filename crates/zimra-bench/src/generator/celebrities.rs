@@ -111,7 +111,7 @@ pub(super) async fn load_whole_feed(follower: &Device) -> Vec<PostId> {
     let request = PostRequest::GetFeed { position: SyncPosition::Newest, limit: MAX_PAGE_ITEMS };
     match follower.execute_operation(None, Operation::Post(request)).await {
         Ok(Response::Feed(page)) => {
-            page.items.iter().flat_map(|post| post.decode()).map(|post| post.post_id).collect()
+            page.items.decode().iter().flatten().map(|post| post.post_id).collect()
         }
         _ => Vec::new(),
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event, Message,
-    Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncPage,
+    Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncEnvelope, SyncPage,
 };
 use crate::codec::Encoded;
 use crate::{Cursor, Error, IdempotencyKey, Token};
@@ -106,7 +106,7 @@ pub enum Response {
     Accounts(Page<AccountSummary>),
     Post(Encoded<Post>, Option<Receipt>),
     Posts(Page<Encoded<Post>>),
-    Feed(SyncPage<Encoded<Post>>),
+    Feed(SyncEnvelope<Encoded<Vec<Post>>>),
     Conversation(Box<Conversation>),
     Conversations(SyncPage<Conversation>),
     Message(Message, Option<Receipt>),

@@ -19,6 +19,7 @@ pub use conversation::{
 pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
 pub use post::{Post, PostRequest};
 
+use crate::codec::{DecodeError, Encoded};
 use crate::{CellId, Cursor, LeaseNumber, SatelliteId};
 
 /// Selects one page of a list.
@@ -51,16 +52,27 @@ pub enum SyncPosition {
 }
 
 /// One page of a feed or conversation list, newest first.
+pub type SyncPage<T> = SyncEnvelope<Vec<T>>;
+
+/// The cursors of a [`SyncPage`], and its items in any representation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SyncPage<T> {
+pub struct SyncEnvelope<Items> {
     /// The page's items.
-    pub items: Vec<T>,
+    pub items: Items,
     /// The cursor of the next older page, if there is one.
     pub next_cursor: Option<Cursor>,
     /// The cursor from which to ask for newer items.
     pub since_cursor: Cursor,
     /// Whether more items follow in the direction of the request.
     pub has_more: bool,
+}
+
+impl SyncEnvelope<Encoded<Vec<Post>>> {
+    /// Decodes the posts.
+    pub fn decode(&self) -> Result<SyncPage<Post>, DecodeError> {
+        let Self { ref items, next_cursor, since_cursor, has_more } = *self;
+        Ok(SyncPage { items: items.decode()?, next_cursor, since_cursor, has_more })
+    }
 }
 
 /// Evidence of where a write was stored. It reveals a location, so only emulated clusters send it.

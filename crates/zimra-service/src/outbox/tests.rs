@@ -38,7 +38,7 @@ fn create_post(author: &TestUser) {
 
 fn count_feed_posts(user: &TestUser) -> usize {
     match user.execute(PostRequest::GetFeed { position: SyncPosition::Newest, limit: 200 }) {
-        Ok(Response::Feed(page)) => page.items.len(),
+        Ok(Response::Feed(page)) => page.items.decode().unwrap().len(),
         result => panic!("expected a feed, got {result:?}"),
     }
 }

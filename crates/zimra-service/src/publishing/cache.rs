@@ -16,6 +16,7 @@ use zimra_protocol::api::Post;
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
 use zimra_protocol::{PostKey, SatelliteId};
+use zimra_social::prefetch_bytes;
 use zimra_social::publishing::PostVersion;
 
 use super::bodies::Bodies;
@@ -72,30 +73,31 @@ impl PostCache {
     }
 
     pub(super) fn get_post(&mut self, version: PostVersion) -> Option<Encoded<Post>> {
-        self.get_page(&[version])?.pop()
+        let location = *self.find_location(version)?;
+        let body = Bytes::copy_from_slice(self.get_body(&location));
+        if self.is_near_eviction(&location) {
+            self.append_body(version, &body);
+        }
+        Some(Encoded::from_bytes(body))
     }
 
-    /// Returns the posts of `versions` as slices of one buffer, or `None` if any is missing.
-    pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<Vec<Encoded<Post>>> {
-        // Separate short loops let the processor overlap the memory accesses of different posts.
+    /// Returns the posts of `versions`, or `None` if any is missing.
+    pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<Encoded<Vec<Post>>> {
+        // Separate short loops let the processor overlap the cache misses of different posts.
         let mut locations = SmallVec::<[_; DEFAULT_PAGE_ITEMS as usize]>::new();
         for &version in versions {
             locations.push(*self.find_location(version)?);
         }
-        let size_bytes = locations.iter().map(|location| usize::from(location.length_bytes)).sum();
-        let mut buffer = Vec::with_capacity(size_bytes);
-        for location in &locations {
-            buffer.extend_from_slice(self.get_body(location));
-        }
-        let mut buffer = Bytes::from(buffer);
-        let posts = versions.iter().zip(&locations).map(|(&version, location)| {
-            let body = buffer.split_to(location.length_bytes.into());
+        let bodies: SmallVec<[_; DEFAULT_PAGE_ITEMS as usize]> =
+            locations.iter().map(|location| self.get_body(location)).collect();
+        bodies.iter().copied().for_each(prefetch_bytes);
+        let page = Encoded::from_items(bodies.into_iter());
+        for (&version, location) in versions.iter().zip(&locations) {
             if self.is_near_eviction(location) {
-                self.append_body(version, &body);
+                self.get_post(version);
             }
-            Encoded::from_bytes(body)
-        });
-        Some(posts.collect())
+        }
+        Some(page)
     }
 
     pub(super) fn insert_post(&mut self, version: PostVersion, body: &[u8]) {
@@ -256,8 +258,8 @@ mod tests {
             cache.insert_post(create_version(sequence, 0), &create_body(sequence));
             let page =
                 cache.get_page(&[create_version(0, 0), create_version(sequence, 0)]).unwrap();
-            assert_eq!(page[0].as_bytes(), create_body(0));
-            assert_eq!(page[1].as_bytes(), create_body(sequence));
+            let expected = [vec![2], create_body(0), create_body(sequence)].concat();
+            assert_eq!(page.as_bytes(), expected);
         }
         assert_eq!(cache.get_size_bytes(), 8 * SEGMENT_BYTES);
         assert_eq!(cache.get_post(create_version(1, 0)), None);

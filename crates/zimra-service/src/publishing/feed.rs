@@ -1,7 +1,7 @@
 //! Feed loads: the references come from the reader's cell, and the bodies from the cache.
 
 use zimra_protocol::api::{
-    Operation, Post, PostRequest, Request, Response, SyncPage, SyncPosition,
+    Operation, Post, PostRequest, Request, Response, SyncEnvelope, SyncPosition,
 };
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
@@ -68,7 +68,7 @@ pub(super) fn prefetch_first_page(service: &Service, reader: AccountKey) {
 
 struct LoadedPage {
     page: FeedPage,
-    items: Vec<Encoded<Post>>,
+    items: Encoded<Vec<Post>>,
     has_missed: bool,
 }
 
@@ -98,7 +98,8 @@ async fn load_page(
         commit_heads(service, reader, list_heads(&fetched)).await?;
         let mut fetched = fetched.into_iter();
         let bodies = cached.into_iter().map(|body| body.or_else(|| fetched.next()?.body));
-        if let Some(items) = bodies.collect() {
+        if let Some(bodies) = bodies.collect::<Option<Vec<_>>>() {
+            let items = Encoded::from_items(bodies.iter().map(Encoded::as_bytes));
             return Ok(LoadedPage { page, items, has_missed });
         }
         previous_page = Some(page);
@@ -128,11 +129,11 @@ fn build_response(
     service: &Service,
     reader: AccountKey,
     page: &FeedPage,
-    items: Vec<Encoded<Post>>,
+    items: Encoded<Vec<Post>>,
 ) -> Response {
     let encrypt =
         |boundary| service.shared.cipher.encrypt_cursor(CursorKind::Feed, reader, boundary);
-    Response::Feed(SyncPage {
+    Response::Feed(SyncEnvelope {
         items,
         next_cursor: page.older_boundary.map(encrypt),
         since_cursor: encrypt(page.newer_boundary),

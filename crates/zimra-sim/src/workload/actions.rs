@@ -5,7 +5,7 @@ use std::cell::Cell;
 use strum::VariantArray;
 use zimra_protocol::api::{
     AccountRequest, ConversationRequest, MessageRange, Operation, PageQuery, PostRequest, Request,
-    Response, Role, SyncPage, SyncPosition,
+    Response, Role, SyncEnvelope, SyncPosition,
 };
 use zimra_protocol::limits::MAX_TEXT_BYTES;
 use zimra_protocol::{AccountId, Cursor};
@@ -75,7 +75,7 @@ struct PageCursors {
 }
 
 impl PageCursors {
-    fn record_page<T>(&self, page: &SyncPage<T>) {
+    fn record_page<T>(&self, page: &SyncEnvelope<T>) {
         self.next.set(page.next_cursor);
         self.since.set(Some(page.since_cursor));
     }

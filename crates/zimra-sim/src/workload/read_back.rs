@@ -75,7 +75,7 @@ impl Session {
         // Lists come first, because reading a conversation or a post would bring them up to date.
         let (position, limit) = (SyncPosition::Newest, MAX_PAGE_ITEMS);
         let request = PostRequest::GetFeed { position, limit };
-        let feed = read_value!(self, request, Response::Feed(page) => page.items);
+        let feed = read_value!(self, request, Response::Feed(page) => page.items.decode());
         let request = ConversationRequest::ListConversations { position, limit };
         for row in read_value!(self, request, Response::Conversations(page) => page.items) {
             let last_sequence = self.read_messages(row.conversation_id).await?;
@@ -89,9 +89,8 @@ impl Session {
             posts.extend(page.items);
             next_page = page.next_cursor.map(|cursor| PageQuery { cursor: Some(cursor), limit });
         }
-        let [posts, feed] = [posts, feed].map(|items| {
-            let posts = items.iter().map(|post| post.decode().map_err(|error| error.to_string()));
-            posts.collect::<Result<_, _>>()
+        let posts = posts.iter().map(|post| post.decode()).collect();
+        let [posts, feed] = [posts, feed].map(|items| { items.map_err(|error| error.to_string())
         });
         let request = AccountRequest::GetProfile { account_id: None };
         Ok(AccountView {

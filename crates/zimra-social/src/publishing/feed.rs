@@ -236,6 +236,7 @@ impl Feed {
     }
 
     fn select_before(&self, boundary: u64, limit: usize) -> FeedPage {
+        self.sources.prefetch_first_rows();
         let mut visible = self.list_visible_posts(0).filter(|&(position, _)| position <= boundary);
         let items = visible.by_ref().take(limit).map(|(_, item)| item).collect();
         let older_boundary = visible.next().map(|(position, _)| position);

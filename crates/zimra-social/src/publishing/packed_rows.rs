@@ -44,6 +44,11 @@ impl<const N: usize> PackedRows<N> {
         }
     }
 
+    /// Starts loading the first few hundred bytes of rows into the processor's cache.
+    pub(super) fn prefetch_first_rows(&self) {
+        crate::prefetch_bytes(&self.bytes);
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = [u64; N]> {
         (0..self.len()).map(|index| self.get(index))
     }

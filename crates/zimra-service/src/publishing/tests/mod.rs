@@ -102,7 +102,15 @@ fn load_page(
     limit: u32,
 ) -> Result<SyncPage<Encoded<Post>>, ErrorCode> {
     match user.execute(PostRequest::GetFeed { position, limit })? {
-        Response::Feed(page) => Ok(page),
+        Response::Feed(page) => {
+            let SyncPage { items, next_cursor, since_cursor, has_more } = page.decode().unwrap();
+            Ok(SyncPage {
+                items: items.iter().map(Encoded::new).collect(),
+                next_cursor,
+                since_cursor,
+                has_more,
+            })
+        }
         response => panic!("expected a feed, got {response:?}"),
     }
 }

@@ -1,0 +1,14 @@
+//! Prefetching without `unsafe`: loads whose results nothing waits for.
+
+const CACHE_LINE_BYTES: usize = 64;
+/// The hardware prefetcher continues a longer sequential read by itself.
+const PREFETCHED_LINE_COUNT: usize = 5;
+
+/// Starts loading the beginning of `bytes` into the processor's cache. It has no branch on the
+/// length, so a misprediction does not discard the loads of the next call.
+#[inline]
+pub fn prefetch_bytes(bytes: &[u8]) {
+    let Some(last_offset) = bytes.len().checked_sub(1) else { return };
+    let offsets = (0..PREFETCHED_LINE_COUNT).map(|line| last_offset.min(line * CACHE_LINE_BYTES));
+    std::hint::black_box(offsets.fold(0, |union, offset| union | bytes[offset]));
+}
