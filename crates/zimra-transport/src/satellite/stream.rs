@@ -91,9 +91,7 @@ impl Stream {
     /// Removes the first `byte_count` bytes of `input`.
     pub(super) fn consume_input(&mut self, byte_count: usize) {
         self.input.drain(..byte_count);
-        if self.input.is_empty() {
-            release_if_large(&mut self.input);
-        }
+        release_if_large(&mut self.input);
     }
 
     /// Writes all output, or fails with `WouldBlock`. It adds the bytes written to `sent_bytes`.
@@ -121,18 +119,20 @@ impl Stream {
         self.tls.send_close_notify();
     }
 
+    /// Frees the output buffer if it is empty and large.
+    pub(super) fn release_output(&mut self) {
+        release_if_large(&mut self.output);
+    }
+
     fn discard_encrypted_output(&mut self) {
         if self.encrypted_bytes >= self.count_unsent_bytes() {
             self.output.drain(..std::mem::take(&mut self.encrypted_bytes));
-        }
-        if self.output.is_empty() {
-            release_if_large(&mut self.output);
         }
     }
 }
 
 fn release_if_large(buffer: &mut Vec<u8>) {
-    if buffer.capacity() > RETAINED_BUFFER_BYTES {
+    if buffer.is_empty() && buffer.capacity() > RETAINED_BUFFER_BYTES {
         *buffer = Vec::new();
     }
 }

@@ -19,6 +19,7 @@ use zimra_protocol::{MonotonicTime, Now, SatelliteId};
 
 use self::lifecycle::Timer;
 use self::receive::ReadQueues;
+use self::send::ClientOutput;
 use super::connection::{Connection, Received, State};
 use super::peer::Peer;
 use super::poller::Poller;
@@ -91,6 +92,7 @@ pub struct Endpoint {
     /// The unsent output of clients whose sockets are full, as of their last frame.
     blocked_bytes_by_client: FxHashMap<ConnectionId, usize>,
     blocked_bytes: usize,
+    client_output: ClientOutput,
     read_buffer: Box<[u8]>,
     received: Vec<Received>,
     events: VecDeque<Event>,
@@ -115,6 +117,7 @@ impl Endpoint {
             new_frames: VecDeque::new(),
             blocked_bytes_by_client: FxHashMap::default(),
             blocked_bytes: 0,
+            client_output: ClientOutput::default(),
             read_buffer: vec![0; receive::PEER_BUDGET.read_bytes].into(),
             received: Vec::new(),
             events: VecDeque::new(),

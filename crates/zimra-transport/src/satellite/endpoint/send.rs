@@ -22,10 +22,28 @@ const MAX_BLOCKED_BYTES: usize = 256 * 1024 * 1024;
 /// The output for one peer in one turn. Beyond it, frames stay where urgent ones can pass them.
 const PEER_WRITE_BYTES: usize = 224 * 1024;
 
+/// Once a turn has this much output for clients, each client's is written as soon as the next
+/// client's begins, while it is still in the processor's cache.
+const EARLY_WRITE_THRESHOLD_BYTES: usize = 128 * 1024;
+
+/// The output for clients since the last flush.
+#[derive(Default)]
+pub(super) struct ClientOutput {
+    size_bytes: usize,
+    last_client: Option<ConnectionId>,
+}
+
 impl Endpoint {
     /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.
     pub fn send_to_client(&mut self, id: ConnectionId, frame: &impl Serialize) {
+        if let Some(previous) = self.client_output.last_client.replace(id)
+            && previous != id
+            && self.client_output.size_bytes >= EARLY_WRITE_THRESHOLD_BYTES
+        {
+            self.write_early(previous, id);
+        }
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        let previous_bytes = connection.stream.count_unsent_bytes();
         if let Err(error) = append_frame(&mut connection.stream.output, frame, MAX_FRAME_BYTES) {
             tracing::error!(%error, "cannot send a reply");
             return self.close_connection(id, &error);
@@ -33,6 +51,7 @@ impl Endpoint {
         connection.queue_for_write(id, &mut self.writable);
         let (unsent_bytes, is_blocked) =
             (connection.stream.count_unsent_bytes(), connection.is_write_blocked);
+        self.client_output.size_bytes += unsent_bytes - previous_bytes;
         if unsent_bytes > MAX_CLIENT_OUTPUT_BYTES {
             self.close_connection(id, &TransportError::QueueFull);
         } else if is_blocked {
@@ -75,6 +94,23 @@ impl Endpoint {
                 self.close_connection(id, &error.into());
             }
         }
+        self.client_output = ClientOutput::default();
+    }
+
+    /// Writes the output of client `id`, and passes its buffer on to client `next_id`.
+    fn write_early(&mut self, id: ConnectionId, next_id: ConnectionId) {
+        let [Some(connection), Some(next)] = self.connections.get_disjoint_mut([&id, &next_id])
+        else {
+            return;
+        };
+        // The connection stays queued for the flush, which meets any error again and handles it.
+        let sent_bytes = &mut self.metrics.client_traffic.sent_bytes;
+        if !connection.is_write_blocked
+            && connection.stream.flush_output(sent_bytes).is_ok()
+            && next.stream.output.is_empty()
+        {
+            std::mem::swap(&mut connection.stream.output, &mut next.stream.output);
+        }
     }
 
     fn queue_frame(&mut self, frame: PeerFrame) {
@@ -101,6 +137,7 @@ impl Endpoint {
             }
             result => result?,
         }
+        connection.stream.release_output();
         if has_more {
             connection.queue_for_write(id, &mut self.writable);
         } else if connection.get_peer().is_none() {
