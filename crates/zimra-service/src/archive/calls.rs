@@ -9,7 +9,7 @@ use zimra_social::define_requests;
 use zimra_social::streams::{Record, RecordId};
 
 use super::holder::{Batch, Holder, HolderError};
-use super::layout::KeyHash;
+use super::key_index::IndexedKey;
 use super::{PartitionId, repair};
 use crate::{CallOptions, Service};
 
@@ -36,12 +36,12 @@ pub struct ReadRecords {
     pub(super) ids: Vec<RecordId>,
 }
 
-/// Returns the sequence number of the record whose key has `hash`, if the holder has `version`.
+/// Returns the sequence number of the record that has `key`, if the holder has `version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindKey {
     pub(super) partition: PartitionId,
     pub(super) version: u64,
-    pub(super) hash: KeyHash,
+    pub(super) key: IndexedKey,
 }
 
 /// Succeeds if the holder has `version` and finds no damage.
@@ -98,8 +98,8 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
         WorkerCall::ReadRecords(ReadRecords { partition, version, ids }) => holder
             .read_partition(partition, version, |stored| stored.read_records(&ids))
             .map(WorkerReply::ReadRecords),
-        WorkerCall::FindKey(FindKey { partition, version, hash }) => holder
-            .read_partition(partition, version, |stored| stored.find_key(&hash))
+        WorkerCall::FindKey(FindKey { partition, version, key }) => holder
+            .read_partition(partition, version, |stored| stored.find_key(key))
             .map(WorkerReply::FindKey),
         WorkerCall::AuditPartition(AuditPartition { partition, version }) => {
             holder.scrub_partition(partition, version).map(WorkerReply::AuditPartition)

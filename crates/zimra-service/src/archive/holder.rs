@@ -11,10 +11,10 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{KeyValueStore, StoreError, codec};
-use zimra_social::streams::{Manifest, Record, RecordId};
+use zimra_social::streams::{Manifest, Record};
 
 use super::PartitionId;
-use super::layout::{KeyHash, decode_value, encode_entry, hash_key};
+use super::layout::{decode_value, encode_entry, verify_value};
 
 /// An audit verifies batches until it has read this much, and the next audit continues there.
 const SCRUB_BYTES: usize = 64 * 1024;
@@ -112,37 +112,13 @@ impl Holder {
 
 /// One partition of a locked store.
 pub(super) struct StoredPartition<'a> {
-    store: &'a dyn KeyValueStore,
-    partition: PartitionId,
+    pub(super) store: &'a dyn KeyValueStore,
+    pub(super) partition: PartitionId,
 }
 
 impl StoredPartition<'_> {
     pub(super) fn get_version(&self) -> Result<u64, HolderError> {
         Ok(self.get_value(&self.partition.build_version_key())?.unwrap_or(0))
-    }
-
-    /// Returns the sequence number of the record whose key has `hash`.
-    pub(super) fn find_key(&self, hash: &KeyHash) -> Result<Option<u64>, HolderError> {
-        self.get_value(&self.partition.build_index_key(hash))
-    }
-
-    /// Returns the records of `ids`, with one scan for each run of consecutive ids.
-    pub(super) fn read_records(&self, ids: &[RecordId]) -> Result<Vec<Record>, HolderError> {
-        let mut records = Vec::with_capacity(ids.len());
-        for run in
-            ids.chunk_by(|&(stream, sequence), next| *next == (stream, sequence.saturating_add(1)))
-        {
-            let first_key = self.partition.build_record_key(run[0]);
-            match run {
-                // Unlike a scan, a point lookup uses the store's Bloom filters.
-                [] | [_] => records.extend(self.get_value(&first_key)?),
-                [.., last] => {
-                    let last_key = self.partition.build_record_key(*last);
-                    records.extend(self.scan_values(&first_key, &last_key, run.len())?);
-                }
-            }
-        }
-        if records.len() == ids.len() { Ok(records) } else { Err(HolderError::Damaged) }
     }
 
     /// Returns the batches that follow `version`, up to the first damaged one or until they exceed
@@ -180,7 +156,8 @@ impl StoredPartition<'_> {
         }
     }
 
-    fn write_batch(&self, Batch { manifest, records }: &Batch) -> Result<(), HolderError> {
+    fn write_batch(&self, batch: &Batch) -> Result<(), HolderError> {
+        let Batch { manifest, records } = batch;
         if self.require_version(manifest.base_version)? >= manifest.version {
             return Ok(());
         }
@@ -191,19 +168,9 @@ impl StoredPartition<'_> {
             encode_entry(self.partition.build_version_key(), &manifest.version),
             encode_entry(self.partition.build_manifest_key(manifest.version), manifest),
         ];
-        for (id @ (stream, sequence), record) in manifest.list_ids().zip(records) {
-            entries.push(encode_entry(self.partition.build_record_key(id), record));
-            if record.idempotency_key.is_some() {
-                let key = self.partition.build_index_key(&hash_key(stream, record));
-                entries.push(encode_entry(key, &sequence));
-            }
-        }
-        for (&id, mut record) in
-            manifest.erasures.iter().zip(self.read_records(&manifest.erasures)?)
-        {
-            record.erase_payload();
-            entries.push(encode_entry(self.partition.build_record_key(id), &record));
-        }
+        entries.extend(self.build_chunk_entries(batch));
+        entries.extend(self.build_index_entries(batch));
+        entries.extend(self.build_erased_entries(&manifest.erasures)?);
         Ok(self.store.write_batch(entries)?)
     }
 
@@ -212,17 +179,15 @@ impl StoredPartition<'_> {
     fn verify_batches(&self, mut version: u64) -> Result<u64, HolderError> {
         let mut size_bytes = 0;
         while size_bytes < SCRUB_BYTES
-            && let Some(Batch { manifest, records }) = self.read_next_batch(version)?
+            && let Some(batch) = self.read_next_batch(version)?
         {
-            size_bytes += codec::measure_size(&(&manifest, &records));
-            for ((stream, _), record) in manifest.list_ids().zip(&records) {
-                if record.idempotency_key.is_some()
-                    && self.find_key(&hash_key(stream, record))?.is_none()
-                {
+            size_bytes += codec::measure_size(&batch);
+            for (key, _) in self.build_index_entries(&batch) {
+                if self.store.get(&key)?.is_none_or(|bytes| verify_value(&key, &bytes).is_none()) {
                     return Err(HolderError::Damaged);
                 }
             }
-            version = manifest.version;
+            version = batch.manifest.version;
         }
         Ok(version)
     }
@@ -232,12 +197,15 @@ impl StoredPartition<'_> {
         if stored >= required { Ok(stored) } else { Err(HolderError::Stale { stored, required }) }
     }
 
-    fn get_value<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, HolderError> {
+    pub(super) fn get_value<T: DeserializeOwned>(
+        &self,
+        key: &[u8],
+    ) -> Result<Option<T>, HolderError> {
         let bytes = self.store.get(key)?;
         bytes.map(|bytes| decode_value(key, &bytes).ok_or(HolderError::Damaged)).transpose()
     }
 
-    fn scan_values<T: DeserializeOwned>(
+    pub(super) fn scan_values<T: DeserializeOwned>(
         &self,
         first_key: &[u8],
         last_key: &[u8],

@@ -7,26 +7,22 @@
 //! |---|---|---|
 //! | `v` | | the partition's version |
 //! | `m` | version | the batch's manifest |
-//! | `r` | stream, sequence number | the record |
-//! | `k` | [`KeyHash`] | the record's sequence number |
+//! | `r` | stream, first sequence number | a chunk of consecutive records |
+//! | `t` | key period, version | the [`KeyHash`] and sequence number of the batch's timely keys |
+//! | `k` | [`KeyHash`] of any other key | the record's sequence number |
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sha2::{Digest, Sha256};
 use zimra_protocol::codec;
-use zimra_social::streams::{Record, RecordId, StreamId};
+use zimra_social::streams::{RecordId, StreamId};
 
 use super::PartitionId;
+use super::key_index::KeyHash;
 
 const FORMAT_VERSION: u8 = 1;
 
-/// The truncated SHA-256 hash of a stream, a sender and an idempotency key.
-pub(super) type KeyHash = [u8; 16];
-
-pub(super) fn hash_key(stream: StreamId, record: &Record) -> KeyHash {
-    let digest = Sha256::digest(codec::encode(&(stream, record.sender, &record.idempotency_key)));
-    std::array::from_fn(|index| digest[index])
-}
+/// A key and its value.
+pub(super) type Entry = (Vec<u8>, Vec<u8>);
 
 impl PartitionId {
     pub(super) fn build_version_key(self) -> Vec<u8> {
@@ -37,7 +33,7 @@ impl PartitionId {
         self.build_key(b'm', &[&version.to_be_bytes()])
     }
 
-    pub(super) fn build_record_key(self, (stream, sequence): RecordId) -> Vec<u8> {
+    pub(super) fn build_chunk_key(self, (stream, sequence): RecordId) -> Vec<u8> {
         let StreamId { owner, discriminator } = stream;
         self.build_key(
             b'r',
@@ -46,7 +42,11 @@ impl PartitionId {
     }
 
     pub(super) fn build_index_key(self, hash: &KeyHash) -> Vec<u8> {
-        self.build_key(b'k', &[hash])
+        self.build_key(b'k', &[hash.as_slice()])
+    }
+
+    pub(super) fn build_period_key(self, period: u64, version: u64) -> Vec<u8> {
+        self.build_key(b't', &[&period.to_be_bytes(), &version.to_be_bytes()])
     }
 
     fn build_key(self, kind: u8, suffix: &[&[u8]]) -> Vec<u8> {
@@ -59,7 +59,7 @@ impl PartitionId {
     }
 }
 
-pub(super) fn encode_entry(key: Vec<u8>, value: &impl Serialize) -> (Vec<u8>, Vec<u8>) {
+pub(super) fn encode_entry(key: Vec<u8>, value: &impl Serialize) -> Entry {
     let mut bytes = Vec::with_capacity(codec::measure_size(value) + size_of::<u32>());
     codec::encode_into(value, &mut bytes);
     bytes.extend(compute_checksum(&key, &bytes));
@@ -68,8 +68,13 @@ pub(super) fn encode_entry(key: Vec<u8>, value: &impl Serialize) -> (Vec<u8>, Ve
 
 /// Returns `None` if `bytes` is corrupt or was stored under another key.
 pub(super) fn decode_value<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Option<T> {
+    codec::decode(verify_value(key, bytes)?).ok()
+}
+
+/// Returns the encoding in `bytes` if its checksum is valid for `key`.
+pub(super) fn verify_value<'a>(key: &[u8], bytes: &'a [u8]) -> Option<&'a [u8]> {
     let (encoding, checksum) = bytes.split_last_chunk()?;
-    (compute_checksum(key, encoding) == *checksum).then(|| codec::decode(encoding).ok())?
+    (compute_checksum(key, encoding) == *checksum).then_some(encoding)
 }
 
 fn compute_checksum(key: &[u8], encoding: &[u8]) -> [u8; 4] {

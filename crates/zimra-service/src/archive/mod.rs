@@ -10,7 +10,9 @@
 
 mod archiver;
 mod calls;
+mod chunks;
 mod holder;
+mod key_index;
 mod layout;
 mod memory_store;
 mod placement;

@@ -12,7 +12,7 @@ use zimra_social::{CellState, TypedRequest};
 
 use super::PartitionId;
 use super::calls::{FindKey, ReadRecords};
-use super::layout::hash_key;
+use super::key_index::IndexedKey;
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
 
 /// With the longest texts, a reply is half of the largest frame.
@@ -76,7 +76,7 @@ pub(crate) fn find_key<'a>(
     retry: &Record,
 ) -> impl Future<Output = Result<Option<u64>, Error>> + use<'a> {
     let (partition, version) = locate_stream(state, stream);
-    let call = FindKey { partition, version, hash: hash_key(stream, retry) };
+    let call = FindKey { partition, version, key: IndexedKey::new(stream, retry) };
     async move { Ok(query_holders(service, partition, call, 2).await?.into_iter().flatten().next()) }
 }
 

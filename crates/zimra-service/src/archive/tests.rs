@@ -11,7 +11,7 @@ use zimra_protocol::api::{
     ConversationRequest, Message, MessageContent, MessageRange, Request, Response,
 };
 use zimra_protocol::import::{ImportBatch, ImportedAccount};
-use zimra_protocol::{AccountKey, CellId, ConversationId, ErrorCode, SatelliteId};
+use zimra_protocol::{AccountKey, CellId, ConversationId, ErrorCode, IdempotencyKey, SatelliteId};
 use zimra_social::streams::{Partition, StreamKey};
 
 use super::PartitionId;
@@ -174,6 +174,37 @@ fn r11_r13_archived_key_returns_its_first_result_or_a_conflict() {
     let unused_key = Some("retry 2".parse().unwrap());
     chat.send_request(&Request { idempotency_key: unused_key, ..chat.build_send("new") }).unwrap();
     assert_eq!(chat.read_history().unwrap(), "first later second later new");
+}
+
+#[test]
+fn r11_archived_uuid_is_found_whatever_the_offset_of_its_clock() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    for offset_ms in [0, 599_000, 86_400_000] {
+        let time_ms = u128::from(cluster.get_time().wall.0 / 1000 + offset_ms);
+        let idempotency_key = Some(IdempotencyKey::TimeOrdered((time_ms << 80).to_be_bytes()));
+        let request = Request { idempotency_key, ..chat.build_send("text") };
+        let original = chat.send_request(&request).unwrap();
+        chat.archive_texts(&[]);
+        assert_eq!(chat.send_request(&request), Ok(original));
+    }
+}
+
+#[test]
+fn deletions_of_one_batch_reach_every_chunk_and_keep_their_neighbours() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let texts = Vec::from_iter((1..=40).map(|sequence| format!("<{sequence}>")));
+    let mut texts = Vec::from_iter(texts.iter().map(String::as_str));
+    texts.chunks(20).for_each(|texts| chat.archive_texts(texts));
+    for sequence in [1, 2, 15, 16, 20, 21, 40] {
+        chat.delete_message(sequence).unwrap();
+        texts[sequence as usize - 1] = "-";
+    }
+    chat.archive_texts(&[]);
+    assert_eq!(chat.read_history().unwrap(), texts.join(" "));
+    assert_eq!(["<1>", "<2>", "<3>"].map(|text| chat.count_copies(text)), [0, 0, 3]);
+    chat.assert_three_equal_copies();
 }
 
 #[test]

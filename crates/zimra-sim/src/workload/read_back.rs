@@ -90,8 +90,7 @@ impl Session {
             next_page = page.next_cursor.map(|cursor| PageQuery { cursor: Some(cursor), limit });
         }
         let posts = posts.iter().map(|post| post.decode()).collect();
-        let [posts, feed] = [posts, feed].map(|items| { items.map_err(|error| error.to_string())
-        });
+        let [posts, feed] = [posts, feed].map(|items| items.map_err(|error| error.to_string()));
         let request = AccountRequest::GetProfile { account_id: None };
         Ok(AccountView {
             profile: read_value!(self, request, Response::Profile(profile) => profile),

@@ -85,6 +85,11 @@ impl StreamId {
         last.saturating_sub(PARTITION_ACCOUNTS - 1)..=last
     }
 
+    /// Returns whether the stream holds an author's posts.
+    pub fn is_post_list(self) -> bool {
+        self.discriminator == POSTS_KIND
+    }
+
     pub(super) fn is_reply_list(self) -> bool {
         self.discriminator % (1 << KIND_BITS) == REPLIES_KIND
     }
