@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zimra_protocol::codec::{self, DecodeError};
-use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, SatelliteId};
+use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, SatelliteId};
 
 use crate::admission::{TaskKind, get_backlog_limit};
 use crate::caller::convert_after_interruption;
@@ -16,9 +16,17 @@ use crate::replicas::Resolution;
 use crate::wire::{Caller, HolderCall, PeerMessage, Reply, Route, Target};
 use crate::worker::Worker;
 
-/// The calls whose handlers are running. A further attempt of one is only counted, so that
-/// resending does not multiply the work of a slow holder.
-pub(crate) type ExecutingCalls = FxHashMap<Caller, u32>;
+/// The calls whose further attempts run no handler, so that resending does not multiply the work
+/// of a slow holder.
+pub(crate) type ExecutingCalls = FxHashMap<Caller, Execution>;
+
+pub(crate) enum Execution {
+    Running {
+        attempt_count: u32,
+    },
+    /// The caller is waiting for the refusal of the attempts that were in flight.
+    Refused(Box<Error>),
+}
 
 impl Worker {
     pub(crate) fn handle_peer_frame(
@@ -85,34 +93,14 @@ impl Worker {
             self.start_creation_attempt(route.target);
         }
         loop {
-            let deadline =
-                self.get_time().monotonic + Duration::from_millis(route.wait_limit_ms.into());
+            let deadline = self.compute_wait_deadline(&route);
             match self.wait_for_resolution(route.target, route.lease_number, deadline).await {
                 Resolution::Local(lease_number) => {
                     let Ok(call) = codec::decode(&body) else {
                         return self.counters.malformed_frames.increment();
                     };
-                    if let Some(count) = self.executing_calls.borrow_mut().get_mut(&caller) {
-                        *count = count.saturating_add(route.attempt_count);
+                    if self.answer_call(caller, &mut route, lease_number, &call).await {
                         return;
-                    }
-                    self.executing_calls.borrow_mut().insert(caller, route.attempt_count);
-                    let result = match self.admit_forwarded_call(route, &call) {
-                        Ok(()) => self.execute_call(route.target, &call).await,
-                        Err(error) => Some(Err(error)),
-                    };
-                    route.attempt_count =
-                        self.executing_calls.borrow_mut().remove(&caller).unwrap_or_default();
-                    if let Some(mut result) = result {
-                        if route.was_interrupted {
-                            result = result.map_err(convert_after_interruption);
-                        }
-                        return self.send_reply(
-                            caller,
-                            Some(lease_number),
-                            route.attempt_count,
-                            result,
-                        );
                     }
                     route.was_interrupted = true;
                 }
@@ -145,6 +133,54 @@ impl Worker {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Answers an attempt that has reached the holder. Returns false if the lease ended first.
+    async fn answer_call(
+        &self,
+        caller: Caller,
+        route: &mut Route,
+        lease_number: LeaseNumber,
+        call: &HolderCall,
+    ) -> bool {
+        let send_reply = |count, result| self.send_reply(caller, Some(lease_number), count, result);
+        if let Some(execution) = self.executing_calls.borrow_mut().get_mut(&caller) {
+            match execution {
+                Execution::Running { attempt_count } => {
+                    *attempt_count = attempt_count.saturating_add(route.attempt_count);
+                }
+                Execution::Refused(error) => send_reply(route.attempt_count, Err(*error.clone())),
+            }
+            return true;
+        }
+        let execution = Execution::Running { attempt_count: route.attempt_count };
+        self.executing_calls.borrow_mut().insert(caller, execution);
+        let result = match self.admit_forwarded_call(*route, call) {
+            Ok(()) => self.execute_call(route.target, call).await,
+            Err(error) => Some(Err(error)),
+        };
+        let execution = self.executing_calls.borrow_mut().remove(&caller);
+        if let Some(Execution::Running { attempt_count }) = execution {
+            route.attempt_count = attempt_count;
+        }
+        match result {
+            None => return false,
+            Some(Err(error)) if route.attempt_count > 1 && !error.code.is_retryable() => {
+                send_reply(route.attempt_count, Err(error.clone()));
+                self.executing_calls.borrow_mut().insert(caller, Execution::Refused(error.into()));
+                self.timers.sleep_until(self.compute_wait_deadline(route)).await;
+                self.executing_calls.borrow_mut().remove(&caller);
+            }
+            Some(Err(error)) if route.was_interrupted => {
+                send_reply(route.attempt_count, Err(convert_after_interruption(error)));
+            }
+            Some(result) => send_reply(route.attempt_count, result),
+        }
+        true
+    }
+
+    fn compute_wait_deadline(&self, route: &Route) -> MonotonicTime {
+        self.get_time().monotonic + Duration::from_millis(route.wait_limit_ms.into())
     }
 
     /// Runs the handler of `call` on this worker, which serves `target`. Returns `None`, in a later

@@ -95,7 +95,9 @@ impl Worker {
                 }
             };
             let result = match (result, &remote_call) {
-                (Some(Err(error)), Some(remote_call)) if !error.code.is_retryable() => {
+                (Some(Err(error)), Some(remote_call))
+                    if !error.code.is_retryable() && call.may_write_after_refusal() =>
+                {
                     remote_call.pending.confirm_refusal(error).await
                 }
                 (Some(result), _) => result,

@@ -91,6 +91,17 @@ pub(crate) enum HolderCall {
     CreateCell,
 }
 
+impl HolderCall {
+    /// Returns whether one attempt could change users' data after another was refused.
+    pub(crate) fn may_write_after_refusal(&self) -> bool {
+        match self {
+            Self::Client { request, .. } => request.operation.is_write(),
+            Self::Cell(call) => call.may_write_after_refusal(),
+            Self::Directory(_) | Self::CreateCell => false,
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Client(Response),

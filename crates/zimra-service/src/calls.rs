@@ -41,3 +41,11 @@ pub enum WorkerReply {
     Outbox(outbox::WorkerReply),
     Archive(archive::WorkerReply),
 }
+
+impl CellCall {
+    /// Returns whether a copy of this call could be accepted after another was refused. Streams
+    /// store their refusals, so that does not apply to messages.
+    pub fn may_write_after_refusal(&self) -> bool {
+        matches!(self, Self::Messaging(messaging::CellCall::ChangeGroup(_)))
+    }
+}
