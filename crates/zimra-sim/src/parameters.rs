@@ -37,7 +37,8 @@ static FULL_PROFILE: LazyLock<ClusterConfig> = LazyLock::new(ClusterConfig::load
 pub(crate) enum FaultMode {
     /// Only planned handoffs happen, so no request may get a retry signal.
     None,
-    /// Each fault waits until the previous one is repaired, so the lag limit holds throughout.
+    /// Each fault waits until the previous one is repaired, so failover and the lag limit are
+    /// checked throughout.
     Single,
     /// Faults overlap on an unreliable network, so time limits run only from their end.
     Overlapping,

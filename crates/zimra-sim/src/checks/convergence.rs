@@ -105,7 +105,10 @@ fn find_holder(replicas: &Replicas) -> Result<SatelliteId, String> {
             matches!(status.role, Role::Holder | Role::Follower) && status.holder == Some(holder)
         })
     };
-    if holder_status.voters.len() < 3 || !holder_status.voters.iter().all(is_live) {
+    // A follower that has not seen the last membership change still counts the replaced voter.
+    let views = holder_status.voters.iter().filter_map(|voter| replicas.get(voter));
+    let mut voters = views.flat_map(|(_, status)| &status.voters);
+    if holder_status.voters.len() < 3 || !voters.all(is_live) {
         return Err("a voter is missing".into());
     }
     Ok(holder)

@@ -9,9 +9,10 @@ mod convergence;
 mod invariants;
 mod responses;
 
+use rustc_hash::FxHashMap;
 use zimra_history::{CheckOptions, Checker, Record, Statistics, Translator};
 use zimra_protocol::admin::LeaseEvent;
-use zimra_protocol::{IdCipher, Timestamp};
+use zimra_protocol::{IdCipher, SatelliteId, Timestamp};
 
 pub(crate) use self::convergence::{
     Subject, check_archive_copies, check_redundancy, list_unconverged,
@@ -31,8 +32,10 @@ pub(crate) struct Checks {
     pub(crate) history: Vec<Record>,
     /// The time from which no request may get a retry signal.
     pub(crate) available_since: Option<Timestamp>,
+    /// The later times from which that holds for satellites that had a fault themselves.
+    pub(crate) fault_ends: FxHashMap<SatelliteId, Timestamp>,
     /// The transport never duplicates a frame, and only the finality of a refusal depends on that:
-    /// the duplicate of a refused write is stored if it arrives after, say, an unblock.
+    /// the duplicate of a rate-limited write, or of a blocked follow, may be accepted later.
     are_frames_duplicated: bool,
     cipher: IdCipher,
     invariants: Invariants,
@@ -47,6 +50,7 @@ impl Checks {
             translator: Translator::new(cipher.clone()),
             history: Vec::new(),
             available_since: None,
+            fault_ends: FxHashMap::default(),
             are_frames_duplicated,
             cipher,
             invariants: Invariants::default(),

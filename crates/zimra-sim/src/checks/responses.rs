@@ -1,11 +1,14 @@
 //! Records each attempt of a request in the history, and checks what the history does not keep.
 
 use rustc_hash::FxHashMap;
-use zimra_history::{Record, Reply};
+use zimra_history::{Call, Record, Reply};
+use zimra_orbit::Constellation;
 use zimra_protocol::api::{
     AccountRequest, ConversationRequest, Operation, PostRequest, Request, Response,
 };
-use zimra_protocol::{AccountId, ConversationKey, Error, ErrorCode, Timestamp, WorkerAddress};
+use zimra_protocol::{
+    AccountId, ConversationKey, Error, ErrorCode, SatelliteId, Timestamp, WorkerAddress,
+};
 
 use super::Checks;
 use super::invariants::check_unique;
@@ -41,7 +44,11 @@ impl Checks {
         {
             let call = self.translator.translate_request(session.account, &attempt.request);
             let reply = match &attempt.result {
-                Some(Err(_)) if call.is_write() && self.are_frames_duplicated => Reply::Unanswered,
+                Some(Err(error))
+                    if self.are_frames_duplicated && may_accept_duplicate(&call, error) =>
+                {
+                    Reply::Unanswered
+                }
                 Some(result) => self.translator.translate_result(&call, result),
                 None => Reply::Unanswered,
             };
@@ -61,10 +68,17 @@ impl Checks {
         self.record_result(end, result.map_err(|reason| format!("{reason}: {attempt:?}")));
     }
 
-    /// Fails if the cluster had to be available at `start`.
-    pub(crate) fn check_retry_signal(&self, start: Timestamp) -> Result<(), String> {
+    /// Fails if `satellite` had to serve a request sent at `start`.
+    pub(crate) fn check_retry_signal(
+        &self,
+        satellite: SatelliteId,
+        start: Timestamp,
+    ) -> Result<(), String> {
+        let is_healthy = self.fault_ends.get(&satellite).is_none_or(|end| *end <= start);
         match self.available_since {
-            Some(time) if time <= start => Err("a retry signal without a fault".into()),
+            Some(time) if time <= start && is_healthy => {
+                Err("a retry signal that no fault explains".into())
+            }
             _ => Ok(()),
         }
     }
@@ -80,8 +94,12 @@ impl Checks {
                 Err("an internal error code".into())
             }
             (_, Some(Err(error))) if is_rate_limited(cluster, error) => Ok(()),
+            (_, Some(Err(error))) if self.may_be_unconfirmed_refusal(attempt, error) => Ok(()),
+            (operation, Some(Err(error))) if may_exceed_timeout(cluster, operation, error) => {
+                Ok(())
+            }
             (_, Some(Err(error))) if error.code.is_retryable() => {
-                self.check_retry_signal(attempt.start)
+                self.check_retry_signal(attempt.address.satellite, attempt.start)
             }
             (operation, Some(Err(error))) if !self.is_expected_error(operation, error.code) => {
                 Err("an unexpected error".into())
@@ -95,6 +113,15 @@ impl Checks {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The outcome of a refused write is unknown if a faulty satellite may still have a copy of it.
+    fn may_be_unconfirmed_refusal(&self, attempt: &Attempt, error: &Error) -> bool {
+        let is_refusal =
+            |code: &ErrorCode| self.is_expected_error(&attempt.request.operation, *code);
+        error.code == ErrorCode::OutcomeUnknown
+            && self.fault_ends.values().any(|end| *end > attempt.start)
+            && ErrorCode::ALL.iter().any(is_refusal)
     }
 
     /// Returns whether the workload's own blocks, deletions and membership changes explain `code`.
@@ -116,8 +143,6 @@ impl Checks {
                 PostRequest::CreatePost { reply_to: Some(_), .. }
                 | PostRequest::GetPost { .. }
                 | PostRequest::ListReplies { .. } => matches!(code, NotFound | Blocked),
-                // The retry of a post that has since been deleted.
-                PostRequest::CreatePost { .. } => code == NotFound,
                 PostRequest::SetFollowing { .. } | PostRequest::ListPosts { .. } => code == Blocked,
                 _ => false,
             },
@@ -160,4 +185,17 @@ fn is_rate_limited(cluster: &Cluster, error: &Error) -> bool {
         || (error.code == ErrorCode::OutcomeUnknown
             && error.retry_after_ms > 0
             && cluster.config.limits.account_writes == LOW_WRITE_LIMIT)
+}
+
+/// A stream stores its refusals of appends. No other refusal is stored.
+fn may_accept_duplicate(call: &Call, error: &Error) -> bool {
+    call.is_write() && (error.code.is_retryable() || !matches!(call, Call::Append { .. }))
+}
+
+/// The retry of an archived reply takes up to eight round trips in sequence, to two cells and their
+/// archives. On the longest routes of the real constellation, that exceeds the request timeout.
+fn may_exceed_timeout(cluster: &Cluster, operation: &Operation, error: &Error) -> bool {
+    error.code == ErrorCode::OutcomeUnknown
+        && cluster.config.constellation == Constellation::FULL
+        && matches!(operation, Operation::Post(PostRequest::CreatePost { reply_to: Some(_), .. }))
 }

@@ -23,8 +23,10 @@ pub enum FaultKind {
     OldDisk,
     /// The process restarts with a damaged log batch and damaged archive values.
     BitFlip,
-    /// Syncs take longer, or hang.
+    /// Syncs take up to 400 ms.
     SlowDisk,
+    /// No sync completes.
+    HungDisk,
     /// The disk is nearly full.
     FullDisk,
     /// Frames from and to other satellites are lost. Clients stay connected.
@@ -43,6 +45,8 @@ pub enum FaultKind {
     ClockStep,
     /// An operator drains the satellite.
     Drain,
+    /// All satellites of one of three or more hosts lose power.
+    HostLoss,
     /// All satellites lose power, for a short time or for half an orbit.
     ClusterStop,
 }
@@ -51,6 +55,12 @@ impl FaultKind {
     /// Returns whether the fault destroys synced data.
     pub(super) fn damages_disk(self) -> bool {
         matches!(self, Self::EmptyDisk | Self::OldDisk | Self::BitFlip)
+    }
+
+    /// Returns whether other satellites must take over while the fault lasts. A satellite that is
+    /// slow, has a wrong clock or lacks one link may instead impair its cells until the fault ends.
+    pub(super) fn is_masked(self) -> bool {
+        !matches!(self, Self::SlowDisk | Self::LinkThrottle | Self::LinkCut | Self::ClockStep)
     }
 
     /// Starts the fault on `satellite`, and returns its duration. A link cut separates the
@@ -62,9 +72,20 @@ impl FaultKind {
         satellite: SatelliteId,
         peer: SatelliteId,
     ) -> Duration {
-        // Shorter than the election timeout, close to it, or longer than a tenure.
-        let duration = random.draw_duration(random.choose_item(&[1..300, 300..1500, 1500..6000]));
+        // Shorter than the election timeout, close to it, about a tenure, or several tenures.
+        let long_range_ms = if random.draw_bool(0.15) { 6000..25_000 } else { 1500..6000 };
+        let duration =
+            random.draw_duration(random.choose_item(&[1..300, 300..1500, long_range_ms]));
         let condition = match self {
+            Self::HostLoss => {
+                let schedule = cluster.schedule.clone();
+                for other in schedule.get_constellation().list_satellites() {
+                    if schedule.get_host(other) == schedule.get_host(satellite) {
+                        cluster.add_condition(other, Condition::Stopped, duration);
+                    }
+                }
+                Condition::Stopped
+            }
             Self::ClusterStop => {
                 let half_orbit = cluster.schedule.get_orbit_period() / 2;
                 let duration = random.choose_item(&[duration, half_orbit]);
@@ -77,9 +98,8 @@ impl FaultKind {
             }
             Self::PowerLoss | Self::EmptyDisk | Self::OldDisk | Self::BitFlip => Condition::Stopped,
             Self::Pause => Condition::Paused,
-            Self::SlowDisk => Condition::SlowDisk {
-                sync_delay: random.choose_item(&[random.draw_duration(20..400), duration]),
-            },
+            Self::SlowDisk => Condition::SlowDisk { sync_delay: random.draw_duration(20..400) },
+            Self::HungDisk => Condition::SlowDisk { sync_delay: duration },
             Self::FullDisk => Condition::FullDisk,
             Self::Cutoff => {
                 cluster.add_condition(satellite, Condition::InboundCutoff, duration);

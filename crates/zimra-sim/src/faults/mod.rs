@@ -6,6 +6,8 @@
 mod kinds;
 mod steps;
 
+use std::time::Duration;
+
 use strum::VariantArray;
 use zimra_protocol::SatelliteId;
 
@@ -15,6 +17,9 @@ use self::steps::{Participants, StepDetector};
 use crate::checks::{check_archive_copies, check_redundancy};
 use crate::parameters::FaultMode;
 use crate::simulation::Simulation;
+
+/// The time after a single fault from which a request to any other satellite must succeed.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The role of the satellite at which a fault is aimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
@@ -93,6 +98,13 @@ async fn inject_fault(simulation: &Simulation, step: Step) -> Option<()> {
         simulation.faults.borrow_mut().last_damaged_satellite = Some(satellite);
     }
     let duration = kind.start_fault(&mut simulation.cluster.borrow_mut(), random, satellite, peer);
+    if simulation.parameters.fault_mode == FaultMode::Single {
+        let outage = if kind.is_masked() { Duration::ZERO } else { duration };
+        let mut checks = simulation.checks.borrow_mut();
+        checks.available_since =
+            Some(simulation.get_time() + outage + FAILOVER_TIMEOUT).max(checks.available_since);
+        checks.fault_ends.insert(satellite, simulation.get_time() + duration + FAILOVER_TIMEOUT);
+    }
     simulation.sleep_for(duration).await;
     Some(())
 }
@@ -152,5 +164,6 @@ fn is_permitted(simulation: &Simulation, kind: FaultKind, satellite: SatelliteId
     !faults.is_stopped
         && (!kind.damages_disk() || other_damaged.is_none_or(is_repaired))
         && (is_overlap_permitted || check_redundancy(&cluster).is_ok())
+        && (kind != FaultKind::HostLoss || cluster.config.hosts.len() >= 3)
         && !(kind == FaultKind::ClusterStop && cluster.is_stopped())
 }

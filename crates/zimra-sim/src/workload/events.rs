@@ -51,7 +51,8 @@ impl Session {
         let simulation = &self.device.simulation;
         let token = self.device.token.expect("a session's device has a token");
         let frame = ClientFrame::Subscribe { id: 0, token, since: *since };
-        let mut connection = Connection::new(simulation, self.device.select_address(), frame);
+        let address = self.device.select_address();
+        let mut connection = Connection::new(simulation, address, frame);
         let start = simulation.get_time();
         let end = start + simulation.random.draw_duration(500..10_000);
         while simulation.get_time() < end && !simulation.workload.are_streams_closing.get() {
@@ -71,7 +72,8 @@ impl Session {
                     *since = Some(cursor);
                 }
                 Ok(ServerFrame::StreamClosed { error, .. }) if error.code.is_retryable() => {
-                    let result = simulation.checks.borrow().check_retry_signal(start);
+                    let result =
+                        simulation.checks.borrow().check_retry_signal(address.satellite, start);
                     return result.map_err(|reason| format!("{reason} closed a stream: {error}"));
                 }
                 Ok(frame) => return Err(format!("an event stream received {frame:?}")),
