@@ -4,7 +4,7 @@
 // Builds without debug assertions cannot enable a defect.
 #[cfg(debug_assertions)]
 mod defects;
-mod regressions;
+mod restarts;
 
 use crate::Report;
 use crate::parameters::{FaultMode, Parameters};

@@ -4,6 +4,9 @@
 //! holder, so a delayed attempt could still succeed after it. It is therefore final only once every
 //! attempt has been refused.
 
+#[cfg(test)]
+mod tests;
+
 use std::cell::RefMut;
 use std::future::poll_fn;
 use std::task::{Poll, Waker};

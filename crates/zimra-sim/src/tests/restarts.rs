@@ -1,12 +1,9 @@
-//! The creation and restart scenarios, and defects that the simulator found in the node core.
+//! A cell survives its creator's death and a stop of the whole cluster.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::simulate_seeds;
-use crate::cluster::NetworkQuality;
-use crate::parameters::{FaultMode, Parameters};
-use crate::workload::Action;
+use crate::parameters::Parameters;
 use crate::{FaultKind, Step, Target};
 
 /// Returns the number of injected faults.
@@ -40,36 +37,4 @@ fn r28_cluster_stopped_mid_handoff_restarts_with_all_data() {
         });
         assert!(fault_count > 0, "no fault was injected at {step:?}");
     }
-}
-
-#[test]
-fn delayed_attempt_does_not_store_a_refused_write() {
-    use Action::{CreatePost, Follow, GetFeed, OpenDirectConversation, SendMessage, SetBlocked};
-    assert_seeds_pass(6, |parameters| {
-        parameters.fault_steps.clear();
-        parameters.network = NetworkQuality { long_delay_probability: 0.1, ..Default::default() };
-        parameters.actions = vec![
-            OpenDirectConversation,
-            SendMessage,
-            SetBlocked,
-            SetBlocked,
-            Follow,
-            CreatePost,
-            GetFeed,
-        ];
-        parameters.max_action_interval_ms = 200;
-    });
-}
-
-/// A handler that outlasts an attempt's timeout causes resends, some of which get `NotHolder`.
-#[test]
-fn answer_that_arrives_during_a_backoff_is_kept() {
-    assert_seeds_pass(6, |parameters| {
-        parameters.fault_mode = FaultMode::None;
-        parameters.network = NetworkQuality::default();
-        let config = Arc::make_mut(&mut parameters.config);
-        config.emulation.hop_delay_ms = 100.0 / f64::from(config.constellation.slots_per_plane);
-        config.constellation.propagation_scale = 0.0;
-        parameters.max_action_interval_ms = 200;
-    });
 }

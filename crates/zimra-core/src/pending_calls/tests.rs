@@ -1,0 +1,134 @@
+//! One core forwards a client's request twice, and each test supplies the answers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zimra_config::ClusterConfig;
+use zimra_orbit::Location;
+use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::api::{ClientFrame, PostRequest, Request, Response, ServerFrame};
+use zimra_protocol::{
+    AccountId, AccountKey, Error, ErrorCode, IdCipher, LogOperation, Now, PostId, Priority,
+    SatelliteId, SessionKey, Token, WorkerAddress, codec,
+};
+use zimra_service::MemoryStore;
+
+use crate::wire::{PeerMessage, Reply};
+use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState};
+
+const WRITE: PostRequest =
+    PostRequest::SetFollowing { account_id: AccountId([0; 16]), is_following: true };
+const READ: PostRequest = PostRequest::GetPost { post_id: PostId([0; 16]) };
+
+#[derive(Default)]
+struct RecordedOutputs {
+    call_ids: Vec<u64>,
+    result: Option<Result<Response, ErrorCode>>,
+}
+
+impl Outputs for RecordedOutputs {
+    fn send_to_peer(&mut self, _: WorkerAddress, _: Priority, frame: Bytes) {
+        if let Ok(PeerMessage::HolderCall(caller, ..)) = codec::decode(&frame) {
+            self.call_ids.push(caller.call_id);
+        }
+    }
+
+    fn send_to_client(&mut self, _: ConnectionId, frame: &ServerFrame) {
+        if let ServerFrame::Response { result, .. } = frame {
+            self.result = Some(result.clone().map_err(|error| error.code));
+        }
+    }
+
+    fn reply_to_admin(&mut self, _: u64, _: Result<(), Error>) {}
+    fn write_log(&mut self, _: u64, _: Vec<LogOperation>) {}
+    fn run_job(&mut self, _: Job) {}
+    fn prepare_connection(&mut self, _: SatelliteId) {}
+    fn record_lease_event(&mut self, _: LeaseEvent) {}
+}
+
+struct ResentCall {
+    core: NodeCore,
+    now: Now,
+    outputs: RecordedOutputs,
+}
+
+impl ResentCall {
+    fn new(operation: PostRequest) -> Self {
+        let cluster = Arc::new(ClusterConfig::load_dev());
+        let cipher = IdCipher::new([0; 16]);
+        let account = AccountKey { cell: Location::LAGOS.to_cell(), index: 0 };
+        let session_id = cipher.encrypt_session(SessionKey { account, number: 0 });
+        let config = CoreConfig {
+            address: WorkerAddress { satellite: SatelliteId(0), worker: 1 },
+            schedule: cluster.build_schedule().unwrap().into(),
+            cluster,
+            shared: SharedState::new(cipher, Arc::new(MemoryStore::default())),
+            seed: [0; 32],
+        };
+        let (now, connection) = (Now::default(), ConnectionId(0));
+        let token = Some(Token { session_id, secret: [0; 16] });
+        let request = Request { token, idempotency_key: None, operation: operation.into() };
+        let frame = ClientFrame::Request { id: 0, request };
+        let mut core = NodeCore::new(config, Vec::new(), now);
+        core.handle_input(Input::ClientConnected { connection, terminal: 0 });
+        core.handle_input(Input::ClientFrame { connection, frame });
+        let mut call = Self { core, now, outputs: RecordedOutputs::default() };
+        call.core.advance(now, &mut call.outputs);
+        call.advance_to_next_timeout();
+        assert_eq!(call.outputs.call_ids.len(), 2);
+        call
+    }
+
+    fn advance_to_next_timeout(&mut self) {
+        self.now.monotonic = self.core.poll_timeout().unwrap();
+        self.core.advance(self.now, &mut self.outputs);
+    }
+
+    /// Answers one attempt, and returns what the client has received.
+    fn answer_attempt(
+        &mut self,
+        result: Result<Response, ErrorCode>,
+    ) -> Option<Result<Response, ErrorCode>> {
+        let frame = codec::encode(&PeerMessage::Reply {
+            call_id: self.outputs.call_ids[0],
+            lease_number: None,
+            attempt_count: 1,
+            result: result.map(Reply::Client).map_err(Error::from),
+        });
+        self.core.handle_input(Input::PeerFrame { from: SatelliteId(1), frame });
+        self.core.advance(self.now, &mut self.outputs);
+        self.outputs.result.clone()
+    }
+}
+
+#[test]
+fn answer_that_arrives_during_a_backoff_is_returned() {
+    let mut call = ResentCall::new(WRITE);
+    assert_eq!(call.answer_attempt(Err(ErrorCode::NotHolder)), None);
+    assert_eq!(call.answer_attempt(Ok(Response::Done)), Some(Ok(Response::Done)));
+}
+
+#[test]
+fn refused_write_gets_the_result_of_its_last_attempt() {
+    for last_result in [Ok(Response::Done), Err(ErrorCode::Blocked)] {
+        let mut call = ResentCall::new(WRITE);
+        assert_eq!(call.answer_attempt(Err(ErrorCode::Blocked)), None);
+        assert_eq!(call.answer_attempt(last_result.clone()), Some(last_result));
+    }
+}
+
+#[test]
+fn refused_write_with_a_lost_attempt_has_an_unknown_outcome() {
+    let mut call = ResentCall::new(WRITE);
+    call.answer_attempt(Err(ErrorCode::Blocked));
+    while call.outputs.result.is_none() {
+        call.advance_to_next_timeout();
+    }
+    assert_eq!(call.outputs.result, Some(Err(ErrorCode::OutcomeUnknown)));
+}
+
+#[test]
+fn refused_read_does_not_wait_for_other_attempts() {
+    let result = Err(ErrorCode::NotFound);
+    assert_eq!(ResentCall::new(READ).answer_attempt(result.clone()), Some(result));
+}
