@@ -3,6 +3,7 @@
 //! Each seed enables only some fault kinds and actions (swarm testing), because a run with all of
 //! them rarely repeats any one often enough to reach a deep state.
 
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -52,6 +53,7 @@ pub(crate) struct Parameters {
     pub(crate) fault_mode: FaultMode,
     pub(crate) fault_kinds: Vec<FaultKind>,
     pub(crate) fault_steps: Vec<Step>,
+    pub(crate) fault_durations_ms: Vec<Range<u64>>,
     /// Each target appears in proportion to its frequency.
     pub(crate) fault_targets: Vec<Target>,
     /// How long faults are injected, not counting whole-cluster stops.
@@ -93,6 +95,12 @@ impl Parameters {
             fault_mode,
             fault_kinds: random.choose_subset(&fault_kinds, random.choose_item(&[0.1, 0.3, 1.0])),
             fault_steps: Step::VARIANTS.to_vec(),
+            // Shorter than the election timeout, close to it, and one or several tenures.
+            fault_durations_ms: vec![
+                1..300,
+                300..1500,
+                random.choose_item(&[1500..6000, 1500..6000, 1500..25_000]),
+            ],
             fault_targets: [Target::VARIANTS, &handoff_targets].concat(),
             fault_phase_duration: random.draw_duration(8000..20_000),
             locations: random.choose_subset(&locations, 0.3),

@@ -44,20 +44,12 @@ pub(crate) fn list_unconverged(cluster: &Cluster) -> BTreeMap<Subject, String> {
     results.filter_map(|(subject, result)| Some((subject, result.err()?))).collect()
 }
 
-/// Checks that every satellite runs, no replica is recovering, and every active group has three
-/// live voters.
+/// Checks that every satellite runs, no replica is recovering, and every group has three live voters.
 pub(crate) fn check_redundancy(cluster: &Cluster) -> Result<(), String> {
     if cluster.satellites.values().any(|state| state.responsive_since >= cluster.get_time()) {
         return Err("a satellite is stopped or paused".into());
     }
-    for (group, replicas) in collect_replicas(cluster) {
-        let is_active = matches!(group, GroupId::Directory(_))
-            || replicas.values().any(|(core, _)| core.get_cell_state(group).is_some());
-        if is_active {
-            find_holder(&replicas)?;
-        }
-    }
-    Ok(())
+    collect_replicas(cluster).values().try_for_each(|replicas| find_holder(replicas).map(drop))
 }
 
 /// Checks that three stores have every archive entry, with equal values unless a bit was flipped.

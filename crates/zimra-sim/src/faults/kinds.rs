@@ -63,19 +63,16 @@ impl FaultKind {
         !matches!(self, Self::SlowDisk | Self::LinkThrottle | Self::LinkCut | Self::ClockStep)
     }
 
-    /// Starts the fault on `satellite`, and returns its duration. A link cut separates the
-    /// satellite from `peer`.
+    /// Starts the fault on `satellite`, and returns its duration, which only a cluster stop
+    /// extends. A link cut separates the satellite from `peer`.
     pub(super) fn start_fault(
         self,
         cluster: &mut Cluster,
         random: &Random,
         satellite: SatelliteId,
         peer: SatelliteId,
+        duration: Duration,
     ) -> Duration {
-        // Shorter than the election timeout, close to it, about a tenure, or several tenures.
-        let long_range_ms = if random.draw_bool(0.15) { 6000..25_000 } else { 1500..6000 };
-        let duration =
-            random.draw_duration(random.choose_item(&[1..300, 300..1500, long_range_ms]));
         let condition = match self {
             Self::HostLoss => {
                 let schedule = cluster.schedule.clone();

@@ -97,7 +97,10 @@ async fn inject_fault(simulation: &Simulation, step: Step) -> Option<()> {
     if kind.damages_disk() {
         simulation.faults.borrow_mut().last_damaged_satellite = Some(satellite);
     }
-    let duration = kind.start_fault(&mut simulation.cluster.borrow_mut(), random, satellite, peer);
+    let duration =
+        random.draw_duration(random.choose_item(&simulation.parameters.fault_durations_ms));
+    let duration =
+        kind.start_fault(&mut simulation.cluster.borrow_mut(), random, satellite, peer, duration);
     if simulation.parameters.fault_mode == FaultMode::Single {
         let outage = if kind.is_masked() { Duration::ZERO } else { duration };
         let mut checks = simulation.checks.borrow_mut();

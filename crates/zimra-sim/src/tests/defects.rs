@@ -1,10 +1,13 @@
 //! The checks can fail: each deliberate defect is caught, with the violation that it should cause.
 
+use std::sync::Arc;
+
 use zimra_replication::Defect as ReplicationDefect;
 use zimra_social::defects::Defect as SocialDefect;
 
 use super::simulate_seeds;
-use crate::{FaultKind, Target};
+use crate::cluster::NetworkQuality;
+use crate::{FaultKind, Step, Target};
 
 const MAX_SEED_COUNT: u64 = 1000;
 
@@ -13,6 +16,17 @@ fn assert_caught(fault_kinds: &[FaultKind], expected_texts: &[&str]) {
     let mut reports = simulate_seeds(MAX_SEED_COUNT, |parameters| {
         parameters.fault_kinds = fault_kinds.to_vec();
         parameters.fault_targets = vec![Target::Owner, Target::Voter];
+        parameters.fault_steps = vec![Step::Any];
+        parameters.fault_durations_ms = vec![1..300, 1000..2500];
+        parameters.max_action_interval_ms = 200;
+        parameters.long_text_probability = 0.0;
+        // Followers lag, and no further disk fault has to wait for a repair of the archive.
+        parameters.network = NetworkQuality {
+            loss_probability: 0.1,
+            long_delay_probability: 0.03,
+            ..NetworkQuality::default()
+        };
+        Arc::make_mut(&mut parameters.config).archive_tail_age_s = 3600;
     });
     let is_expected = |violation: &String| expected_texts.iter().any(|it| violation.contains(it));
     let report = reports.find(|report| report.violations.iter().any(is_expected));
