@@ -141,7 +141,8 @@ pub struct ReplicaStatus {
     pub voters: Vec<SatelliteId>,
     /// The replicas that are being staged.
     pub learners: Vec<SatelliteId>,
-    /// The voters that do not answer, including those that a recovery election is waiting for.
+    /// The voters that do not answer, that a recovery election is waiting for, or that have
+    /// restarted and cannot vote yet.
     pub unreachable: Vec<SatelliteId>,
     /// The age of the holder's oldest undelivered outbox entry.
     pub outbox_age_ms: u64,

@@ -76,7 +76,8 @@ pub struct GroupStatus {
     pub commit_index: u64,
     /// The size of the replica's latest checkpoint on disk.
     pub checkpoint_bytes: u64,
-    /// The satellites without whose answer a recovery election cannot finish.
+    /// The satellites without whose answer a recovery election cannot finish. On the holder, the
+    /// satellites that have restarted and whose new replica is not a voter yet.
     pub waiting_for: Vec<SatelliteId>,
 }
 

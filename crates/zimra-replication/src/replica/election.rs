@@ -106,6 +106,13 @@ impl<M: StateMachine> Replica<M> {
             RoleState::Leaderless(election) if election.attempt_count > 0 => {
                 election.pre_votes.list_awaited(&self.log)
             }
+            RoleState::Leader(leader) => {
+                let lost_voters = self.log.get_membership().iter().filter(|voter| {
+                    let progress = leader.find_progress(voter.satellite);
+                    progress.is_some_and(|progress| progress.has_lost_replica(voter.replica))
+                });
+                lost_voters.map(|voter| voter.satellite).collect()
+            }
             _ => Vec::new(),
         }
     }

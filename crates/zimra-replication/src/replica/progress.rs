@@ -42,6 +42,8 @@ pub(super) struct Progress {
     pub(super) satellite: SatelliteId,
     /// The replica that last answered.
     pub(super) replica: Option<ReplicaId>,
+    /// Whether an earlier replica of the satellite has been forgotten.
+    was_reset: bool,
     /// The index up to which `replica` has synced the leader's log.
     pub(super) match_index: u64,
     pub(super) sent_index: u64,
@@ -69,6 +71,7 @@ impl Progress {
         Self {
             satellite,
             replica: None,
+            was_reset: false,
             match_index: 0,
             sent_index,
             mode: Mode::Replicating,
@@ -98,6 +101,11 @@ impl Progress {
 
     pub(super) fn get_member(&self) -> Option<Member> {
         self.replica.map(|replica| Member { satellite: self.satellite, replica })
+    }
+
+    /// Returns whether the satellite is known to have lost `replica`, as it does in a restart.
+    pub(super) fn has_lost_replica(&self, replica: ReplicaId) -> bool {
+        self.replica.map_or(self.was_reset, |current| current != replica)
     }
 
     pub(super) fn has_promise(&self, peers: &Peers, now: MonotonicTime) -> bool {
@@ -138,7 +146,11 @@ impl Progress {
         log: &Log,
     ) {
         context.checkpoint_sender.cancel_stream(group, self.satellite);
-        *self = Self { round: self.round, ..Self::new(self.satellite, log.get_last().index) };
+        *self = Self {
+            round: self.round,
+            was_reset: true,
+            ..Self::new(self.satellite, log.get_last().index)
+        };
     }
 
     pub(super) fn handle_response<M: StateMachine>(

@@ -277,3 +277,16 @@ fn forced_recovery_yields_to_a_reachable_holder() {
     cluster.run_for(from_ms(5000));
     assert_eq!(cluster.statistics.election_count, 0);
 }
+
+#[test]
+fn holder_reports_a_restarted_follower_until_it_votes_again() {
+    let mut cluster = Cluster::start();
+    cluster.crash(2);
+    cluster.run_under_load(from_ms(2000), from_ms(100), 0);
+    cluster.restart(2);
+    cluster.wait_until(from_ms(10_000), |cluster| {
+        !cluster.get_engine(0).is_suspected(cluster.now, SatelliteId(2))
+            && cluster.get_status(0).unwrap().waiting_for.is_empty()
+    });
+    assert_eq!(cluster.get_role(2), Some(Role::Follower));
+}
