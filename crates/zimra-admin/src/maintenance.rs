@@ -11,6 +11,7 @@ use crate::{AdminClient, Cluster, ClusterStatus, GroupName, GroupStatus};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The number of satellites that are asked to route a request before it fails.
 const ROUTING_ATTEMPT_COUNT: usize = 5;
 
@@ -107,12 +108,17 @@ impl AdminClient {
             .and_then(|group| group.newest_replica)
             .with_context(|| format!("no reachable satellite has a replica of {name}"))?;
         let request = AdminRequest::Core(CoreRequest::ForceRecovery { group });
-        self.send_request(satellite, request, REQUEST_TIMEOUT).await?;
         let is_recovered =
             |status: &ClusterStatus| status.find_group(name).is_some_and(GroupStatus::is_available);
-        let status = self.wait_for_status(timeout, is_recovered).await;
-        ensure!(is_recovered(&status), "{name} is still unavailable after {timeout:?}");
-        Ok(())
+        let start = Instant::now();
+        loop {
+            // This is repeated because a holder without a quorum ignores it until it has resigned.
+            self.send_request(satellite, request.clone(), REQUEST_TIMEOUT).await?;
+            if is_recovered(&self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_recovered).await) {
+                return Ok(());
+            }
+            ensure!(start.elapsed() < timeout, "{name} is still unavailable after {timeout:?}");
+        }
     }
 
     /// Suspends or reinstates `account`.
