@@ -24,7 +24,7 @@ fn reserve_ports() -> TcpListener {
 #[track_caller]
 fn assert_command(directory: &Path, arguments: &str, expected_code: i32, expected_text: &str) {
     fs::write(directory.join("smoke.toml"), include_str!("smoke.toml")).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_zimra-bench"));
+    let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_zimra-bench").unwrap());
     let output =
         command.args(arguments.split_whitespace()).current_dir(directory).output().unwrap();
     let text = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();

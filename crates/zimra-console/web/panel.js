@@ -42,13 +42,14 @@ export function showPanel(model) {
   const upCount = roles.filter((role) => role !== "failure").length.toLocaleString("en");
   const satellites = formatCount(roles.length, "satellite");
   setText("totals", `${upCount} of ${satellites} up · ${formatCount(model.cells.size, "cell")}`);
-  // The first lease of a cell is its creation.
+  // Lease 1 is the cell's creation.
   const changes = handoffs.filter(
     (handoff) => handoff.lease_number > 1 && handoff.owner !== handoff.previousOwner,
   );
   const period = formatCount(model.layout.history_length_us / 60e6, "minute");
+  const times = changes.length === 1 ? "once" : `${changes.length} times`;
   const headline = changes.length
-    ? `${selection.name} changed satellites ${formatCount(changes.length, "time")} in the last ${period}.`
+    ? `${selection.name} changed satellites ${times} in the last ${period}.`
     : `${selection.name} is served by whichever satellite is passing over.`;
   showSummary(headline, describeSamples(samples));
   setText("chart-title", `${selection.name}: latency of each request, retries included`);
