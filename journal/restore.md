@@ -28,6 +28,6 @@ make `zimra status` unhealthy, but they do not refuse each other's connections.
 
 - **Status was healthy too early.** The rolling restart test passed at once, but only because its shards catch up in milliseconds. Status
   listed voters by satellite, so a restarted satellite counted as soon as it answered. The holder now reports it until its new replica has
-  replaced the old one.
+  replaced the old one. The first fix missed the round trip between the first heartbeat and the first answer; its test caught that.
 - **`zimra recover` timed out in 3 of 8 runs of its test.** A holder without a quorum loses its read lease before it resigns, and ignored
   the one request that arrived in between. The command now repeats it.

@@ -187,7 +187,7 @@ impl<M: StateMachine> Engine<M> {
 
     /// Returns the local replica's view of the group.
     pub fn get_status(&self, _now: MonotonicTime, group: GroupId) -> Option<GroupStatus> {
-        self.replicas.get(&group).map(|replica| replica.get_status())
+        self.replicas.get(&group).map(|replica| replica.get_status(&self.context))
     }
 
     /// Returns the next frame to send.

@@ -101,7 +101,7 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    pub(super) fn list_awaited_satellites(&self) -> Vec<SatelliteId> {
+    pub(super) fn list_awaited_satellites(&self, context: &Context<M>) -> Vec<SatelliteId> {
         match &self.role {
             RoleState::Leaderless(election) if election.attempt_count > 0 => {
                 election.pre_votes.list_awaited(&self.log)
@@ -109,7 +109,9 @@ impl<M: StateMachine> Replica<M> {
             RoleState::Leader(leader) => {
                 let lost_voters = self.log.get_membership().iter().filter(|voter| {
                     let progress = leader.find_progress(voter.satellite);
-                    progress.is_some_and(|progress| progress.has_lost_replica(voter.replica))
+                    progress.is_some_and(|progress| {
+                        progress.may_have_lost_replica(&context.peers, voter.replica)
+                    })
                 });
                 lost_voters.map(|voter| voter.satellite).collect()
             }

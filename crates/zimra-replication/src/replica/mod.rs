@@ -210,7 +210,7 @@ impl<M: StateMachine> Replica<M> {
         LeaseHint { lease_number: self.term, holder }
     }
 
-    pub(crate) fn get_status(&self) -> GroupStatus {
+    pub(crate) fn get_status(&self, context: &Context<M>) -> GroupStatus {
         let membership = self.log.get_membership();
         let role = match self.role {
             RoleState::Leader(_) => Role::Holder,
@@ -230,7 +230,7 @@ impl<M: StateMachine> Replica<M> {
             is_joint: membership.is_joint() || self.log.get_membership_position() > self.commit,
             commit_index: self.commit.index,
             checkpoint_bytes: self.storage.checkpoint_bytes,
-            waiting_for: self.list_awaited_satellites(),
+            waiting_for: self.list_awaited_satellites(context),
         }
     }
 

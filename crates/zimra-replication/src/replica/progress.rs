@@ -103,9 +103,12 @@ impl Progress {
         self.replica.map(|replica| Member { satellite: self.satellite, replica })
     }
 
-    /// Returns whether the satellite is known to have lost `replica`, as it does in a restart.
-    pub(super) fn has_lost_replica(&self, replica: ReplicaId) -> bool {
-        self.replica.map_or(self.was_reset, |current| current != replica)
+    /// Returns whether the satellite has lost `replica`, as it does in a restart, or may have
+    /// because it has not answered since its promise was interrupted.
+    pub(super) fn may_have_lost_replica(&self, peers: &Peers, replica: ReplicaId) -> bool {
+        let is_interrupted = self.epoch.is_some()
+            && peers.get(self.satellite).is_some_and(|peer| !peer.has_epoch(self.epoch));
+        is_interrupted || self.replica.map_or(self.was_reset, |current| current != replica)
     }
 
     pub(super) fn has_promise(&self, peers: &Peers, now: MonotonicTime) -> bool {
