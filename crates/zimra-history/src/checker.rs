@@ -7,11 +7,13 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp, codec};
 
 use crate::checks::{self, AccountHistory, Delivery, Leases, Relations, Streams, Timing};
-use crate::{Call, FeedLag, Operation, Record, Reply, ViolationKind, Violations};
+use crate::{
+    Call, FeedLag, Operation, PartialFindings, Partition, Record, Reply, ViolationKind, Violations,
+};
 
 /// The limits that a history is checked against. The default is the product's promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +41,7 @@ impl Default for CheckOptions {
 }
 
 /// How much a history contained, which shows what the checks had to work on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics {
     /// All operations, including events.
     pub operation_count: u64,
@@ -49,7 +51,7 @@ pub struct Statistics {
     pub read_back_write_count: u64,
     /// The preloaded messages and posts.
     pub import_count: u64,
-    /// Those of them that a read returned with the right text.
+    /// Those of them that a read returned with the right text, within the stream owner's partition.
     pub read_import_count: u64,
     /// The receipts.
     pub receipt_count: u64,
@@ -58,7 +60,7 @@ pub struct Statistics {
 }
 
 /// The result of checking a history.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
     /// The broken promises.
     pub violations: Violations,
@@ -83,6 +85,7 @@ struct AccountRecords {
 #[derive(Default)]
 pub struct Checker {
     options: CheckOptions,
+    partition: Partition,
     accounts: FxHashMap<AccountKey, AccountRecords>,
     streams: Streams,
     relations: Relations,
@@ -94,6 +97,11 @@ impl Checker {
     /// Creates a checker with an empty history.
     pub fn new(options: CheckOptions) -> Self {
         Self { options, ..Self::default() }
+    }
+
+    /// Creates a checker for the accounts of `partition`. It only indexes other accounts' writes.
+    pub fn with_partition(options: CheckOptions, partition: Partition) -> Self {
+        Self { partition, ..Self::new(options) }
     }
 
     /// Adds `record` to the history.
@@ -115,24 +123,34 @@ impl Checker {
 
     /// Runs the checks.
     pub fn finish(self) -> Findings {
-        let Self { options, accounts, mut streams, relations, mut leases, mut findings } = self;
+        let options = self.options;
+        self.finish_partition().finish(options)
+    }
+
+    /// Runs the checks that need no other partition.
+    pub fn finish_partition(self) -> PartialFindings {
+        let Self { options, partition, accounts, mut streams, relations, mut leases, mut findings } =
+            self;
         let timing = Timing(options);
-        streams.index_writes(&mut leases, &mut findings);
+        streams.index_writes(partition, &mut leases, &mut findings);
         for (account, records) in accounts {
             let history = decode_history(account, records, timing);
             checks::check_account(&history, &mut streams, &relations, &mut findings);
         }
         streams.check_order(timing, &mut findings.violations);
-        streams.count_imports(&mut findings.statistics);
-        leases.check_stale_writes(timing, &mut findings);
-        findings
+        streams.count_imports(partition, &mut findings.statistics);
+        let unacknowledged_entries = streams.list_unacknowledged_entries();
+        PartialFindings { findings, leases, unacknowledged_entries }
     }
 
     fn add_operation(&mut self, operation: &Operation) {
-        self.findings.statistics.operation_count += 1;
-        self.check_reply(operation);
         self.streams.add_operation(operation, &mut self.findings.violations);
         self.relations.add_operation(operation);
+        if !self.partition.contains(operation.account) {
+            return;
+        }
+        self.findings.statistics.operation_count += 1;
+        self.check_reply(operation);
         self.leases.add_operation(operation, &mut self.findings);
         if operation.call != Call::OtherWrite {
             let records = self.accounts.entry(operation.account).or_default();

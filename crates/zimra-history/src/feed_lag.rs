@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// The upper bound of the first age bucket.
 const FIRST_BUCKET_S: f64 = 0.01;
 /// The ratio between the upper bounds of consecutive buckets.
@@ -14,22 +16,22 @@ const BUCKET_RATIO: f64 = 1.25;
 /// The last bucket ends at about 60 s.
 const BUCKET_COUNT: usize = 40;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Bucket {
     load_count: u64,
     absent_count: u64,
 }
 
 /// Whether followers' feed loads contained a post, by the time since the post was sent.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedLag {
-    buckets: [Bucket; BUCKET_COUNT],
+    buckets: Vec<Bucket>,
     maximum: Duration,
 }
 
 impl Default for FeedLag {
     fn default() -> Self {
-        Self { buckets: [Bucket::default(); BUCKET_COUNT], maximum: Duration::ZERO }
+        Self { buckets: vec![Bucket::default(); BUCKET_COUNT], maximum: Duration::ZERO }
     }
 }
 
@@ -52,6 +54,14 @@ impl FeedLag {
     /// Returns the greatest age at which a load lacked a post.
     pub fn get_maximum(&self) -> Duration {
         self.maximum
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        for (bucket, other) in self.buckets.iter_mut().zip(&other.buckets) {
+            bucket.load_count += other.load_count;
+            bucket.absent_count += other.absent_count;
+        }
+        self.maximum = self.maximum.max(other.maximum);
     }
 
     pub(crate) fn record_load(&mut self, age: Duration, is_absent: bool) {

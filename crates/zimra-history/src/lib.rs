@@ -5,6 +5,7 @@
 //! - A history is a set of [`Record`]s in any order. [`HistoryWriter`] and [`HistoryReader`] store it.
 //! - A [`Checker`] takes the records of any number of generators and returns [`Findings`], with a
 //!   short counterexample for each [`Violation`].
+//! - A [`Partitioning`] splits a large history among checkers, whose [`PartialFindings`] are merged.
 //!
 //! The checker is sound only for a complete history: every write must be recorded, including those
 //! that failed or were never answered.
@@ -14,6 +15,7 @@ mod checks;
 mod display;
 mod feed_lag;
 mod file;
+mod partition;
 mod record;
 mod translator;
 mod violation;
@@ -22,6 +24,7 @@ pub use checker::{CheckOptions, Checker, Findings, Statistics};
 pub use checks::Delivery;
 pub use feed_lag::FeedLag;
 pub use file::{HistoryError, HistoryReader, HistoryWriter};
+pub use partition::{PartialFindings, Partition, Partitioning};
 pub use record::{
     Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint, Operation, Record,
     Relation, Reply, StreamKey,

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Operation;
 
 const MAX_EXAMPLES_PER_KIND: u64 = 3;
 
 /// A promise that a history can break.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// An acknowledged write is on two satellites and survives.
     P1,
@@ -25,7 +25,7 @@ pub enum Promise {
 }
 
 /// One way to break a promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ViolationKind {
     /// An acknowledged message or post is absent, replaced, or deleted without a request.
     LostWrite,
@@ -91,7 +91,7 @@ impl ViolationKind {
 }
 
 /// A counterexample to a promise.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
     /// How the promise is broken.
     pub kind: ViolationKind,
@@ -109,7 +109,7 @@ impl fmt::Display for Violation {
 }
 
 /// All violations of a history: a count of each kind, and its first few counterexamples.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violations {
     /// The number of violations of each kind that occurred.
     pub counts: BTreeMap<ViolationKind, u64>,
@@ -121,6 +121,18 @@ impl Violations {
     /// Returns whether every promise was kept.
     pub fn is_empty(&self) -> bool {
         self.counts.is_empty()
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        for example in other.examples {
+            let example_count = self.examples.iter().filter(|it| it.kind == example.kind).count();
+            if (example_count as u64) < MAX_EXAMPLES_PER_KIND {
+                self.examples.push(example);
+            }
+        }
+        for (kind, count) in other.counts {
+            *self.counts.entry(kind).or_default() += count;
+        }
     }
 
     pub(crate) fn push(

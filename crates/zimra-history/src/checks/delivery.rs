@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, ConversationKey, Timestamp};
 
 use super::{AccountHistory, Relations, Streams};
 use crate::{Call, Findings, Operation, Reply, StreamKey, ViolationKind, Violations};
 
 /// The arrival of a message at a recipient whose event stream was open when it was sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     /// The start of the first attempt to send the message.
     pub sent_at: Timestamp,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{CellId, LeaseNumber, SatelliteId, Timestamp};
 
@@ -10,6 +11,7 @@ use super::{END_OF_TIME, Timing};
 use crate::display::format_time;
 use crate::{Findings, Operation, Reply, ViolationKind, Violations};
 
+#[derive(Serialize, Deserialize)]
 struct Lease {
     holder: SatelliteId,
     /// The earliest time at which the lease is known to have existed.
@@ -18,7 +20,7 @@ struct Lease {
     last_write_sent_at: Timestamp,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Leases(FxHashMap<CellId, BTreeMap<LeaseNumber, Lease>>);
 
 impl Leases {
@@ -60,6 +62,15 @@ impl Leases {
     pub(super) fn add_write(&mut self, cell: CellId, number: LeaseNumber, sent_at: Timestamp) {
         if let Some(lease) = self.0.get_mut(&cell).and_then(|leases| leases.get_mut(&number)) {
             lease.last_write_sent_at = lease.last_write_sent_at.max(sent_at);
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: Self, violations: &mut Violations) {
+        for (cell, leases) in other.0 {
+            for (number, lease) in leases {
+                self.add_holder(cell, number, lease.holder, lease.observed_at, violations);
+                self.add_write(cell, number, lease.last_write_sent_at);
+            }
         }
     }
 

@@ -16,7 +16,7 @@ use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 pub use delivery::Delivery;
 pub(crate) use leases::Leases;
 pub(crate) use relations::Relations;
-pub(crate) use streams::Streams;
+pub(crate) use streams::{Streams, UnacknowledgedEntry};
 
 use crate::{CheckOptions, Findings, Operation, Reply};
 

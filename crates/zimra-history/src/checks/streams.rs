@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, LeaseNumber, PostKey, Timestamp};
 
 use super::{Leases, Timing};
 use crate::display::{format_account, format_time};
 use crate::{
-    Call, Content, Digest, Entry, Findings, Fingerprint, Operation, Reply, Statistics, StreamKey,
-    ViolationKind, Violations,
+    Call, Content, Digest, Entry, Findings, Fingerprint, Operation, Partition, Reply, Statistics,
+    StreamKey, ViolationKind, Violations,
 };
 
 /// One attempt to append, or after [`Streams::index_writes`] all attempts with one key and text.
@@ -42,6 +43,15 @@ pub(super) struct StoredEntry {
     /// The earliest time at which a client knew the entry's sequence number.
     observed_at: Timestamp,
     pub(super) acknowledged_at: Option<Timestamp>,
+}
+
+/// An entry whose sequence number only a read revealed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UnacknowledgedEntry {
+    pub(crate) stream: StreamKey,
+    pub(crate) entry: Entry,
+    /// The writes with the entry's text that were neither acknowledged nor refused.
+    pub(crate) write_count: usize,
 }
 
 #[derive(Default)]
@@ -79,11 +89,24 @@ impl Streams {
     }
 
     /// Counts the imported entries, and those of them that a checked read has returned.
-    pub(crate) fn count_imports(&self, statistics: &mut Statistics) {
-        for &is_read in self.0.values().flat_map(|stream| &stream.is_import_read) {
+    pub(crate) fn count_imports(&self, partition: Partition, statistics: &mut Statistics) {
+        let owned_streams = self.0.iter().filter(|(key, _)| partition.contains(key.get_owner()));
+        for &is_read in owned_streams.flat_map(|(_, stream)| &stream.is_import_read) {
             statistics.import_count += 1;
             statistics.read_import_count += u64::from(is_read);
         }
+    }
+
+    pub(crate) fn list_unacknowledged_entries(&self) -> Vec<UnacknowledgedEntry> {
+        let mut entries = Vec::new();
+        for (&key, stream) in &self.0 {
+            let stored = stream.entries.iter().filter(|(_, it)| it.acknowledged_at.is_none());
+            entries.extend(stored.map(|(&sequence, &StoredEntry { content, .. })| {
+                let write_count = stream.count_unacknowledged_writes(content);
+                UnacknowledgedEntry { stream: key, entry: Entry { sequence, content }, write_count }
+            }));
+        }
+        entries
     }
 
     pub(crate) fn add_operation(&mut self, operation: &Operation, violations: &mut Violations) {
@@ -122,10 +145,15 @@ impl Streams {
     }
 
     /// Merges retries, and gives acknowledged writes their sequence numbers.
-    pub(crate) fn index_writes(&mut self, leases: &mut Leases, findings: &mut Findings) {
+    pub(crate) fn index_writes(
+        &mut self,
+        partition: Partition,
+        leases: &mut Leases,
+        findings: &mut Findings,
+    ) {
         for (&key, stream) in &mut self.0 {
             stream.merge_retries(key, &mut findings.violations);
-            stream.store_acknowledged_writes(key, findings);
+            stream.store_acknowledged_writes(key, partition, findings);
             for write in &stream.writes {
                 if let Some((cell, lease_number)) = write.lease {
                     leases.add_write(cell, lease_number, write.sent_at);
@@ -246,13 +274,19 @@ impl Stream {
         });
     }
 
-    fn store_acknowledged_writes(&mut self, key: StreamKey, findings: &mut Findings) {
+    fn store_acknowledged_writes(
+        &mut self,
+        key: StreamKey,
+        partition: Partition,
+        findings: &mut Findings,
+    ) {
         for write in &self.writes {
             let (Some(sequence), Some(observed_at)) = (write.sequence, write.acknowledged_at)
             else {
                 continue;
             };
-            findings.statistics.acknowledged_write_count += 1;
+            findings.statistics.acknowledged_write_count +=
+                u64::from(partition.contains(write.writer));
             let content = Content::Text(write.digest);
             if let Some((_, holder)) = self.find_conflict(Entry { sequence, content }) {
                 let description = format_args!(
@@ -309,6 +343,12 @@ impl Stream {
             _ => ViolationKind::DivergentOrder,
         };
         Some((kind, format!("it was {} at {}", stored.content, format_time(stored.observed_at))))
+    }
+
+    fn count_unacknowledged_writes(&self, content: Content) -> usize {
+        let Content::Text(digest) = content else { return 0 };
+        let writes = self.writes[self.find_writes(digest)].iter();
+        writes.filter(|write| write.acknowledged_at.is_none() && !write.is_refused).count()
     }
 
     fn find_writes(&self, digest: Digest) -> Range<usize> {

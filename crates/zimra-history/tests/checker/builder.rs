@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use zimra_history::{
-    Call, CheckOptions, Checker, Content, Digest, Entry, Findings, Fingerprint, Operation, Record,
-    Reply, StreamKey, ViolationKind,
+    Call, CheckOptions, Checker, Content, Digest, Entry, Findings, Fingerprint, Operation,
+    PartialFindings, Partition, Partitioning, Record, Reply, Statistics, StreamKey, ViolationKind,
 };
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
 
@@ -65,18 +65,50 @@ impl History {
         self.push(account, create_append(stream, text, text), reply)
     }
 
-    pub(crate) fn run_checker(&self) -> Findings {
-        let mut checker = Checker::new(self.options);
+    fn list_records(&self) -> impl Iterator<Item = Record> {
         // The checker must not depend on the order of records.
         let operations = self.operations.iter().rev().cloned().map(Record::Operation);
-        operations.chain(self.other_records.clone()).for_each(|it| checker.add_record(it));
+        operations.chain(self.other_records.clone())
+    }
+
+    pub(crate) fn run_checker(&self) -> Findings {
+        let mut checker = Checker::new(self.options);
+        self.list_records().for_each(|record| checker.add_record(record));
         checker.finish()
     }
 
+    fn run_partitioned_checkers(&self, partitioning: Partitioning) -> Findings {
+        let mut findings = PartialFindings::default();
+        for index in 0..partitioning.0.get() {
+            let partition = Partition { partitioning, index };
+            let mut streams = Vec::new();
+            let is_own = |it: &Record| it.get_account().is_some_and(|it| partition.contains(it));
+            for record in self.list_records().filter(is_own) {
+                record.visit_required_streams(|stream| streams.push(Some(stream)));
+            }
+            let mut checker = Checker::with_partition(self.options, partition);
+            self.list_records()
+                .filter(|it| {
+                    partition.is_destination(it) || streams.contains(&it.get_written_stream())
+                })
+                .for_each(|record| checker.add_record(record));
+            findings.merge(checker.finish_partition());
+        }
+        findings.finish(self.options)
+    }
+
+    /// Checks the history as a whole, and again with [`ALICE`] and [`BOB`] in different partitions.
     #[track_caller]
     pub(crate) fn assert_violations(&self, expected: &[ViolationKind]) {
-        let violations = self.run_checker().violations;
-        let kinds: Vec<_> = violations.counts.keys().copied().collect();
-        assert_eq!(kinds, expected, "\n{violations}");
+        let partitioning = Partitioning(7.try_into().unwrap());
+        assert_ne!(partitioning.select_index(ALICE), partitioning.select_index(BOB));
+        let results = [self.run_checker(), self.run_partitioned_checkers(partitioning)];
+        for Findings { violations, .. } in &results {
+            let kinds: Vec<_> = violations.counts.keys().copied().collect();
+            assert_eq!(kinds, expected, "\n{violations}");
+        }
+        let [whole, partitioned] =
+            results.map(|findings| Statistics { read_import_count: 0, ..findings.statistics });
+        assert_eq!(whole, partitioned);
     }
 }
