@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use zimra_admin::{AdminClient, FaultKind};
 use zimra_orbit::Schedule;
 use zimra_protocol::{CellId, SatelliteId, Timestamp};
@@ -24,9 +24,8 @@ pub(crate) const RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// A process that is about to end is asked for its counters and lease events this long before.
 const FINAL_POLL_LEAD: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PlannedFault {
-    #[serde(skip)]
     pub(crate) name: String,
     #[serde(flatten)]
     pub(crate) kind: FaultKind,

@@ -5,7 +5,7 @@ use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use zimra_history::{CheckOptions, Checker, Findings, HistoryReader, HistoryWriter};
+use zimra_history::{CheckOptions, Checker, Findings, HistoryReader, HistoryWriter, Record};
 
 use crate::progress;
 
@@ -22,29 +22,36 @@ pub(crate) fn create_history(path: &Path) -> Result<HistoryFile> {
     Ok(HistoryWriter::new(create_file(path)?)?)
 }
 
-/// Checks the union of the histories at `paths`, and writes that union to `merged_output`.
-pub(crate) fn check_histories(
-    paths: &[PathBuf],
-    options: CheckOptions,
-    mut merged_output: Option<HistoryFile>,
-) -> Result<Findings> {
-    let total_bytes = paths.iter().flat_map(|path| path.metadata()).map(|it| it.len()).sum();
-    let progress = progress::start_stage("checking the history", total_bytes);
-    let mut checker = Checker::new(options);
-    let mut add_history = |path: &Path| -> Result<()> {
-        let input = BufReader::with_capacity(BUFFER_BYTES, progress.wrap_read(File::open(path)?));
+/// Calls `visit` with each record of the history at `path`.
+pub(crate) fn read_history(path: &Path, mut visit: impl FnMut(Record) -> Result<()>) -> Result<()> {
+    let mut read_file = || -> Result<()> {
+        let input = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
         let mut reader = HistoryReader::new(input)?;
         while let Some(record) = reader.read_record()? {
-            if let Some(output) = &mut merged_output {
-                output.write_record(&record)?;
-            }
-            checker.add_record(record);
+            visit(record)?;
         }
         Ok(())
     };
+    read_file().with_context(|| format!("cannot process {}", path.display()))
+}
+
+/// Writes the union of the histories at `paths` to `output`.
+pub(crate) fn merge_histories(paths: &[PathBuf], mut output: HistoryFile) -> Result<()> {
     for path in paths {
-        add_history(path).with_context(|| format!("cannot check {}", path.display()))?;
+        read_history(path, |record| Ok(output.write_record(&record)?))?;
     }
-    merged_output.map(HistoryWriter::finish).transpose()?;
+    Ok(output.finish().map(drop)?)
+}
+
+/// Checks the union of the histories at `paths`.
+pub(crate) fn check_histories(paths: &[PathBuf], options: CheckOptions) -> Result<Findings> {
+    let progress = progress::start_stage("checking the history", paths.len() as u64);
+    let mut checker = Checker::new(options);
+    for path in progress.wrap_iter(paths.iter()) {
+        read_history(path, |record| {
+            checker.add_record(record);
+            Ok(())
+        })?;
+    }
     Ok(checker.finish())
 }

@@ -3,14 +3,18 @@
 //! A [`scenario`] defines a [`population`], which [`preload`] imports into a cluster. [`generator`]
 //! processes then run the load through the Rust client while [`faults`] are injected and a
 //! [`monitor`] polls the satellites. Last, the history is checked and a [`report`] is built.
+//! Several machines can share a run, as its [`parts`].
 
 mod clock;
 mod compare;
+mod distributed_check;
 mod faults;
 mod generator;
 mod history_files;
+mod host_faults;
 mod local_cluster;
 mod monitor;
+mod parts;
 mod plan;
 mod population;
 mod preload;
@@ -87,7 +91,7 @@ fn main() -> ExitCode {
 }
 
 fn check_history(paths: &[PathBuf], options: CheckOptions) -> Result<Outcome> {
-    let findings = history_files::check_histories(paths, options, None)?;
+    let findings = history_files::check_histories(paths, options)?;
     let verdict = report::format_check(&findings.statistics, &findings.violations);
     writeln!(std::io::stdout(), "{verdict}")?;
     Ok(if findings.violations.is_empty() { Outcome::Passed } else { Outcome::PromiseBroken })

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 use zimra_admin::AdminClient;
 use zimra_protocol::admin::{AdminRequest, AdminResponse, LeaseEvent, NodeStatus, ReplicaFilter};
 use zimra_protocol::{SatelliteId, Timestamp};
@@ -22,7 +23,7 @@ const MIN_RATE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_POLLS: usize = 16;
 
 /// The space that one satellite used at one poll.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Footprint {
     pub(crate) time: Timestamp,
     pub(crate) memory_bytes: u64,
@@ -32,7 +33,7 @@ pub(crate) struct Footprint {
 }
 
 /// What one satellite reported, over all of its processes.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SatelliteLog {
     pub(crate) lease_events: Vec<(Timestamp, LeaseEvent)>,
     /// The increase of each counter.
@@ -41,6 +42,7 @@ pub(crate) struct SatelliteLog {
     pub(crate) peaks: BTreeMap<String, f64>,
     pub(crate) footprints: Vec<Footprint>,
     pub(crate) restart_count: usize,
+    #[serde(skip)]
     last_status: Option<(Timestamp, NodeStatus)>,
 }
 

@@ -9,6 +9,7 @@ use zimra_admin::Cluster;
 use zimra_protocol::{IdCipher, Timestamp};
 use zimra_transport::Role;
 
+use crate::parts::Part;
 use crate::scenario::Scenario;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub(crate) struct RunPlan {
     pub(crate) scenario: Scenario,
     pub(crate) cluster_directory: PathBuf,
     pub(crate) output_directory: PathBuf,
+    pub(crate) part: Part,
+    /// The generators of all parts together.
     pub(crate) generator_count: u16,
     /// The start of the warm-up.
     pub(crate) load_start: Timestamp,
@@ -44,8 +47,13 @@ impl RunPlan {
         }
     }
 
+    /// Returns the indexes of this part's generators.
+    pub(crate) fn list_generators(&self) -> impl Iterator<Item = u16> {
+        (0..self.generator_count).skip(self.part.index).step_by(self.part.count)
+    }
+
     pub(crate) fn list_files(&self) -> impl Iterator<Item = GeneratorFiles> {
-        (0..self.generator_count).map(|index| self.get_files(index))
+        self.list_generators().map(|index| self.get_files(index))
     }
 }
 

@@ -1,5 +1,8 @@
 //! Progress on standard error: a bar on a terminal, and otherwise one line per stage.
 
+use std::sync::LazyLock;
+use std::time::Instant;
+
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 const TEMPLATE: &str = "{prefix:<28} {bar:30} {percent:>3}% {elapsed:>4} {msg}";
@@ -12,7 +15,8 @@ pub(crate) fn start_stage(name: impl Into<String>, length: u64) -> ProgressBar {
         .with_prefix(name.into())
         .with_finish(ProgressFinish::AndLeave);
     if bar.is_hidden() {
-        eprintln!("{}", bar.prefix());
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        eprintln!("{:>4} s: {}", START.elapsed().as_secs(), bar.prefix());
     }
     bar.enable_steady_tick(std::time::Duration::from_millis(250));
     bar

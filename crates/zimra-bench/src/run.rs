@@ -6,18 +6,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use tokio::runtime::Runtime;
 use zimra_admin::{AdminClient, Cluster, ClusterStatus, Launcher};
-use zimra_history::{CheckOptions, Record};
+use zimra_history::{CheckOptions, Findings, Record};
 use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 
 use crate::faults::{self, PlannedFault};
+use crate::host_faults::load_host_faults;
 use crate::monitor::{Monitor, SatelliteLogs};
+use crate::parts::Parts;
 use crate::plan::{RunPlan, load_cipher};
 use crate::population::Population;
 use crate::report::{self, Observations, Outcome, Report};
 use crate::scenario::{Override, Scenario};
-use crate::{clock, generator, history_files, preload, progress};
+use crate::{clock, distributed_check, generator, history_files, preload, progress};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -56,6 +59,15 @@ pub(crate) struct Arguments {
     /// Use the running, empty cluster of this data directory instead of starting one
     #[arg(long, value_name = "DIR", conflicts_with_all = ["profile", "base_port"])]
     join: Option<PathBuf>,
+    /// Share the run among machines that each run this command and listen on one of these addresses
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires_all = ["join", "part"])]
+    parts: Vec<String>,
+    /// This machine's index in --parts; part 0 writes the report
+    #[arg(long, value_name = "INDEX", requires = "parts")]
+    part: Option<usize>,
+    /// Faults of whole hosts that were injected by other means; part 0 reads it after the load
+    #[arg(long, value_name = "FILE", requires = "join")]
+    host_faults: Option<PathBuf>,
     /// Where the cluster's data and the samples are stored until the run ends
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     temp_dir: PathBuf,
@@ -74,8 +86,16 @@ impl Arguments {
         };
         let schedule = &cluster.schedule;
         let population = &Arc::new(Population::new(&scenario, schedule)?);
+        // The runtime drives the connections of `parts`, also while the report is built.
+        let runtime = Runtime::new()?;
+        let parts = &runtime.block_on(self.connect_parts(&scenario, &cluster))?;
         let plan = &mut RunPlan {
-            generator_count: generator::select_generator_count(&scenario, population),
+            part: parts.own,
+            generator_count: generator::select_generator_count(
+                &scenario,
+                population,
+                parts.own.count,
+            ),
             scenario,
             cluster_directory: cluster.directory.get_root().to_owned(),
             output_directory: directory.path().to_owned(),
@@ -83,17 +103,35 @@ impl Arguments {
         };
         report::validate_criteria(plan, population, schedule)?;
         // A path that cannot be written must fail before the run, not after it.
-        let report_file = self.report.as_deref().map(history_files::create_file).transpose()?;
-        let plot_file = self.plot.as_deref().map(history_files::create_file).transpose()?;
+        let is_reporter = parts.own.index == 0;
+        let [report_file, plot_file] = [&self.report, &self.plot].map(|path| {
+            path.as_deref().filter(|_| is_reporter).map(history_files::create_file).transpose()
+        });
+        let (report_file, plot_file) = (report_file?, plot_file?);
+        let host_faults = self.host_faults.as_deref().filter(|_| is_reporter);
+        let load_faults =
+            || host_faults.map_or(Ok(Vec::new()), |it| load_host_faults(it, &cluster));
+        load_faults()?;
         let history_file =
             self.history.as_deref().map(history_files::create_history).transpose()?;
 
-        let run = run_cluster(&cluster, self.join.is_none(), population, plan);
-        let (satellites, faults, unhealthy_group_count) = run_until_signal(run)?;
+        let initial_offset = runtime.block_on(parts.measure_clock_offset())?;
+        let run = run_cluster(&cluster, self.join.is_none(), population, parts, plan);
+        let (satellites, mut faults, unhealthy_group_count) =
+            runtime.block_on(cancel_on_signal(run))?;
+        faults.extend(load_faults()?);
+        faults.sort_by_key(|fault| fault.start);
         let paths = list_histories(plan, &satellites)?;
-        let findings = history_files::check_histories(&paths, options, history_file)?;
+        history_file.map(|file| history_files::merge_histories(&paths, file)).transpose()?;
+        let check = check_histories(parts, &paths, options, initial_offset);
+        let findings = runtime.block_on(cancel_on_signal(check))?;
+        // A fault's tagged encoding needs a self-describing format.
+        let (satellites, faults) = runtime
+            .block_on(parts.broadcast_value((satellites, serde_json::to_string(&faults)?)))?;
+        let faults = serde_json::from_str(&faults)?;
         let observations = Observations {
             plan,
+            parts,
             population,
             schedule,
             satellites,
@@ -101,17 +139,35 @@ impl Arguments {
             unhealthy_group_count,
             findings,
         };
-        if let Some(mut file) = plot_file {
-            file.write_all(report::render_plot(&observations)?.as_bytes())?;
+        let plot = self.plot.is_some().then(|| report::render_plot(&observations)).transpose()?;
+        if let Some((mut file, plot)) = plot_file.zip(plot) {
+            file.write_all(plot.as_bytes())?;
             file.flush()?;
         }
         let report = Report::new(observations)?;
+        if !is_reporter {
+            return Ok(Outcome::Passed);
+        }
         if let Some(mut file) = report_file {
             serde_json::to_writer_pretty(&mut file, &report)?;
             file.flush()?;
         }
         writeln!(std::io::stdout(), "{report}")?;
         Ok(report.outcome)
+    }
+
+    async fn connect_parts(&self, scenario: &Scenario, cluster: &Cluster) -> Result<Parts> {
+        let Some(index) = self.part else { return Ok(Parts::default()) };
+        let _progress = progress::start_stage("waiting for the other parts", 1);
+        let parts = Parts::connect(&self.parts, index).await?;
+        // The profile is the path of the joined directory, which may differ.
+        let scenario = Scenario { profile: String::new(), ..scenario.clone() };
+        let settings = (scenario, &cluster.config, &self.parts, self.plot.is_some());
+        let settings = parts.share_value(&serde_json::to_string(&settings)?).await?;
+        if let Some(other) = settings.iter().position(|it| *it != settings[index]) {
+            bail!("parts {index} and {other} differ in scenario, cluster.toml, --parts or --plot");
+        }
+        Ok(parts)
     }
 
     fn load_scenario(&self) -> Result<Scenario> {
@@ -128,37 +184,69 @@ impl Arguments {
     }
 }
 
-/// Cancels `task` on SIGINT or SIGTERM, so that its processes and files are cleaned up.
-pub(crate) fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
-    use tokio::signal::unix::{SignalKind, signal};
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let mut termination = signal(SignalKind::terminate())?;
-        tokio::select! {
-            result = task => result,
-            _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted by SIGINT"),
-            _ = termination.recv() => anyhow::bail!("interrupted by SIGTERM"),
-        }
-    })
+/// Adds the measured offset between the parts' clocks to the allowance, and checks all histories.
+async fn check_histories(
+    parts: &Parts,
+    paths: &[PathBuf],
+    mut options: CheckOptions,
+    initial_offset: Duration,
+) -> Result<Findings> {
+    if parts.own.count == 1 {
+        return history_files::check_histories(paths, options);
+    }
+    let offset = initial_offset.max(parts.measure_clock_offset().await?);
+    eprintln!("the clocks of the parts differ by at most {offset:?}");
+    options.clock_allowance += offset;
+    distributed_check::check_histories(parts, paths, options).await
 }
 
-/// Runs every stage that needs the cluster, and sets `plan.load_start`.
+pub(crate) fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    Runtime::new()?.block_on(cancel_on_signal(task))
+}
+
+/// Cancels `task` on SIGINT or SIGTERM, so that its processes and files are cleaned up.
+async fn cancel_on_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut termination = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = task => result,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted by SIGINT"),
+        _ = termination.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
+
+/// Runs every stage that needs the cluster, and sets `plan.load_start`. Only part 0 has results.
 async fn run_cluster(
     cluster: &Cluster,
     is_new: bool,
     population: &Arc<Population>,
+    parts: &Parts,
     plan: &mut RunPlan,
 ) -> Result<(SatelliteLogs, Vec<PlannedFault>, usize)> {
     zimra_admin::raise_descriptor_limit(cluster)?;
     let _launcher = is_new.then(|| start_satellites(cluster)).transpose()?;
     let admin = AdminClient::new(cluster)?;
-    let cell_count = wait_until_healthy(&admin, "waiting for the cluster").await?.cell_count;
-    ensure!(cell_count == 0, "--join needs an empty cluster, but this one has {cell_count} cells");
-    let history_path = get_preload_history_path(plan);
-    preload::preload_population(&admin, load_cipher(cluster)?, population, &history_path).await?;
-    wait_until_archived(&admin).await;
-    wait_until_healthy(&admin, "waiting for replication").await?;
+    if parts.own.index == 0 {
+        let cell_count = wait_until_healthy(&admin, "waiting for the cluster").await?.cell_count;
+        ensure!(
+            cell_count == 0,
+            "--join needs an empty cluster, but this one has {cell_count} cells"
+        );
+    }
+    parts.share_value(&()).await?;
+    let (cipher, history_path) = (load_cipher(cluster)?, get_preload_history_path(plan));
+    preload::preload_population(&admin, cipher, population, parts, &history_path).await?;
+    parts.share_value(&()).await?;
+    if parts.own.index == 0 {
+        wait_until_archived(&admin).await;
+        wait_until_healthy(&admin, "waiting for replication").await?;
+    }
 
-    plan.load_start = clock::get_time() + GENERATOR_START_DELAY;
+    plan.load_start = parts.broadcast_value(clock::get_time() + GENERATOR_START_DELAY).await?;
+    if parts.own.index > 0 {
+        generator::run_generators(plan).await?;
+        return Ok(Default::default());
+    }
     let measurement = plan.get_measurement();
     let faults = faults::plan_faults(&plan.scenario, &measurement, population, &cluster.schedule)?;
     let monitor = Monitor::new(&admin);

@@ -25,20 +25,26 @@ const SESSIONS_PER_GENERATOR: usize = 4000;
 /// Without a terminal, progress is printed once in this many intervals.
 const INTERVALS_PER_LINE: u64 = 10;
 
-pub(crate) fn select_generator_count(scenario: &Scenario, population: &Population) -> u16 {
+pub(crate) fn select_generator_count(
+    scenario: &Scenario,
+    population: &Population,
+    part_count: usize,
+) -> u16 {
     let terminal_count = terminal::list_terminals(scenario, population).len();
     let session_count: usize = population.cells.iter().map(|it| it.session_count as usize).sum();
     let required_count = terminal_count
         .div_ceil(TERMINALS_PER_GENERATOR)
         .max(session_count.div_ceil(SESSIONS_PER_GENERATOR))
+        .next_multiple_of(part_count)
         .clamp(1, u16::MAX.into());
     scenario.generator_count.map_or(required_count as u16, u16::from)
 }
 
-/// Runs all generators of `plan` as child processes, and shows their progress.
+/// Runs this part's generators as child processes, and shows their progress.
 pub(crate) async fn run_generators(plan: &RunPlan) -> Result<()> {
-    let totals = vec![Cell::default(); plan.generator_count.into()];
-    let children = (0..).zip(&totals).map(|(index, total)| run_child(plan, index, total));
+    let totals = vec![Cell::default(); plan.list_generators().count()];
+    let children =
+        plan.list_generators().zip(&totals).map(|(index, total)| run_child(plan, index, total));
     tokio::select! {
         result = futures::future::try_join_all(children) => result.map(drop),
         never = show_progress(plan, &totals) => never,

@@ -18,7 +18,7 @@ use super::terminal::Workload;
 use super::{Generator, Terminal, celebrities};
 use crate::clock;
 
-/// For all generators together.
+/// For all generators of a part together.
 const MAX_CONCURRENT_WRITERS: usize = 2048;
 const MAX_CONCURRENT_PRELOAD_READERS: usize = 256;
 const MAX_CONCURRENT_FOLLOWERS_PER_CELL: usize = 16;
@@ -38,7 +38,7 @@ impl WriteLog {
 }
 
 pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Terminal>]) {
-    let concurrency = MAX_CONCURRENT_WRITERS.div_ceil(generator.plan.generator_count.into());
+    let concurrency = MAX_CONCURRENT_WRITERS.div_ceil(generator.plan.list_generators().count());
     let error_limit = generator.progress.get().error_count + MAX_ERRORS;
     stream::iter(generator.write_log.take().0.into_values())
         .take_while(|_| std::future::ready(generator.progress.get().error_count < error_limit))

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use rustc_hash::FxHashMap;
 use zimra_admin::AdminClient;
 use zimra_history::{Digest, Record, StreamKey};
 use zimra_protocol::import::{ImportedAccount, ImportedConversation};
@@ -19,9 +20,11 @@ use zimra_protocol::{AccountKey, CellId, IdCipher};
 pub(crate) use self::batches::BatchSender;
 use self::followers::FollowerIndex;
 use crate::history_files::{self, HistoryFile};
+use crate::parts::Parts;
 use crate::population::{Conversation, Population, derive_token};
 use crate::{clock, progress};
 
+/// For all parts together.
 const MAX_CONCURRENT_CELLS: usize = 512;
 const MESSAGES_PER_ITEM: usize = 256;
 /// Preloaded records are old enough to be archived at once, as a real history would be.
@@ -40,11 +43,15 @@ pub(crate) async fn preload_population(
     admin: &AdminClient,
     cipher: IdCipher,
     population: &Arc<Population>,
+    parts: &Parts,
     history_path: &Path,
 ) -> Result<()> {
     let mut cells = population.list_cell_ids();
     // A cell's batches are sequential, so the largest cells must start first.
     cells.sort_by_cached_key(|cell| Reverse(population.count_accounts(*cell)));
+    let importers: FxHashMap<_, _> =
+        cells.iter().copied().zip((0..parts.own.count).cycle()).collect();
+    cells.retain(|cell| importers[cell] == parts.own.index);
     let account_count = cells.iter().map(|cell| u64::from(population.count_accounts(*cell))).sum();
     let importer = Arc::new(Importer {
         progress: progress::start_stage(
@@ -54,12 +61,12 @@ pub(crate) async fn preload_population(
         admin: admin.clone(),
         cipher,
         population: population.clone(),
-        followers: tokio::task::block_in_place(|| FollowerIndex::new(population)),
+        followers: FollowerIndex::build(population, &importers, parts).await?,
         history: Mutex::new(history_files::create_history(history_path)?),
     });
     stream::iter(cells)
         .map(|cell| tokio::spawn(importer.clone().import_cell(cell)))
-        .buffer_unordered(MAX_CONCURRENT_CELLS)
+        .buffer_unordered(MAX_CONCURRENT_CELLS.div_ceil(parts.own.count))
         .map(|result| result?)
         .try_collect::<()>()
         .await?;

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anyhow::Result;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use zimra_history::Delivery;
 use zimra_orbit::{Outages, Routes};
 use zimra_protocol::{CellId, ErrorCode, SatelliteId, Timestamp};
 
 use super::Observations;
+use super::merge::{Merge, merge_fields};
 use super::metrics::{Distribution, Metrics};
 use super::timeline::{Period, Timeline};
 use crate::population::get_centre;
@@ -47,7 +50,7 @@ fn list_classes(kind: SampleKind) -> &'static [&'static str] {
 }
 
 /// The latencies of one class of operations in one scope.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct ClassLatency {
     all: Distribution,
     undisturbed: Distribution,
@@ -55,6 +58,8 @@ struct ClassLatency {
     handoff: Distribution,
     recovered: Distribution,
 }
+
+merge_fields!(ClassLatency { all, undisturbed, steady, handoff, recovered });
 
 pub(super) struct LatencyAnalysis<'a> {
     observations: &'a Observations<'a>,
@@ -129,6 +134,23 @@ impl<'a> LatencyAnalysis<'a> {
     pub(super) fn add_delivery(&mut self, &Delivery { sent_at, delay, cells }: &Delivery) {
         let period = self.timeline.classify_interval(&cells, None, &(sent_at..sent_at + delay));
         self.add_latency("delivery", cells[0], period, sent_at, delay);
+    }
+
+    pub(super) fn merge_parts(&mut self) -> Result<()> {
+        let parts = self.observations.parts;
+        for (region, _) in self.observations.list_scopes() {
+            for class in OPERATION_CLASSES {
+                self.classes.entry((region, class)).or_default().merge_parts(parts)?;
+            }
+        }
+        self.handoff_sends_by_city.merge_parts(parts)?;
+        self.far_send_excess.merge_parts(parts)?;
+        self.fan_outs.merge_parts(parts)?;
+        self.generator_lag.merge_parts(parts)?;
+        self.errors.merge_parts(parts)?;
+        self.unexpected_error_count.merge_parts(parts)?;
+        self.retry_signals.merge_parts(parts)?;
+        self.main_operation_count.merge_parts(parts)
     }
 
     pub(super) fn write_metrics(mut self, metrics: &mut Metrics) {

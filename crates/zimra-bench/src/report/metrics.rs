@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::merge::Merge;
 
 /// A metric is `None` when the run had no sample of it.
 #[derive(Default, Serialize)]
@@ -43,6 +45,31 @@ pub(super) struct Distribution(Histogram<u32>);
 impl Default for Distribution {
     fn default() -> Self {
         Self(Histogram::new(3).expect("three digits are supported"))
+    }
+}
+
+impl Merge for Distribution {
+    fn merge(&mut self, other: Self) {
+        self.0.add(other.0).expect("the histogram resizes itself");
+    }
+}
+
+/// The encoding is a list of values with their counts.
+impl Serialize for Distribution {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let buckets =
+            self.0.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        buckets.collect::<Vec<_>>().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Distribution {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut distribution = Self::default();
+        for (value, count) in Vec::deserialize(deserializer)? {
+            distribution.0.record_n(value, count).map_err(serde::de::Error::custom)?;
+        }
+        Ok(distribution)
     }
 }
 

@@ -4,6 +4,7 @@ mod criteria;
 mod growth;
 mod handoffs;
 mod latency;
+mod merge;
 mod metrics;
 mod plot;
 mod resources;
@@ -33,6 +34,7 @@ use self::timeline::Timeline;
 use self::windows::WindowAnalysis;
 use crate::faults::PlannedFault;
 use crate::monitor::SatelliteLogs;
+use crate::parts::Parts;
 use crate::plan::RunPlan;
 use crate::population::Population;
 use crate::samples::read_values;
@@ -43,6 +45,7 @@ const FORMAT_VERSION: u32 = 1;
 /// The results of a run, apart from the generators' files.
 pub(crate) struct Observations<'a> {
     pub(crate) plan: &'a RunPlan,
+    pub(crate) parts: &'a Parts,
     pub(crate) population: &'a Population,
     pub(crate) schedule: &'a Schedule,
     pub(crate) satellites: SatelliteLogs,
@@ -66,7 +69,7 @@ pub(crate) enum Outcome {
 pub(crate) struct Report {
     format_version: u32,
     pub(crate) outcome: Outcome,
-    /// The cores of the machine that ran the generators.
+    /// The cores of the machines that ran the generators, if all are like this one.
     core_count: usize,
     generator_count: u16,
     violations: Violations,
@@ -94,7 +97,7 @@ impl Report {
         Ok(Self {
             format_version: FORMAT_VERSION,
             outcome,
-            core_count: std::thread::available_parallelism()?.get(),
+            core_count: std::thread::available_parallelism()?.get() * plan.part.count,
             generator_count: plan.generator_count,
             violations: findings.violations,
             history: findings.statistics,
@@ -117,6 +120,7 @@ pub(crate) fn validate_criteria(
     let (satellites, faults, findings) = Default::default();
     let metrics = compute_metrics(&Observations {
         plan,
+        parts: &Parts::default(),
         population,
         schedule,
         satellites,
@@ -151,6 +155,9 @@ fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
     for delivery in findings.deliveries.iter().filter(|it| measurement.contains(&it.sent_at)) {
         latency.add_delivery(delivery);
     }
+    latency.merge_parts()?;
+    stalls.merge_parts()?;
+    windows.merge_parts(observations.parts)?;
     let mut metrics = Metrics::default();
     latency.write_metrics(&mut metrics);
     stalls.write_metrics(&mut metrics);

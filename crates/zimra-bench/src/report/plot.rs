@@ -9,6 +9,7 @@ use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::{CellId, Timestamp};
 
 use super::Observations;
+use super::merge::Merge;
 use super::metrics::Distribution;
 use crate::samples::{Sample, SampleKind, read_values};
 
@@ -90,6 +91,7 @@ impl Plot<'_> {
                 }
             })?;
         }
+        panels.iter_mut().flatten().try_for_each(|it| it.merge_parts(self.observations.parts))?;
         Ok(panels)
     }
 

@@ -34,6 +34,14 @@ pub(super) fn write_metrics(observations: &Observations<'_>, metrics: &mut Metri
     metrics.set_value("busiest_satellite.memory_mb", memory_mb.last().copied());
     metrics.set_value("busiest_satellite.link_mbit_per_s", link_rates.reduce(f64::max));
 
+    let mut host_cpu_times_us = BTreeMap::<usize, u64>::new();
+    for (id, log) in satellites {
+        *host_cpu_times_us.entry(observations.schedule.get_host(*id)).or_default() +=
+            log.totals.get(CPU_TIME_US).unwrap_or(&0);
+    }
+    let host_cores = host_cpu_times_us.values().max().map(|it| *it as f64 / 1e6 / duration_s);
+    metrics.set_value("busiest_host.cores", host_cores);
+
     let get_median = |values: &[f64]| values.get(values.len() / 2).copied();
     let median_percent = get_median(&cpu_times_s).map(|time_s| 100.0 * time_s / duration_s);
     metrics.set_value("median_satellite.core_percent", median_percent);

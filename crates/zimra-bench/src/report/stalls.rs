@@ -4,12 +4,14 @@
 //! which the satellite had a replica. Far sends and roaming users are left out, because their
 //! routes would dominate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use anyhow::Result;
 use zimra_protocol::CellId;
 
 use super::Observations;
+use super::merge::Merge;
 use super::metrics::{Distribution, Metrics};
 use super::timeline::{Role, Timeline, is_overlap};
 use crate::generator::list_terminal_cells;
@@ -65,10 +67,16 @@ impl<'a> StallAnalysis<'a> {
         self.stale_owner_write_count += u64::from(is_stale_owner_write);
     }
 
+    pub(super) fn merge_parts(&mut self) -> Result<()> {
+        self.stalls.merge_parts(self.observations.parts)?;
+        self.stale_owner_write_count.merge_parts(self.observations.parts)
+    }
+
     pub(super) fn write_metrics(self, metrics: &mut Metrics) {
         let faults = &self.observations.faults;
-        for source in &self.observations.plan.scenario.faults {
-            let name = &source.fault.name;
+        let sources = self.observations.plan.scenario.faults.iter();
+        let names = sources.map(|it| &it.fault.name).chain(faults.iter().map(|it| &it.name));
+        for name in BTreeSet::from_iter(names) {
             let count = faults.iter().filter(|fault| fault.name == *name).count();
             metrics.set_value(format!("faults.{name}.total"), count as f64);
             let prefix = format!("faults.{name}");

@@ -53,6 +53,7 @@ fn samples_are_split_by_handoffs_and_faults() {
         scenario: Scenario::parse(SCENARIO, &[]).unwrap(),
         cluster_directory: directory.path().into(),
         output_directory: directory.path().into(),
+        part: Parts::default().own,
         generator_count: 1,
         load_start: create_time(0),
     };
@@ -81,6 +82,7 @@ fn samples_are_split_by_handoffs_and_faults() {
 
     let (satellites, findings) = (create_logs(cell), Findings::default());
     let observations = Observations {
+        parts: &Parts::default(),
         plan,
         population,
         schedule,

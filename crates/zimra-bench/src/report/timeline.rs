@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use zimra_orbit::Tenure;
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::{CellId, SatelliteId, Timestamp};
@@ -28,7 +29,7 @@ pub(super) enum Period {
 }
 
 /// What a satellite was to a cell when a fault struck it, in ascending order of consequence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Role {
     Follower,
     /// A follower that was the scheduled owner at some time during the fault.

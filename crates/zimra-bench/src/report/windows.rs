@@ -3,12 +3,16 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::Timestamp;
 
 use super::Observations;
+use super::merge::{Merge, merge_fields};
 use super::metrics::{Distribution, Metrics};
 use super::timeline::{Period, Timeline};
 use crate::faults::RECOVERY_TIME;
+use crate::parts::Parts;
 use crate::samples::{Sample, SampleKind};
 
 /// A success counts towards the goodput only within the time in which a write must be answered.
@@ -30,7 +34,7 @@ struct Window<'a> {
 }
 
 /// The distributions are those of the successful operations.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Results {
     offered_count: u64,
     goodput_count: u64,
@@ -40,6 +44,16 @@ struct Results {
     feed_load: Distribution,
     sign_in: Distribution,
 }
+
+merge_fields!(Results {
+    offered_count,
+    goodput_count,
+    error_count,
+    send,
+    local_send,
+    feed_load,
+    sign_in
+});
 
 pub(super) struct WindowAnalysis<'a> {
     timeline: &'a Timeline<'a>,
@@ -98,6 +112,11 @@ impl<'a> WindowAnalysis<'a> {
         if !self.fan_outs.is_empty() && is_undisturbed() {
             self.fan_out_results[usize::from(is_during(&self.fan_outs))].add_sample(sample);
         }
+    }
+
+    pub(super) fn merge_parts(&mut self, parts: &Parts) -> Result<()> {
+        let results = self.windows.iter_mut().flat_map(|it| [&mut it.inside, &mut it.elsewhere]);
+        results.chain(&mut self.fan_out_results).try_for_each(|it| it.merge_parts(parts))
     }
 
     pub(super) fn write_metrics(self, metrics: &mut Metrics) {
