@@ -1,7 +1,8 @@
 //! Fault injection into an emulated cluster.
 //!
 //! A satellite emulates network, disk and clock faults itself, so they can come from any machine.
-//! Signals and disk damage go through the launcher's control socket, on the satellite's host.
+//! Signals and disk damage go through the launcher's control socket, to which another satellite
+//! of the same host relays them from other machines.
 
 use std::time::{Duration, SystemTime};
 
@@ -227,7 +228,7 @@ impl Injection<'_> {
     }
 
     async fn control_process(&self, command: ProcessCommand) -> Result<()> {
-        launcher::control_process(&self.client.cluster, self.satellite, command).await
+        launcher::control_process(self.client, self.satellite, command).await
     }
 
     fn build_request(&self, fault: Fault) -> AdminRequest {

@@ -1,5 +1,6 @@
 //! The layout of a cluster's data directory.
 
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use zimra_protocol::SatelliteId;
@@ -39,6 +40,12 @@ impl DataDirectory {
     /// Returns the directory that the launcher of the host with index `host` locks and listens in.
     pub fn get_launcher_directory(&self, host: usize) -> PathBuf {
         self.root.join("launchers").join(host.to_string())
+    }
+
+    /// Names the socket through the descriptor of `launcher_directory`, since a socket's path has a
+    /// 108-byte limit.
+    pub fn get_control_socket_path(launcher_directory: &impl AsRawFd) -> PathBuf {
+        format!("/proc/self/fd/{}/control.sock", launcher_directory.as_raw_fd()).into()
     }
 
     /// Returns the parent of all satellites' directories.

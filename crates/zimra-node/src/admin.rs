@@ -18,7 +18,7 @@ use zimra_transport::{AcceptedSocket, ConnectionId, Event, Service};
 
 use crate::event_loop::{EventLoop, Mailbox};
 use crate::satellite::Satellite;
-use crate::{faults, process, worker};
+use crate::{faults, launcher_relay, process, worker};
 
 const MAX_PENDING_REQUEST_COUNT: usize = 1024;
 
@@ -85,6 +85,10 @@ impl Admin {
             AdminRequest::SetDraining(is_draining) => {
                 self.satellite.set_draining(is_draining);
                 Ok(AdminResponse::Done)
+            }
+            AdminRequest::ControlLauncher(request) => {
+                launcher_relay::relay_request(&self.satellite.launcher_directory, &request)
+                    .map(AdminResponse::LauncherReply)
             }
             AdminRequest::InjectFault { fault, duration_ms } => {
                 faults::inject_fault(&self.satellite, fault, duration_ms)

@@ -18,6 +18,7 @@ mod clock;
 mod event_loop;
 mod faults;
 mod jobs;
+mod launcher_relay;
 mod lease_events;
 mod process;
 mod satellite;

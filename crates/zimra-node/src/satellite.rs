@@ -1,5 +1,6 @@
 //! [`Satellite`]: what the threads of one satellite share, and the start of each thread.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 
@@ -40,6 +41,7 @@ pub(crate) struct Satellite {
     pub(crate) shared: SharedState,
     pub(crate) network: Arc<Network>,
     pub(crate) directory: SatelliteDirectory,
+    pub(crate) launcher_directory: PathBuf,
     pub(crate) wal: Wal,
     pub(crate) clock: Clock,
     pub(crate) jobs: JobPools,
@@ -60,6 +62,7 @@ impl Satellite {
         threads: Threads,
     ) -> Result<Arc<Self>> {
         let (schedule, cluster) = (Arc::new(cluster.build_schedule()?), Arc::new(cluster));
+        let launcher_directory = data_directory.get_launcher_directory(schedule.get_host(id));
         let credential = Credential::load(&data_directory.get_credentials_directory(), Role::Host)?;
         let id_key = credential.get_id_key().context("the host credential has no id key")?;
         let cipher = IdCipher::new(id_key).with_restore_generation(cluster.restore_generation);
@@ -82,6 +85,7 @@ impl Satellite {
             network: Arc::new(Network::new(&credential, cluster.clone(), schedule.clone(), id)),
             clock: Clock::new(cluster.get_emulation()),
             jobs: JobPools::new(threads.clone()),
+            launcher_directory,
             lease_events: LeaseEvents::default(),
             is_draining: AtomicBool::new(false),
             admin: LazyThread::new(),

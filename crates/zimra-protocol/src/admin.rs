@@ -39,6 +39,8 @@ pub enum AdminRequest {
     InjectFault { fault: Fault, duration_ms: u64 },
     /// A request that a node core executes.
     Core(CoreRequest),
+    /// Relays a message to the control socket of the host's launcher. Returns `LauncherReply`.
+    ControlLauncher(Vec<u8>),
 }
 
 /// An operator's request to a node core. Each returns `Done`.
@@ -105,6 +107,8 @@ pub enum AdminResponse {
     Status(NodeStatus),
     /// Lease events, each with the host's time, which has no emulated offset.
     LeaseEvents(Vec<(Timestamp, LeaseEvent)>),
+    /// The message with which the host's launcher answered.
+    LauncherReply(Vec<u8>),
 }
 
 /// The status of one satellite.

@@ -5,25 +5,29 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
-use zimra_protocol::SatelliteId;
+use zimra_config::DataDirectory;
+use zimra_protocol::admin::{AdminRequest, AdminResponse};
+use zimra_protocol::{SatelliteId, Timestamp};
 
 use super::supervisor::{ProcessCommand, SupervisorHandle};
-use crate::Cluster;
+use crate::{AdminClient, Cluster};
 
 const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 const MAX_CONNECTIONS: usize = 256;
+const MAX_RELAY_CANDIDATES: usize = 4;
+const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type Handles = BTreeMap<SatelliteId, SupervisorHandle>;
@@ -45,20 +49,54 @@ pub async fn list_processes(cluster: &Cluster, host: usize) -> Result<ProcessLis
     send_request(cluster, host, None).await
 }
 
-/// Makes the launcher of `satellite`, on this machine, execute `command`.
+/// Makes the launcher of `satellite` execute `command`: directly if it runs on this machine, and
+/// otherwise through another satellite of its host.
 pub(crate) async fn control_process(
-    cluster: &Cluster,
+    client: &AdminClient,
     satellite: SatelliteId,
     command: ProcessCommand,
 ) -> Result<()> {
-    let host = cluster.schedule.get_host(satellite);
-    send_request(cluster, host, Some((satellite, command))).await.map(drop)
+    let cluster = client.get_cluster();
+    let (host, request) = (cluster.schedule.get_host(satellite), Some((satellite, command)));
+    if cluster.directory.get_launcher_directory(host).exists() {
+        return send_request(cluster, host, request).await.map(drop);
+    }
+    let relay = find_relay(client, satellite).await.with_context(|| {
+        format!(
+            "no other satellite of host {} answers: run this command there",
+            cluster.config.hosts[host]
+        )
+    })?;
+    let request = AdminRequest::ControlLauncher(serde_json::to_vec(&request)?);
+    let response = client.send_request(relay, request, RELAY_TIMEOUT).await?;
+    let AdminResponse::LauncherReply(reply) = response else {
+        bail!("satellite {relay} sent a response of the wrong type")
+    };
+    serde_json::from_slice::<Reply>(&reply)?.map(drop).map_err(|message| anyhow!(message))
+}
+
+/// Returns a running satellite that shares its host with `target`.
+async fn find_relay(client: &AdminClient, target: SatelliteId) -> Option<SatelliteId> {
+    let schedule = &client.get_cluster().schedule;
+    let mut probes: FuturesUnordered<_> = (client.list_satellites().into_iter())
+        .filter(|&id| id != target && schedule.get_host(id) == schedule.get_host(target))
+        .take(MAX_RELAY_CANDIDATES)
+        .map(|id| async move {
+            let request = AdminRequest::ListLeaseEvents { since: Timestamp(u64::MAX) };
+            client.send_request(id, request, RELAY_TIMEOUT).await.map(|_| id)
+        })
+        .collect();
+    loop {
+        if let Ok(relay) = probes.next().await? {
+            return Some(relay);
+        }
+    }
 }
 
 async fn send_request(cluster: &Cluster, host: usize, request: Request) -> Result<ProcessList> {
     let connect = async {
         let directory = File::open(cluster.directory.get_launcher_directory(host))?;
-        UnixStream::connect(get_socket_path(&directory)).await
+        UnixStream::connect(DataDirectory::get_control_socket_path(&directory)).await
     };
     let mut stream = connect.await.with_context(|| {
         format!(
@@ -89,11 +127,6 @@ pub(super) fn lock_host(cluster: &Cluster, host: usize) -> Result<File> {
     }
 }
 
-/// Names the socket through the descriptor of `directory`, since its path has a 108-byte limit.
-fn get_socket_path(directory: &File) -> PathBuf {
-    format!("/proc/self/fd/{}/control.sock", directory.as_raw_fd()).into()
-}
-
 /// The listening socket, and the lock that makes this process the host's only launcher.
 pub(super) struct ControlSocket {
     locked_directory: File,
@@ -103,7 +136,7 @@ pub(super) struct ControlSocket {
 impl ControlSocket {
     pub(super) fn bind(cluster: &Cluster, host: usize) -> Result<Self> {
         let locked_directory = lock_host(cluster, host)?;
-        let path = get_socket_path(&locked_directory);
+        let path = DataDirectory::get_control_socket_path(&locked_directory);
         if path.exists() {
             fs::remove_file(&path)?;
         }
@@ -139,7 +172,7 @@ impl ControlSocket {
 impl Drop for ControlSocket {
     fn drop(&mut self) {
         // A socket file that remains is removed at the next start.
-        let _ = fs::remove_file(get_socket_path(&self.locked_directory));
+        let _ = fs::remove_file(DataDirectory::get_control_socket_path(&self.locked_directory));
     }
 }
 
