@@ -7,6 +7,8 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
+use zimra_admin::{Cluster, Launcher};
+use zimra_config::ClusterConfig;
 use zimra_history::{HistoryReader, HistoryWriter, Record, Reply};
 
 /// The satellites of the `dev` profile, and one port that marks the range as reserved.
@@ -60,6 +62,49 @@ fn run_keeps_the_promises_and_its_history_can_be_checked() {
     assert_command(directory, "check valid", 0, "were kept");
     remove_second_copies(&directory.join("valid"), &directory.join("invalid"));
     assert_command(directory, "check invalid", 3, "P1 SingleCopy");
+}
+
+/// The parts join through a directory without a launcher, so a satellite must relay the kill.
+#[test]
+fn two_parts_share_a_run() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port());
+    let config =
+        ClusterConfig { base_port: port + 1, time_scale: 2.0, ..ClusterConfig::load_dev() };
+    let cluster = Cluster::create(&directory.join("host"), config).unwrap();
+    let executable = Path::new(env!("CARGO_BIN_EXE_zimra-bench")).with_file_name("zimra");
+    let _launcher = Launcher::start(&cluster, 0, &executable).unwrap();
+    for name in ["cluster.toml", "credentials"] {
+        std::os::unix::fs::symlink(directory.join("host").join(name), directory.join(name))
+            .unwrap();
+    }
+    let run_parts = |options: [&str; 2], expected_code, expected_text| {
+        std::thread::scope(|scope| {
+            for (index, options) in options.into_iter().enumerate() {
+                let arguments = format!(
+                    "run smoke.toml --join . --parts 127.0.0.2:{port},127.0.0.3:{port} \
+                     --part {index} {options}"
+                );
+                scope.spawn(move || {
+                    assert_command(directory, &arguments, expected_code, expected_text)
+                });
+            }
+        });
+    };
+    run_parts(["--set seed=1", "--set seed=2"], 1, "differ in scenario");
+    run_parts(["--history first --report report", "--history second"], 0, "checking the history");
+
+    let report = fs::read(directory.join("report")).unwrap();
+    let history = &serde_json::from_slice::<serde_json::Value>(&report).unwrap()["history"];
+    let totals = format!(
+        "Checked {} operations, {} receipts and {} leases. Read back {} of {} ",
+        history["operation_count"],
+        history["receipt_count"],
+        history["lease_count"],
+        history["read_back_write_count"],
+        history["acknowledged_write_count"],
+    );
+    assert_command(directory, "check first second", 0, &totals);
 }
 
 #[test]

@@ -129,6 +129,7 @@ fn shipped_scenarios_are_valid() {
         let (cluster_directory, output_directory) = Default::default();
         let load_start = create_time(0);
         let plan = RunPlan {
+            part: Parts::default().own,
             scenario,
             cluster_directory,
             output_directory,
