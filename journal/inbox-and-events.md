@@ -104,4 +104,4 @@ inbox beyond a checkpoint frame; an inbox now keeps 50,000.
 - A stream that is catching up on a far conversation fetches again whenever a deletion overtakes the
   fetch, so continuous deletions there delay it.
 - A deletion notice that is repeated after its log entry expired gives a second event.
-- Group changes are deduplicated among the group's last 1,024, and a member keeps its last 32 spans.
+- Group changes are deduplicated among the group's last 1,024, and an account joins a group at most 256 times (see audit.md).

@@ -27,6 +27,8 @@ pub const MAX_EVENT_STREAMS: usize = 1024;
 pub const MAX_LISTED_CONVERSATIONS: usize = 50_000;
 /// The members of a group.
 pub const MAX_GROUP_MEMBERS: usize = 1024;
+/// The times that one account joins one group. Each adds a period whose records it may read.
+pub const MAX_GROUP_JOINS: usize = 256;
 /// The accounts that one account follows, and those that it blocks.
 pub const MAX_FOLLOWED_ACCOUNTS: usize = 10_000;
 /// The entries that a feed holds.

@@ -67,7 +67,7 @@ async fn fetch_pages(
         }));
     service.messaging.event_fetch_count.update(|count| count + 1);
     let pages = read_pages(service, reader, &queries).await?;
-    // An account that rejoined too often has lost the span of its oldest records.
+    // After a recovery with data loss, an inbox can list records that their cell does not have.
     let mut first_records = missing.values().zip(&pages);
     if first_records.any(|(&(sequence, _), page)| !page.view.contains_record(sequence)) {
         return Err(ErrorCode::CursorExpired.into());

@@ -15,8 +15,6 @@ use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::checkpoint::checkpoint_fields;
 use crate::{Shared, Table};
 
-/// A member that rejoins more often loses access to its oldest spans.
-const MAX_SPAN_COUNT: usize = 32;
 const FIRST_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: 0 };
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -179,9 +177,6 @@ impl Conversations {
             Err(index) => {
                 let former_member = self.former_members.remove(&(conversation, account));
                 let mut spans = former_member.map(|member| member.spans).unwrap_or_default();
-                if spans.len() >= MAX_SPAN_COUNT {
-                    spans.remove(0);
-                }
                 spans.push(Span { previous_sequence: sequence - 1, last_sequence: None });
                 group.members.insert(index, Member { account, role, founder_index: 0, spans });
             }

@@ -2,12 +2,12 @@
 //! has members always has an admin.
 
 use zimra_protocol::api::Role;
-use zimra_protocol::limits::MAX_GROUP_MEMBERS;
+use zimra_protocol::limits::{MAX_GROUP_JOINS, MAX_GROUP_MEMBERS};
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
 
 use super::commands::{ChangeGroup, CreateGroup, GroupChange};
 use super::content::{Content, encode_content};
-use super::conversations::Group;
+use super::conversations::{Conversations, Group};
 use super::create_not_found_error;
 use super::delivery::{Topic, deliver_topic};
 use crate::streams::Record;
@@ -58,12 +58,13 @@ pub(super) fn change_group(
     command: &ChangeGroup,
     effects: &mut Effects,
 ) -> Result<(), Error> {
+    let admission = check_admission(&state.messaging.conversations, command);
     let groups = &mut state.messaging.conversations.groups;
     let group = groups.get_mut(&command.conversation).ok_or_else(create_not_found_error)?;
     if group.recent_changes.is_repeat(command.write)? {
         return Ok(());
     }
-    let contents = plan_records(group, command)?;
+    let contents = plan_records(group, command, admission)?;
     group.recent_changes.record_write(command.write);
     for content in contents {
         append_change(state, command, content, effects);
@@ -71,8 +72,26 @@ pub(super) fn change_group(
     Ok(())
 }
 
+/// Decides whether the account that `command` adds may join, in case it is not a member.
+fn check_admission(conversations: &Conversations, command: &ChangeGroup) -> Result<(), Error> {
+    let GroupChange::AddMember(account, _) = command.change else { return Ok(()) };
+    if command.is_blocked {
+        return Err(ErrorCode::Blocked.into());
+    }
+    let spans = conversations.get_spans(command.conversation, account).unwrap_or_default();
+    if spans.len() >= MAX_GROUP_JOINS {
+        let detail = format!("an account can join a group at most {MAX_GROUP_JOINS} times");
+        return Err(Error::new(ErrorCode::LimitExceeded, detail));
+    }
+    Ok(())
+}
+
 /// Checks a change, and returns its records: none if the group is already as requested.
-fn plan_records(group: &Group, command: &ChangeGroup) -> Result<Vec<Content>, Error> {
+fn plan_records(
+    group: &Group,
+    command: &ChangeGroup,
+    admission: Result<(), Error>,
+) -> Result<Vec<Content>, Error> {
     let actor = group.get_member(command.actor).ok_or_else(create_not_found_error)?;
     let is_leaving =
         matches!(command.change, GroupChange::RemoveMember(account) if account == command.actor);
@@ -83,7 +102,7 @@ fn plan_records(group: &Group, command: &ChangeGroup) -> Result<Vec<Content>, Er
         GroupChange::SetTitle(ref title) if **title == *group.title => Vec::new(),
         GroupChange::SetTitle(ref title) => vec![Content::TitleChanged(title.clone())],
         GroupChange::AddMember(account, role) => {
-            Vec::from_iter(plan_addition(group, account, role, command.is_blocked)?)
+            Vec::from_iter(plan_addition(group, account, role, admission)?)
         }
         GroupChange::RemoveMember(account) => plan_removal(group, account),
     })
@@ -93,12 +112,10 @@ fn plan_addition(
     group: &Group,
     account: AccountKey,
     role: Option<Role>,
-    is_blocked: bool,
+    admission: Result<(), Error>,
 ) -> Result<Option<Content>, Error> {
     let Some(member) = group.get_member(account) else {
-        if is_blocked {
-            return Err(ErrorCode::Blocked.into());
-        }
+        admission?;
         check_member_count(group.members.len() + 1)?;
         return Ok(Some(Content::MemberAdded { account, role: role.unwrap_or(Role::Member) }));
     };

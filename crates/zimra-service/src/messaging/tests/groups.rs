@@ -2,7 +2,7 @@
 
 use zimra_protocol::SatelliteId;
 use zimra_protocol::api::{ConversationKind, MessageContent, Role};
-use zimra_protocol::limits::MAX_GROUP_MEMBERS;
+use zimra_protocol::limits::{MAX_GROUP_JOINS, MAX_GROUP_MEMBERS};
 
 use super::*;
 use crate::testing::user::LIMA;
@@ -127,4 +127,21 @@ fn group_message_crosses_once_to_each_satellite() {
         assert_eq!(select_messages(&stream.take_events()).len(), 1);
         assert_eq!(get_metric(member, "event_fetches_total"), 0);
     }
+}
+
+#[test]
+fn member_keeps_its_history_through_every_permitted_rejoin() {
+    let cluster = create_cluster();
+    let (admin, member, _) = create_far_pair(&cluster);
+    let conversation_id = admin.create_conversation(&[member], Some("Group")).unwrap();
+    let (message, account_id) = (member.send_text(conversation_id, "first").unwrap(), member.id);
+    let rejoin_group = || {
+        admin.execute(ConversationRequest::RemoveMember { conversation_id, account_id })?;
+        admin.execute(ConversationRequest::AddMember { conversation_id, account_id, role: None })
+    };
+    for _ in 1..MAX_GROUP_JOINS {
+        rejoin_group().unwrap();
+    }
+    assert_eq!(rejoin_group(), Err(ErrorCode::LimitExceeded));
+    assert_eq!(member.list_history(conversation_id)[0], message);
 }
