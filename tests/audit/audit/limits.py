@@ -101,6 +101,9 @@ def list_conversation_cases(first: Device, second: Device) -> Iterator[Case]:
     yield second, "follow", {"account_id": first.account_id}, 403
     yield second, "create_post", {"text": "text", "reply_to": post_id}, 403
     yield second, "create_conversation", {"title": "title", **members}, 403
+    group = second.require_result("create_conversation", title="title", member_ids=[])
+    addition = {"conversation_id": group["conversation_id"], "account_id": first.account_id}
+    yield second, "add_member", addition, 403
 
 
 def list_late_retry_cases(first: Device, second: Device) -> Iterator[Case]:
