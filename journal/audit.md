@@ -1,0 +1,103 @@
+# The independent audit
+
+The auditor is a model that wrote none of the system. It did not read `zimra-history`, so that a wrong
+assumption shared by the system and that checker would not carry over. It also wrote the fixes below, and
+nobody else has reviewed those. `docs/audit.md` says how to run everything.
+
+## Promises
+
+| Promise | Source | Check in `tests/audit` |
+|---|---|---|
+| P1: what is acknowledged, or read, survives; two satellites store it | brief | `check_durability`, `check_copy_counts` |
+| P2: one order, no gap, no duplicate | brief | `check_total_order`, `check_message_pages`, `check_stored_texts` |
+| P3: own writes and no backward read, on any device | brief, design | `check_monotonic_positions`, `check_monotonic_feeds`, `check_deletions`, `check_profile_reads`, `check_reply_lists` |
+| P4: one holder for a lease number; no write under an older lease | brief | `check_leases` |
+| P5: no write is dropped silently; retry signals have `Retry-After` | brief | `check_statuses` |
+| P5, timing: a write is answered in 2 s; a feed lags by at most 10 s | brief | `check_write_latency`, `check_feed_lag` |
+| P6: an old, damaged or empty disk catches up; groups return to three voters; a killed cluster resumes | design, cli.md | the checks above, and `status --wait-healthy` after each fault |
+| A repeat returns the first result, even from the archive; other content gets 409 | interfaces, archive.md | `check_retries` |
+| A refused write is not stored; text returns byte for byte | api.md | `check_stored_texts` |
+| A late duplicate undoes no follow, block, membership or profile change | design | `check_profile_reads`, `check_memberships` |
+| A member reads from joining to leaving; each change is one record | interfaces | `check_message_pages`, `check_memberships` |
+| Events are ordered and resume at any terminal with no gap | interfaces | `check_event_streams` |
+| `since` yields each post once; a feed has one order on every owner | interfaces, design | `check_feed_delivery`, `check_feed_pages` |
+| A block stops messages, replies, follows and group adds; an unfollow hides posts | interfaces | `check_blocks`, `check_feed_authors`, `probe_limits` |
+| Revocation and a password change end tokens; revocation closes streams | interfaces | `check_revocations`, the workload, `probe_limits` |
+| Logs have no secrets or text; errors name no cell | design | `check_secrets`, at debug level |
+| Size limits, handle rules, coverage, foreign cursors; a 400 names its field | api.md | `probe_limits` |
+| Ids, cursors and orderings hide home cells | design | review only |
+
+Not audited: TLS and roles, `drain`, `replace`, `recover`, `suspend`, several hosts, the limits that need
+thousands of accounts, sustained rate limits, and every performance target. P1's fsync and P4 are visible from
+outside only through receipts and `zimra status`.
+
+## Runs
+
+Debug build, `dev` profile, on a shared 32-core machine with a load average of 130 to 260. Each run also
+killed the whole cluster twice; the time until `ready` does not count as feed lag.
+
+| Run | Faults for | Requests | Events | Aimed faults | Leases with writes | Safety | Timing |
+|---|---|---|---|---|---|---|---|
+| 1, before any fix | 60 s | 19,878 | 18,833 | 9 | 39 | findings 3 and 5 | none |
+| 2 | 330 s | 76,339 | 73,618 | 43 | 149 | none | 7 writes of 2.5 to 2.7 s |
+| 3 | 360 s | 75,159 | 69,593 | 45 | 168 | finding 7 | none |
+| 4, after all fixes | 300 s | 88,414 | 86,222 | 44 | 139 | none | none |
+| 5, the same build | 60 s | 20,905 | 20,013 | 8 | 40 | none | none |
+
+No run lost, duplicated or reordered a record. All runs and the fuzzing precede the change to encoded stream
+tails and the later performance work, so the audit must be repeated on the final code.
+
+## Findings
+
+Each has a regression test. Those of findings 1 to 6 were seen to fail before the fix.
+
+| # | Found by | Defect | Fix |
+|---|---|---|---|
+| 1 | review | When the last admin left, the founder with the lowest account key was promoted. Keys sort by cell, so each group compared a stranger's home cell with a chosen one, and a binary search needs 22 groups. | Founders are ordered by public id. |
+| 2 | review | P3. A follow read the author's head, the author deleted a post, another device of the follower saw the 404, and then the follow put the cached post in the feed. | A read that reveals a newer head waits for that account's pending follow. |
+| 3 | authors, run 1 | After 64 other writes, a retried unblock undid a later block. The rate limit permits a burst of 500. | Keys last at least 24 hours, up to 16,384. A quiet account still keeps 64. |
+| 4 | authors | A late copy of a refused message was stored after an unblock. | The cell remembers refused appends for 10 minutes. |
+| 5 | authors, run 1 | A stranger's failed sign-ins prevented the owner's password change. | Each session has its own limit. |
+| 6 | review | A block that was lifted before its notice arrived did not end the other account's follow. | A notice carries the version of the last ended block. |
+| 7 | run 3 | A member who joined a group more than 32 times silently lost its oldest history, own messages included. An admin could cause that. | History is never dropped, and a 257th join gets 422. |
+| 8 | fuzzer | A logged append to another cell's stream failed a debug assertion. | It is refused. |
+
+The review had seen the cap in finding 7 and passed it as harmless. Only the longest run reached it.
+
+Left as limits:
+
+| Limit | Why | Documented in |
+|---|---|---|
+| An unavailable cell fails the pages and event streams that need it | A partial page would go backward, and a stream has one cursor. It costs time, not a right answer. | api.md |
+| Whoever knows a handle can throttle its new sign-ins | Exempting the owner needs a second factor or a device secret. | security.md |
+| An interrupted sign-up leaves an unreachable account | Nobody can observe it, and sign-ups are throttled. | security.md |
+| Deleted text stays in files until compaction | Secure erasure is not promised. | security.md, archive.md |
+| A retry of an archived write has no receipt | No lease stores anything for that retry. | archive.md |
+| Response times suggest how far away a home cell is | Hiding that means padding every request to the longest route. | security.md |
+| Following again restores posts at their old positions, maybe behind a `since` cursor | New positions would deliver the posts already seen twice. | api.md |
+| Finding 4's fix covers messages and replies, not follows or group changes | Those can be undone, and a delivered message cannot. | here |
+
+## Mistakes of the audit itself
+
+- Run 1 reported 14 gaps between feed pages. Two pages can return the same cursor, and the checker compared a
+  page with a later one from which a post had been deleted. It now uses the page that the same session read.
+- Run 1 also re-added members whom the admin had blocked, and did not expect the correct 403. The workload now
+  changes the membership of another account, and `probe_limits` requires that 403.
+- All slow writes of run 2 span one interval of 2.46 s in which none of the recorder's threads recorded anything,
+  while the satellites kept logging. One garbage collection of that history costs 0.68 CPU-seconds, and two
+  builds were running. That is the likely cause, not a proven one. The recorder now disables collection; the
+  2 s limit is unchanged.
+
+## Fuzzing
+
+Random bytes never pass a token or an incarnation check. So the seeds come from a deterministic cluster that
+each input runs again, which reaches the handlers and replication but makes `peer_traffic` slow. Ten minutes
+each, at most one contended core each, with overflow checks:
+
+| Target | Inputs, first run | Crashes | Inputs, after finding 8 | Edges | Crashes |
+|---|---|---|---|---|---|
+| `client_frame` | 901,664 | 0 | 769,118 | 19,924 | 0 |
+| `peer_frame` | 202,807 | 0 | 476,754 | 12,375 | 0 |
+| `peer_traffic` | 4,747 | 0 | 16,779 | 19,962 | 0 |
+| `log` | 39,756 | 2, both finding 8 | 136,305 | 12,647 | 0 |
+| `checkpoint` | 2,197,574 | 0 | 6,680,087 | 4,547 | 0 |
