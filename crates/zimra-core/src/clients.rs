@@ -4,11 +4,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
+use std::vec;
 
 use rustc_hash::FxHashMap;
 use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
 use zimra_protocol::{Cursor, Error, ErrorCode, Token};
 use zimra_service::CallOptions;
+use zimra_social::PREFETCH_BATCH_LENGTH;
 
 use crate::admission::{MAX_WRITE_BACKLOG, TaskKind, get_backlog_limit};
 use crate::io::{ConnectionId, Outputs};
@@ -47,7 +49,27 @@ impl Clients {
         self.connections.remove(&connection);
     }
 
-    pub(crate) fn handle_frame(
+    pub(crate) fn handle_frames(
+        &self,
+        mut frames: vec::Drain<'_, (ConnectionId, ClientFrame, Duration)>,
+        outputs: &mut impl Outputs,
+    ) {
+        while let length @ 1.. = frames.len().min(PREFETCH_BATCH_LENGTH) {
+            if length > 1 {
+                let requests =
+                    frames.as_slice()[..length].iter().filter_map(|(_, frame, _)| match frame {
+                        ClientFrame::Request { request, .. } => Some(request),
+                        _ => None,
+                    });
+                self.worker.get_service().prefetch_requests(requests);
+            }
+            for (connection, frame, backlog) in frames.by_ref().take(length) {
+                self.handle_frame(connection, frame, backlog, outputs);
+            }
+        }
+    }
+
+    fn handle_frame(
         &self,
         connection: ConnectionId,
         frame: ClientFrame,

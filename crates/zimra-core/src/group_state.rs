@@ -53,6 +53,12 @@ impl StateMachine for GroupState {
         }
     }
 
+    fn prefetch_commands(&self, commands: &mut dyn Iterator<Item = &Bytes>) {
+        if let Self::Cell(state) = self {
+            state.prefetch_commands(commands);
+        }
+    }
+
     fn apply_command(&mut self, command: &Bytes) -> GroupOutput {
         match self {
             Self::Directory(state) => GroupOutput::Directory(state.apply_claim(command)),

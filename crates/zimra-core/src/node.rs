@@ -99,9 +99,7 @@ impl NodeCore {
         self.inputs = inputs;
         // The service learns of every applied command before a request reads the state.
         self.worker.handle_engine_events(outputs);
-        for (connection, frame, backlog) in self.client_frames.drain(..) {
-            self.clients.handle_frame(connection, frame, backlog, outputs);
-        }
+        self.clients.handle_frames(self.client_frames.drain(..), outputs);
         loop {
             self.tasks.run_until_stalled();
             let is_any_refused = self.worker.submit_proposals();

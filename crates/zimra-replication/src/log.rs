@@ -84,6 +84,13 @@ impl Log {
         self.get_slot(index).map(|slot| &slot.entry)
     }
 
+    pub(crate) fn get_command(&self, index: u64) -> Option<&Bytes> {
+        match &self.get_entry(index)?.payload {
+            Payload::Command(command) => Some(command),
+            Payload::Empty | Payload::Membership(_) => None,
+        }
+    }
+
     pub(crate) fn get_position(&self, index: u64) -> Option<Position> {
         if index == self.start.index {
             return Some(self.start);

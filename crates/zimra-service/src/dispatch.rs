@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use zimra_protocol::admin::AccountSelector;
-use zimra_protocol::api::{Event, Operation, Request, Response};
+use zimra_protocol::api::{Event, Operation, PostRequest, Request, Response};
 use zimra_protocol::import::ImportBatch;
 use zimra_protocol::{CellId, Cursor, Error, MonotonicTime, Priority, SatelliteId, Token};
-use zimra_social::{Effect, Effects};
+use zimra_social::{Effect, Effects, PrefetchBatch};
 
 use crate::{CallOptions, CellCall, CellReply, Service, WorkerCall, WorkerReply};
 use crate::{accounts, archive, messaging, outbox, publishing};
@@ -22,6 +22,22 @@ impl Service {
     /// access satellite.
     pub fn find_home_cell(&self, request: &Request) -> Result<Option<CellId>, Error> {
         accounts::find_home_cell(self, request)
+    }
+
+    /// Starts loading the accounts of the next `requests` into the processor's cache.
+    pub fn prefetch_requests<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
+        let accounts = PrefetchBatch::from_iter(requests.filter_map(|request| {
+            let account = self.shared.cipher.decrypt_session(request.token?.session_id)?.account;
+            Some((self.host.peek_cell(account.cell)?, account, request))
+        }));
+        for (state, account, _) in &accounts {
+            state.accounts.get(account.index).inspect(|account| account.prefetch_sessions());
+        }
+        for (state, account, request) in accounts {
+            if let Operation::Post(PostRequest::GetFeed { .. }) = request.operation {
+                publishing::prefetch_feed(self, &state, account);
+            }
+        }
     }
 
     /// Answers a feed load synchronously if its home cell is readable and all bodies are cached.

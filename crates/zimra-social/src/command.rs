@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::Error;
 use zimra_protocol::import::ImportBatch;
+use zimra_protocol::{ConversationKey, Error, codec};
 
 use crate::{TypedRequest, accounts, messaging, outbox, publishing, streams};
 
@@ -17,6 +17,15 @@ pub enum Command {
     Streams(streams::Command),
     Outbox(outbox::Command),
     Import(ImportBatch),
+}
+
+impl Command {
+    /// Returns the conversation of an encoded `AppendMessage`, without decoding its record.
+    pub(crate) fn peek_conversation(encoding: &[u8]) -> Option<ConversationKey> {
+        /// The variant indexes of `Messaging`, `AppendMessage` and `StreamKey::Conversation`.
+        const PREFIX: [u8; 3] = [1, 0, 0];
+        codec::decode_next(&mut encoding.strip_prefix(&PREFIX)?).ok()
+    }
 }
 
 /// The result of a [`Command`], for its proposer.
@@ -67,5 +76,25 @@ impl TypedRequest<Command, Outcome> for ImportBatch {
 
     fn extract_output(outcome: Outcome) -> Option<()> {
         matches!(outcome, Outcome::Imported).then_some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::{AccountKey, CellId, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn peek_conversation_matches_the_encoding_of_append_message() {
+        let sender = AccountKey { cell: CellId(1), index: 2 };
+        let conversation = ConversationKey::Group { creator: sender, number: 3 };
+        let body = messaging::encode_text("text");
+        let record =
+            streams::Record { sender, idempotency_key: None, created_at: Timestamp(0), body };
+        let append = streams::Append { stream: conversation.into(), record, checked_sequence: 0 };
+        let commands = [messaging::AppendMessage(append).into(), ImportBatch::default().into()];
+        let peeked = commands.map(|it: Command| Command::peek_conversation(&codec::encode(&it)));
+        assert_eq!(peeked, [Some(conversation), None]);
     }
 }

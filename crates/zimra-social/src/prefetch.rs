@@ -1,4 +1,16 @@
 //! Prefetching without `unsafe`: loads whose results nothing waits for.
+//!
+//! Requests touch random accounts, so their cost is mostly chains of dependent cache misses. A
+//! prefetch follows the chains of a batch one step at a time, in loops that are short enough for the
+//! processor to overlap their iterations.
+
+use smallvec::SmallVec;
+
+/// The number of operations whose cache misses overlap.
+pub const PREFETCH_BATCH_LENGTH: usize = 32;
+
+/// The results of one step of a prefetch.
+pub type PrefetchBatch<T> = SmallVec<[T; PREFETCH_BATCH_LENGTH]>;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// The hardware prefetcher continues a longer sequential read by itself.

@@ -10,7 +10,7 @@ use crate::messaging::{self, Messaging};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
 use crate::streams::Streams;
-use crate::{Applied, Command, Effect, Effects, Outcome};
+use crate::{Applied, Command, Effect, Effects, Outcome, PrefetchBatch};
 
 /// Everything that moves with a cell from satellite to satellite.
 pub struct CellState {
@@ -99,6 +99,11 @@ impl StateMachine for CellState {
             GroupId::Cell { cell, .. } => Self::from_cell(cell),
             GroupId::Directory(_) => unreachable!("a directory shard has its own state machine"),
         }
+    }
+
+    fn prefetch_commands(&self, commands: &mut dyn Iterator<Item = &Bytes>) {
+        let conversations = commands.filter_map(|command| Command::peek_conversation(command));
+        messaging::prefetch_appends(self, &PrefetchBatch::from_iter(conversations));
     }
 
     fn apply_command(&mut self, command: &Bytes) -> Applied {

@@ -27,6 +27,9 @@ use crate::record::StoredReplica;
 use crate::tombstones::{History, Tombstone};
 use crate::{Defect, Event, GroupStatus, LeaseHint, ProposalId, Role};
 
+/// The number of committed entries whose cache misses overlap.
+const PREFETCH_ENTRY_COUNT: u64 = 32;
+
 enum RoleState {
     Leader(Box<Leader>),
     /// Bound by the engine's promise to `leader`.
@@ -343,9 +346,15 @@ impl<M: StateMachine> Replica<M> {
     fn commit_through(&mut self, context: &mut Context<M>, index: u64) {
         let (group, is_leader) = (self.group, self.is_leader());
         let Some(state) = &mut self.state else { return };
+        let mut prefetched_index = self.commit.index;
         while self.commit.index < index
             && let Some(entry) = self.log.get_entry(self.commit.index + 1)
         {
+            if prefetched_index == self.commit.index && index > prefetched_index + 1 {
+                prefetched_index = index.min(prefetched_index + PREFETCH_ENTRY_COUNT);
+                let indexes = self.commit.index + 1..=prefetched_index;
+                state.prefetch_commands(&mut indexes.filter_map(|it| self.log.get_command(it)));
+            }
             self.commit = Position { term: entry.term, index: self.commit.index + 1 };
             match &entry.payload {
                 Payload::Command(command) => {

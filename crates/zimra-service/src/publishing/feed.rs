@@ -16,6 +16,13 @@ use crate::Service;
 use crate::accounts::authenticate_request;
 use crate::validation::check_limit;
 
+/// Starts loading what every feed load of `reader` accesses into the processor's cache.
+#[inline]
+pub(crate) fn prefetch_feed(service: &Service, state: &CellState, reader: AccountKey) {
+    state.publishing.feeds.get_feed(reader.index).prefetch_newest_entry();
+    service.publishing.readers.borrow().prefetch_reader(reader);
+}
+
 /// Answers a feed load whose bodies are all cached. Errors are left to [`get_feed`].
 pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option<Response> {
     let Operation::Post(PostRequest::GetFeed { position, limit }) = request.operation else {

@@ -39,6 +39,14 @@ impl ActiveReaders {
         previous_s <= now_s
     }
 
+    #[inline]
+    pub(super) fn prefetch_reader(&self, reader: AccountKey) {
+        let readers = self.cells.get(&reader.cell);
+        std::hint::black_box(
+            readers.and_then(|it| it.expiry_times_s.get(reader.index as usize)).copied(),
+        );
+    }
+
     /// Returns whether any account of `cell` with one of `indexes` is active.
     pub(super) fn is_any_active(
         &self,

@@ -75,6 +75,10 @@ impl ChangeLog {
         self.last_position
     }
 
+    pub(super) fn prefetch_last_entry(&self) {
+        std::hint::black_box(self.entries.back().map(|entry| entry.row_index));
+    }
+
     /// Logs a change other than a message, and returns its position.
     pub(super) fn push_change(&mut self, row_index: u32, kind: ChangeKind, sequence: u64) -> u64 {
         self.push_entry(Entry { kind, row_index, first_sequence: sequence, position_count: 1 });

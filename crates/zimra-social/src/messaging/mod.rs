@@ -117,6 +117,17 @@ pub(crate) fn apply_command(
     }
 }
 
+/// Starts loading the streams of `conversations`, and the inboxes of direct conversations' members.
+pub(crate) fn prefetch_appends(state: &CellState, conversations: &[ConversationKey]) {
+    state.streams.prefetch_appends(conversations.iter().map(|&it| it.into()));
+    let pairs = conversations.iter().filter_map(|conversation| match *conversation {
+        ConversationKey::Direct(lower, higher) => Some([lower, higher]),
+        ConversationKey::Group { .. } => None,
+    });
+    let members = pairs.flatten().filter(|member| member.cell == state.cell);
+    state.messaging.inboxes.prefetch_updates(members);
+}
+
 fn append_message(
     state: &mut CellState,
     append: Append,

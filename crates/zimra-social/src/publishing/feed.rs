@@ -196,6 +196,12 @@ impl Feed {
         }
     }
 
+    /// Starts loading the entry at which most pages begin into the processor's cache.
+    #[inline]
+    pub fn prefetch_newest_entry(&self) {
+        self.entries.prefetch_row(to_ring_index(self.newest_position.max(1)));
+    }
+
     /// Starts loading the rows that a delivery to `slot` writes.
     pub(super) fn prefetch_delivery(&self, slot: u16) {
         self.sources.prefetch_row(slot.into());

@@ -58,6 +58,14 @@ impl Block {
         self.bytes.len() >= FULL_BLOCK_BYTES
     }
 
+    pub(super) fn prefetch_end(&self) {
+        std::hint::black_box((
+            self.highest_key_rank,
+            self.slots.last().copied(),
+            self.bytes.last().copied(),
+        ));
+    }
+
     /// Lists those of `sequences` that the block holds.
     pub(super) fn list_records(
         &self,

@@ -1,5 +1,6 @@
 //! The names of streams, and their division into archive partitions.
 
+use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -58,12 +59,28 @@ impl StreamKey {
 }
 
 /// The compact name of a stream within its home cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StreamId {
     /// The index of the local account under which the stream is stored.
     pub owner: u32,
     /// Distinguishes the streams of one owner.
     pub discriminator: u64,
+}
+
+/// The order of the fields, without the derived comparison's unpredictable branch.
+impl Ord for StreamId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let pack_id = |id: &Self| u128::from(id.owner) << u64::BITS | u128::from(id.discriminator);
+        pack_id(self).cmp(&pack_id(other))
+    }
+}
+
+impl PartialOrd for StreamId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl StreamId {

@@ -114,6 +114,11 @@ impl Streams {
         self.erasures.contains_key(&(self.resolve_key(stream), sequence))
     }
 
+    /// Starts loading what an append to each of `streams` accesses.
+    pub(crate) fn prefetch_appends(&self, streams: impl Iterator<Item = StreamKey>) {
+        self.tails.prefetch_appends(streams.map(|stream| self.resolve_key(stream)));
+    }
+
     /// Appends a record unless its key was used before.
     ///
     /// `permission` is the module's decision on a new record. It does not apply to a retry, which

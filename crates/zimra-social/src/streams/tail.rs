@@ -51,6 +51,14 @@ impl Tails {
         self.headers.range(streams).map(|(&stream, header)| Tail { stream, header, tails: self })
     }
 
+    pub(super) fn prefetch_appends(&self, streams: impl Iterator<Item = StreamId>) {
+        let headers = self.headers.get_batch(streams);
+        for block in headers.into_iter().filter_map(|header| header.open_block.as_ref()) {
+            block.prefetch_reference_count();
+            block.prefetch_end();
+        }
+    }
+
     /// Appends `record`, and returns its sequence number and its size in bytes.
     pub(super) fn push_record(&mut self, stream: StreamId, record: &Record) -> (u64, usize) {
         let header = self.headers.get_or_default(stream);
@@ -143,11 +151,9 @@ impl<'a> Tail<'a> {
 
     /// Returns the record that has the sender and key of `retry`.
     pub(super) fn find_original(self, retry: &Record) -> Option<(u64, RecordRef<'a>)> {
-        if !self.header.open_block.as_ref()?.may_cover_key(retry) {
-            return None;
-        }
-        let (hash, blocks) = (hash_key(retry), self.list_blocks(0..=u64::MAX).rev());
-        blocks
+        self.header.open_block.as_ref().filter(|it| it.may_cover_key(retry))?;
+        let hash = hash_key(retry);
+        (self.list_blocks(0..=u64::MAX).rev())
             .take_while(|block| block.may_cover_key(retry))
             .find_map(|block| block.find_original(retry, hash))
     }

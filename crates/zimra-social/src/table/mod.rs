@@ -33,6 +33,11 @@ impl<T> Shared<T> {
     pub fn new(value: T) -> Self {
         Self(Arc::new(value))
     }
+
+    /// Starts loading the counter that mutable access checks.
+    pub(crate) fn prefetch_reference_count(&self) {
+        std::hint::black_box(Arc::strong_count(&self.0));
+    }
 }
 
 impl<T> Deref for Shared<T> {

@@ -1,6 +1,7 @@
 //! [`Table`]: a copy-on-write ordered map, as a B+ tree of two levels.
 
 use std::borrow::Borrow;
+use std::hint::black_box;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
@@ -9,7 +10,11 @@ use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
 use super::{PAGE_CAPACITY, encode_pages};
+use crate::PrefetchBatch;
 use crate::checkpoint::{Encoder, Section, decode_entry};
+
+/// A search within a page first selects a group of this many keys.
+const SEARCH_GROUP_LENGTH: usize = PAGE_CAPACITY.isqrt();
 
 /// A copy-on-write map in key order. An empty table allocates nothing.
 ///
@@ -28,6 +33,28 @@ pub struct Table<K, V> {
 struct Page<K, V> {
     keys: Vec<K>,
     values: Vec<V>,
+}
+
+impl<K, V> Page<K, V> {
+    /// Returns the index of `key`, or the index at which to insert it.
+    fn find_key<Q: Ord + ?Sized>(&self, key: &Q) -> Result<usize, usize>
+    where
+        K: Borrow<Q>,
+    {
+        // The loads of a linear search are independent, so their cache misses overlap.
+        let is_below = |other: &&K| (*other).borrow() < key;
+        let start = self.list_group_ends().filter(is_below).count() * SEARCH_GROUP_LENGTH;
+        let group = self.keys[start..].iter().take(SEARCH_GROUP_LENGTH - 1);
+        let index = start + group.filter(is_below).count();
+        match self.keys.get(index) {
+            Some(other) if other.borrow() == key => Ok(index),
+            _ => Err(index),
+        }
+    }
+
+    fn list_group_ends(&self) -> impl Iterator<Item = &K> {
+        self.keys.chunks_exact(SEARCH_GROUP_LENGTH).filter_map(<[K]>::last)
+    }
 }
 
 /// The index of a page, and an index within that page.
@@ -65,6 +92,18 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
     {
         let (page_index, index) = self.find_position(key).ok()?;
         Some(&self.pages[page_index].values[index])
+    }
+
+    /// Returns the values of those `keys` that have one. Their cache misses overlap.
+    pub(crate) fn get_batch(&self, keys: impl Iterator<Item = K>) -> PrefetchBatch<&V> {
+        let pages = keys.filter_map(|key| Some((self.pages.get(self.find_page(&key))?, key)));
+        let pages = PrefetchBatch::from_iter(pages);
+        for (page, _) in &pages {
+            page.list_group_ends().for_each(|it| drop(black_box(it.clone())));
+        }
+        let values =
+            pages.into_iter().map(|(page, key)| page.values.get(page.find_key(&key).ok()?));
+        values.flatten().collect()
     }
 
     /// Returns the value of `key` for writing.
@@ -152,17 +191,22 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         })
     }
 
+    fn find_page<Q: Ord + ?Sized>(&self, key: &Q) -> usize
+    where
+        K: Borrow<Q>,
+    {
+        self.separators.partition_point(|separator| separator.borrow() <= key)
+    }
+
     /// Returns the position of `key`, or the position at which to insert it.
     fn find_position<Q: Ord + ?Sized>(&self, key: &Q) -> Result<Position, Position>
     where
         K: Borrow<Q>,
     {
-        let page_index = self.separators.partition_point(|separator| separator.borrow() <= key);
+        let page_index = self.find_page(key);
         let page = self.pages.get(page_index).ok_or((0, 0))?;
-        match page.keys.binary_search_by(|other| other.borrow().cmp(key)) {
-            Ok(index) => Ok((page_index, index)),
-            Err(index) => Err((page_index, index)),
-        }
+        let to_position = |index| (page_index, index);
+        page.find_key(key).map(to_position).map_err(to_position)
     }
 
     fn get_value_mut(&mut self, (page_index, index): Position) -> &mut V {
