@@ -185,8 +185,7 @@ pub(crate) fn handle_worker_call(service: &Service, call: &WorkerCall) -> Worker
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
-    service.publishing.readers.borrow_mut().remove_cell(cell);
-    service.publishing.handoffs.borrow_mut().successors.remove(&cell);
+    warming::finish_handoff(service, cell);
     pending::stop_tasks(service, cell);
 }
 

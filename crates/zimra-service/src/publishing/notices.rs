@@ -69,10 +69,16 @@ pub(crate) fn accept_attachment(service: &Service, bodies: &Bodies, destinations
     let Some((PostVersion { post, .. }, _)) = bodies.iter().next() else { return };
     let now = service.host.get_time().monotonic;
     for &cell in destinations {
-        let Some(state) = service.host.peek_cell(cell) else { continue };
-        let followers = state.publishing.feeds.list_followers(post.author);
-        let indexes = followers.map(|follower| follower.index);
-        if service.publishing.readers.borrow().is_any_active(cell, indexes, now) {
+        let has_active_follower = match service.host.peek_cell(cell) {
+            Some(state) => {
+                let followers = state.publishing.feeds.list_followers(post.author);
+                let indexes = followers.map(|follower| follower.index);
+                service.publishing.readers.borrow().is_any_active(cell, indexes, now)
+            }
+            // The replica was retired after its handoff, so the followers are unknown.
+            None => service.publishing.handoffs.borrow().successors.contains_key(&cell),
+        };
+        if has_active_follower {
             cache_posts(service, bodies.iter());
             warming::forward_posts(service, cell, None, bodies.iter().map(|(version, _)| version));
         }

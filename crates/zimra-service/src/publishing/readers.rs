@@ -67,10 +67,6 @@ impl ActiveReaders {
         active.map(|(index, time_s)| (index, time_s - now_s)).collect()
     }
 
-    pub(super) fn remove_cell(&mut self, cell: CellId) {
-        self.cells.remove(&cell);
-    }
-
     pub(super) fn remove_inactive_cells(&mut self, now: MonotonicTime) {
         self.cells.retain(|_, readers| readers.last_expiry_time_s > to_seconds(now));
     }

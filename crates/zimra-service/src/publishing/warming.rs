@@ -25,8 +25,11 @@ const MAX_BATCH_BYTES: usize = 256 * 1024;
 const MAX_CONCURRENT_BATCHES: usize = 4;
 /// Bounds the table that a batch can make its receiver allocate, before that has the cell's state.
 const MAX_READER_INDEX: u32 = 1 << 22;
+/// Notices arrive at the previous holder for this long, because their senders and the relay buffer
+/// them. It passes them on without bodies.
+const LATE_FORWARDING_DURATION: Duration = Duration::from_secs(2);
 
-/// The handoffs that this worker is preparing.
+/// The handoffs that this worker is preparing, or has just made.
 #[derive(Default)]
 pub(super) struct Handoffs {
     pub(super) successors: FxHashMap<CellId, SatelliteId>,
@@ -65,6 +68,14 @@ pub(crate) fn prepare_handoff(
     }
 }
 
+/// Stops forwarding the posts of a released `cell` once no more of its notices can arrive.
+pub(super) fn finish_handoff(service: &Service, cell: CellId) {
+    service.spawn_task(async move |service| {
+        service.sleep_for(LATE_FORWARDING_DURATION).await;
+        service.publishing.handoffs.borrow_mut().successors.remove(&cell);
+    });
+}
+
 /// The readers that were active when a handoff was announced.
 struct Transfer {
     cell: CellId,
@@ -90,7 +101,7 @@ impl Transfer {
         batches.boxed_local().try_for_each_concurrent(MAX_CONCURRENT_BATCHES, send).await
     }
 
-    /// Returns `None` if the handoff has happened or has another successor.
+    /// Returns `None` if the handoff is over or has another successor.
     fn build_batch(&self, service: &Service, sent_count: usize) -> Option<WarmCache> {
         let Self { cell, successor, .. } = *self;
         let handoffs = service.publishing.handoffs.borrow();
