@@ -16,8 +16,6 @@ use crate::worker::Worker;
 
 /// A handoff that has not happened this long after its scheduled time counts as late.
 const LATE_HANDOFF_DELAY: Duration = Duration::from_secs(1);
-/// Staging is planned to get one part in this many of the worker's staging rate.
-const STAGING_RATE_DIVISOR: u64 = 4;
 
 /// The facts about one lease that its placements depend on.
 struct Planner<'a> {
@@ -133,8 +131,7 @@ impl Worker {
     fn choose_staging_lead(&self, group: GroupId) -> Duration {
         let tenure_length = self.schedule.get_tenure_length();
         let checkpoint_bytes = self.get_status(group).map_or(0, |status| status.checkpoint_bytes);
-        let copy_duration_ms =
-            checkpoint_bytes * STAGING_RATE_DIVISOR * 1000 / self.staging_bytes_per_second;
+        let copy_duration_ms = checkpoint_bytes * 1000 / self.staging_bytes_per_second;
         let random_lead = tenure_length.mul_f64(self.random.borrow_mut().random_range(0.05..0.25));
         (random_lead + Duration::from_millis(copy_duration_ms)).min(tenure_length.mul_f64(0.9))
     }

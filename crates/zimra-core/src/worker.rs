@@ -87,7 +87,7 @@ impl Worker {
             timers,
             counters: Counters::default(),
             admission: Admission::default(),
-            staging_bytes_per_second: replication.staging_bytes_per_second,
+            staging_bytes_per_second: replication.early_staging_bytes_per_second,
             engine: Engine::new(
                 replication,
                 config.address.satellite,

@@ -30,6 +30,9 @@ pub struct Config {
     pub checkpoint_interval_bytes: u64,
     /// The rate at which an engine sends checkpoints, and the rate at which it writes its own.
     pub staging_bytes_per_second: u64,
+    /// The rate of one checkpoint whose receiver is not yet needed as a voter. Loading costs several
+    /// times as much as sending, and the receiver is serving other groups.
+    pub early_staging_bytes_per_second: u64,
     /// The number of tombstones above which the oldest is discarded.
     pub max_tombstone_count: usize,
 }
@@ -48,6 +51,7 @@ impl Default for Config {
             max_log_bytes: 16 << 20,
             checkpoint_interval_bytes: 8 << 20,
             staging_bytes_per_second: 64 << 20,
+            early_staging_bytes_per_second: 16 << 20,
             max_tombstone_count: 32_768,
         }
     }

@@ -43,6 +43,8 @@ struct Stream {
     round: u32,
     responded_at: MonotonicTime,
     query_at: MonotonicTime,
+    /// Counts only the parts that are sent ahead of need.
+    early_pacer: Pacer,
 }
 
 impl Stream {
@@ -116,6 +118,7 @@ pub(crate) struct CheckpointSender {
     /// In round-robin order.
     streams: Vec<Stream>,
     pacer: Pacer,
+    early_bytes_per_second: u64,
     timeout: Duration,
 }
 
@@ -125,6 +128,7 @@ impl CheckpointSender {
             queues: BTreeMap::new(),
             streams: Vec::new(),
             pacer: Pacer::new(config.staging_bytes_per_second),
+            early_bytes_per_second: config.early_staging_bytes_per_second,
             timeout: config.orphan_timeout,
         }
     }
@@ -172,6 +176,7 @@ impl CheckpointSender {
             round: 0,
             responded_at: now,
             query_at: now + QUERY_INTERVAL,
+            early_pacer: Pacer::new(self.early_bytes_per_second),
         });
     }
 
@@ -191,13 +196,25 @@ impl CheckpointSender {
         self.streams.retain(|stream| now - stream.responded_at < self.timeout);
     }
 
-    /// Sends one turn's share of parts, and the queries that are due.
-    pub(crate) fn send_parts(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+    /// Sends one turn's share of parts, and the queries that are due. `is_early` tells whether a
+    /// group does not yet need a satellite as a voter.
+    pub(crate) fn send_parts(
+        &mut self,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+        is_early: impl Fn(GroupId, SatelliteId) -> bool,
+    ) {
         self.pacer.begin_turn();
+        self.streams.iter_mut().for_each(|stream| stream.early_pacer.begin_turn());
+        let is_ready = |stream: &Stream| stream.can_send() && stream.early_pacer.is_ready(now);
         while self.pacer.is_ready(now)
-            && let Some(index) = self.streams.iter().position(Stream::can_send)
+            && let Some(index) = self.streams.iter().position(is_ready)
         {
-            let size_bytes = self.streams[index].send_next_part(now, outbox);
+            let stream = &mut self.streams[index];
+            let size_bytes = stream.send_next_part(now, outbox);
+            if is_early(stream.group, stream.receiver.satellite) {
+                stream.early_pacer.consume(now, size_bytes);
+            }
             self.pacer.consume(now, size_bytes);
             self.streams[index..].rotate_left(1);
         }
@@ -208,7 +225,8 @@ impl CheckpointSender {
 
     pub(crate) fn get_deadline(&self) -> Option<MonotonicTime> {
         let get_stream_deadline = |stream: &Stream| {
-            if stream.can_send() { self.pacer.get_wake_time() } else { stream.query_at }
+            let send_at = self.pacer.get_wake_time().max(stream.early_pacer.get_wake_time());
+            if stream.can_send() { send_at } else { stream.query_at }
         };
         self.streams.iter().map(get_stream_deadline).min()
     }

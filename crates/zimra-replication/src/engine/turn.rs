@@ -124,7 +124,15 @@ impl<M: StateMachine> Engine<M> {
                 replica.start_stream(context, to);
             }
         }
-        context.checkpoint_sender.send_parts(context.now, &mut context.outbox);
+        context.checkpoint_sender.send_parts(
+            context.now,
+            &mut context.outbox,
+            |group, satellite| {
+                self.replicas
+                    .get(&group)
+                    .is_some_and(|replica| replica.is_planned_learner(satellite))
+            },
+        );
     }
 
     fn write_checkpoints(&mut self) {

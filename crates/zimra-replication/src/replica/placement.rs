@@ -31,6 +31,12 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Returns whether this replica leads, and its placement names `satellite` as a learner.
+    pub(crate) fn is_planned_learner(&self, satellite: SatelliteId) -> bool {
+        let RoleState::Leader(leader) = &self.role else { return false };
+        leader.placement.as_ref().is_some_and(|placement| placement.learners.contains(&satellite))
+    }
+
     /// Takes the next step. Returns the successor if that step is a transfer.
     pub(super) fn converge_to_placement(&mut self, context: &mut Context<M>) -> Option<Member> {
         for satellite in self.fixed_satellites.into_iter().flatten() {
