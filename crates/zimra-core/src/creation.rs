@@ -91,7 +91,7 @@ impl Worker {
 
     fn remove_attempt(self: &Rc<Self>, group: GroupId) {
         self.engine.borrow_mut().remove_replica(group);
-        self.release_lease(group);
+        self.release_lease(group, false);
         self.track_replica(group);
     }
 }

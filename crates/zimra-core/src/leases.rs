@@ -42,7 +42,9 @@ impl Worker {
                 self.acquire_lease(group, lease_number, by_transfer);
             }
             Event::Readable { group } => self.start_serving(group),
-            Event::LeaseReleased { group, .. } => self.release_lease(group),
+            Event::LeaseReleased { group, successor, .. } => {
+                self.release_lease(group, successor.is_some())
+            }
             Event::HolderChanged { group }
             | Event::MembershipChanged { group }
             | Event::ReplicaInstalled { group, .. } => self.track_replica(group),
@@ -92,6 +94,8 @@ impl Worker {
             (GroupId::Cell { cell, .. }, GroupOutput::Cell(applied)) => {
                 if self.get_served_group(cell).is_some() {
                     self.get_service().handle_effects(cell, applied.effects);
+                } else {
+                    self.get_service().handle_follower_effects(cell, applied.effects);
                 }
                 self.proposals.borrow_mut().complete_proposal(proposal, |lease_number| {
                     let holder = self.address.satellite;
@@ -147,7 +151,7 @@ impl Worker {
         }
     }
 
-    pub(crate) fn release_lease(&self, group: GroupId) {
+    pub(crate) fn release_lease(&self, group: GroupId, by_transfer: bool) {
         self.replica_changed.notify(usize::MAX);
         let mut replicas = self.replicas.borrow_mut();
         replicas.leases.remove(&group);
@@ -155,7 +159,9 @@ impl Worker {
             replicas.served.remove(&group.into());
             drop(replicas);
             if let GroupId::Cell { cell, .. } = group {
-                self.get_service().handle_lease_released(cell);
+                let keeps_replica = by_transfer && self.is_accepting_replicas();
+                let drain_duration = keeps_replica.then(|| self.get_drain_duration(cell));
+                self.get_service().handle_lease_released(cell, drain_duration.unwrap_or_default());
             }
         }
     }

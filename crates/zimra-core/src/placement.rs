@@ -16,6 +16,8 @@ use crate::worker::Worker;
 
 /// A handoff that has not happened this long after its scheduled time counts as late.
 const LATE_HANDOFF_DELAY: Duration = Duration::from_secs(1);
+/// In a cell with this many accounts, the event streams are too many to poll the successor at once.
+const LARGE_CELL_ACCOUNT_COUNT: u32 = 10_000;
 
 /// The facts about one lease that its placements depend on.
 struct Planner<'a> {
@@ -25,6 +27,9 @@ struct Planner<'a> {
     by_transfer: bool,
     /// How long before a handoff the next voter is staged.
     staging_lead: Duration,
+    /// The voters at the start of the lease. They keep a replica until `drain_end`.
+    initial_voters: Vec<SatelliteId>,
+    drain_end: Timestamp,
 }
 
 #[derive(Debug)]
@@ -48,11 +53,14 @@ impl Planner<'_> {
         let is_early = self.by_transfer && self.holder == next_voters[0];
         let leader =
             if is_early && voters.contains(&self.holder) { self.holder } else { voters[0] };
-        let learners = next_voters
+        let staged = next_voters.into_iter().filter(|_| time >= staging_start);
+        let draining = self.initial_voters.iter().copied();
+        let draining = draining.filter(|satellite| time < self.drain_end && is_usable(*satellite));
+        let learners =
+            staged.chain(draining).filter(|satellite| !voters.contains(satellite)).collect();
+        let step_times = [self.drain_end, staging_start, warming_start]
             .into_iter()
-            .filter(|satellite| time >= staging_start && !voters.contains(satellite))
-            .collect();
-        let step_times = [staging_start, warming_start].into_iter().filter(|start| *start > time);
+            .filter(|start| *start > time);
         Plan {
             placement: Placement { leader, voters, learners },
             successor: Some(next_voters[0])
@@ -67,8 +75,15 @@ impl Worker {
     /// Keeps the placement of a held cell up to date. It runs until it is cancelled.
     pub(crate) async fn follow_schedule(&self, group: GroupId, cell: CellId, by_transfer: bool) {
         let holder = self.address.satellite;
-        let staging_lead = self.choose_staging_lead(group);
-        let planner = Planner { schedule: &self.schedule, cell, holder, by_transfer, staging_lead };
+        let planner = Planner {
+            schedule: &self.schedule,
+            cell,
+            holder,
+            by_transfer,
+            staging_lead: self.choose_staging_lead(group),
+            initial_voters: self.get_status(group).map(|status| status.voters).unwrap_or_default(),
+            drain_end: self.get_time().wall + self.get_drain_duration(cell),
+        };
         // Satellites whose clocks disagree by a whole tenure would otherwise pass the lease to and
         // fro without serving.
         let minimum_lease_duration =
@@ -117,6 +132,16 @@ impl Worker {
             self.engine.borrow_mut().set_placement(now, GroupId::Directory(shard), placement);
             self.placement_outdated.listen().await;
         }
+    }
+
+    /// Returns how long the previous holder of `cell` remains a learner. Its replica tells it which
+    /// of its event streams must poll the successor, until the clients have moved the others.
+    pub(crate) fn get_drain_duration(&self, cell: CellId) -> Duration {
+        let account_count = self.peek_cell(cell).map_or(0, |state| state.get_account_count());
+        if account_count < LARGE_CELL_ACCOUNT_COUNT {
+            return Duration::ZERO;
+        }
+        self.schedule.get_client_overlap()
     }
 
     fn is_usable(&self, satellite: SatelliteId) -> bool {
@@ -189,6 +214,8 @@ mod tests {
                 holder: self.owners[owner_index],
                 by_transfer,
                 staging_lead: STAGING_LEAD,
+                initial_voters: self.owners[..3].to_vec(),
+                drain_end: Timestamp(0),
             }
         }
     }
@@ -222,6 +249,18 @@ mod tests {
             let plan = fixture.create_planner(1, by_transfer).compute_plan(time, |_| true);
             assert_eq!(plan.placement.leader, fixture.owners[expected_index]);
         }
+    }
+
+    #[test]
+    fn previous_holder_remains_a_learner_until_the_drain_ends() {
+        let fixture = Fixture::new();
+        let drain_end = fixture.tenure.end + Duration::from_secs(4);
+        let planner = Planner { drain_end, ..fixture.create_planner(1, true) };
+        let draining = planner.compute_plan(fixture.tenure.end, |_| true);
+        assert_eq!(draining.placement.voters, fixture.owners[1..]);
+        assert_eq!(draining.placement.learners[..], [fixture.owners[0]]);
+        assert_eq!(draining.valid_until, drain_end);
+        assert!(planner.compute_plan(drain_end, |_| true).placement.learners.is_empty());
     }
 
     #[test]

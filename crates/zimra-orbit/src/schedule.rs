@@ -136,6 +136,12 @@ impl Schedule {
         self.get_tenure_length().mul_f64(self.margin_tenures)
     }
 
+    /// Returns how long before and after its tenure a client may be connected to an owner.
+    pub fn get_client_overlap(&self) -> Duration {
+        const MAX_OVERLAP: Duration = Duration::from_secs(4);
+        (self.get_visibility_margin() * 3 / 4).min(MAX_OVERLAP)
+    }
+
     /// Returns whether `cell` is a valid cell whose centre is within the latitude limit.
     pub fn is_covered(&self, cell: CellId) -> bool {
         let limit_degrees = self.get_constellation().latitude_limit_degrees;

@@ -143,6 +143,12 @@ impl Service {
         }
     }
 
+    /// Wakes the event streams that a command concerns, on a worker that no longer holds `cell`.
+    pub fn handle_follower_effects(&self, cell: CellId, mut effects: Effects) {
+        effects.retain(|effect| matches!(effect, Effect::Accounts(_) | Effect::Messaging(_)));
+        self.handle_effects(cell, effects);
+    }
+
     /// Starts the background work of `cell` at the first readable moment of a lease.
     pub fn handle_lease_acquired(&self, cell: CellId) {
         publishing::handle_lease_acquired(self, cell);
@@ -150,9 +156,10 @@ impl Service {
         archive::handle_lease_acquired(self, cell);
     }
 
-    /// Drops the volatile state of `cell`.
-    pub fn handle_lease_released(&self, cell: CellId) {
-        messaging::handle_lease_released(self, cell);
+    /// Drops the volatile state of `cell`. For `drain_duration`, the core expects to go on calling
+    /// [`Self::handle_follower_effects`] for it.
+    pub fn handle_lease_released(&self, cell: CellId, drain_duration: Duration) {
+        messaging::handle_lease_released(self, cell, drain_duration);
         publishing::handle_lease_released(self, cell);
         outbox::handle_lease_released(self, cell);
         archive::handle_lease_released(self, cell);

@@ -19,8 +19,6 @@ use crate::{ChangeCause, SatelliteChange};
 /// unavailable cell can cause.
 const MAX_ALTERNATIVES: usize = 3;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the time for which a handoff needs two connections.
-const MAX_OVERLAP: Duration = Duration::from_secs(4);
 
 pub(super) struct Router {
     schedule: Arc<Schedule>,
@@ -45,15 +43,10 @@ struct TenurePlan {
 impl TenurePlan {
     fn new(schedule: &Schedule, cell: CellId, time: Timestamp, rng: &mut impl Rng) -> Self {
         let tenure = schedule.get_tenure(cell, time);
-        let lead_time = get_overlap(schedule).mul_f64(rng.random_range(0.25..1.0));
+        let lead_time = schedule.get_client_overlap().mul_f64(rng.random_range(0.25..1.0));
         let next_owner = schedule.get_tenure(cell, tenure.end).owner;
         Self { tenure, next_owner, connect_ahead_at: tenure.end - lead_time }
     }
-}
-
-/// Returns how long before and after its tenure a client uses an owner.
-fn get_overlap(schedule: &Schedule) -> Duration {
-    (schedule.get_visibility_margin() * 3 / 4).min(MAX_OVERLAP)
 }
 
 impl Router {
@@ -84,7 +77,7 @@ impl Router {
 
     /// Returns the time within which streams must leave a previous primary.
     pub(super) fn get_drain_time(&self) -> Duration {
-        get_overlap(&self.schedule)
+        self.schedule.get_client_overlap()
     }
 
     pub(super) fn is_suspected(&self, satellite: SatelliteId) -> bool {

@@ -17,6 +17,7 @@ mod tests;
 mod waiters;
 
 use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error, ErrorCode};
@@ -199,8 +200,8 @@ pub(crate) fn wake_streams(service: &Service, account: AccountKey) {
     service.messaging.waiters.wake_account(account);
 }
 
-pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
-    waiters::wake_cell_gradually(service, cell);
+pub(crate) fn handle_lease_released(service: &Service, cell: CellId, drain_duration: Duration) {
+    waiters::wake_cell_gradually(service, cell, drain_duration);
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {

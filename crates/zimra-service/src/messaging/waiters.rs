@@ -12,8 +12,8 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
 
 use crate::Service;
 
-/// At this pace, the 38,000 streams of the largest cell turn to its next holder within 200 ms.
-const WAKE_BATCH_SIZE: usize = 400;
+/// 50,000 polls a second take about half of the next holder's worker.
+const WAKE_BATCH_SIZE: usize = 100;
 const WAKE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// By account index. Dropping a sender wakes its stream.
@@ -77,14 +77,13 @@ impl Drop for Registration<'_> {
     }
 }
 
-/// Wakes all streams of `cell` in batches, so that their polls do not delay the first writes of the
-/// next holder.
-pub(super) fn wake_cell_gradually(service: &Service, cell: CellId) {
-    let Some(cell_waiters) = service.messaging.waiters.cells.borrow_mut().remove(&cell) else {
-        return;
-    };
+/// Wakes the streams of `cell` that still wait after `delay`. It does so in batches, so that their
+/// polls do not delay the requests of the next holder.
+pub(super) fn wake_cell_gradually(service: &Service, cell: CellId, delay: Duration) {
     service.spawn_task(async move |service| {
-        let mut senders = cell_waiters.into_values().flatten();
+        service.sleep_for(delay).await;
+        let cell_waiters = service.messaging.waiters.cells.borrow_mut().remove(&cell);
+        let mut senders = cell_waiters.unwrap_or_default().into_values().flatten();
         while senders.by_ref().take(WAKE_BATCH_SIZE).count() == WAKE_BATCH_SIZE {
             service.sleep_for(WAKE_INTERVAL).await;
         }

@@ -204,7 +204,7 @@ impl World {
         let old_holder = std::mem::replace(&mut entry.holder, new_holder);
         entry.lease_number += 1;
         drop(cells);
-        self.get_service(old_holder).handle_lease_released(cell);
+        self.get_service(old_holder).handle_lease_released(cell, Duration::ZERO);
         self.get_service(new_holder).handle_lease_acquired(cell);
     }
 
