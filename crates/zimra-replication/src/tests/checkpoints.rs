@@ -10,11 +10,14 @@ const STATE_BYTES: usize = CHUNK_COUNT * CHUNK_BYTES;
 
 /// Returns a cluster that has begun to stage node 3, which takes one second.
 fn start_staging() -> Cluster {
-    let config = Config {
+    start_staging_with(Config {
         staging_bytes_per_second: STATE_BYTES as u64,
         max_log_bytes: 256 << 10,
         ..Config::default()
-    };
+    })
+}
+
+fn start_staging_with(config: Config) -> Cluster {
     let mut cluster = Cluster::start_with(4, config, 1);
     for _ in 0..CHUNK_COUNT {
         cluster.write(0, CHUNK_BYTES);
@@ -43,6 +46,18 @@ fn staging_is_paced_and_survives_a_transfer_under_load() {
     cluster.run_under_load(from_ms(300), from_ms(5), 0);
     assert_eq!(cluster.get_role(3), Some(Role::Follower));
     assert!(cluster.statistics.bulk_bytes < STATE_BYTES + CHUNK_BYTES);
+}
+
+#[test]
+fn staging_is_slow_until_its_receiver_is_needed_as_a_voter() {
+    let early_staging_bytes_per_second = STATE_BYTES as u64 / 4;
+    let mut cluster =
+        start_staging_with(Config { early_staging_bytes_per_second, ..Config::default() });
+    cluster.run_under_load(from_ms(1000), from_ms(5), 0);
+    assert!((STATE_BYTES / 5..STATE_BYTES / 3).contains(&cluster.statistics.bulk_bytes));
+    cluster.set_placement(build_placement(0, [0, 1, 3], &[]));
+    cluster.run_under_load(from_ms(500), from_ms(5), 0);
+    assert_eq!(cluster.get_role(3), Some(Role::Follower));
 }
 
 #[test]

@@ -114,7 +114,12 @@ impl TestCluster {
 
     pub(crate) fn move_lease_to(&self, cell: CellId, satellite: SatelliteId) {
         self.world.create_cell(cell);
-        self.world.move_lease(cell, satellite);
+        self.world.move_lease(cell, satellite, Duration::ZERO);
+    }
+
+    /// Moves the lease as for a large cell. The caller supplies the previous holder's effects.
+    pub(crate) fn move_lease_with_drain(&self, cell: CellId, drain_duration: Duration) {
+        self.world.move_lease(cell, self.world.select_satellite(), drain_duration);
     }
 
     /// Drops, or stops dropping, all calls between `satellite` and other satellites.

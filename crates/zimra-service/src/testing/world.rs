@@ -190,7 +190,12 @@ impl World {
         let _ = proposer.send((applied.outcome, receipt));
     }
 
-    pub(super) fn move_lease(self: &Rc<Self>, cell: CellId, satellite: SatelliteId) {
+    pub(super) fn move_lease(
+        self: &Rc<Self>,
+        cell: CellId,
+        satellite: SatelliteId,
+        drain_duration: Duration,
+    ) {
         let mut cells = self.cells.borrow_mut();
         let entry = cells.get_mut(&cell).unwrap();
         let applied_count =
@@ -204,7 +209,7 @@ impl World {
         let old_holder = std::mem::replace(&mut entry.holder, new_holder);
         entry.lease_number += 1;
         drop(cells);
-        self.get_service(old_holder).handle_lease_released(cell, Duration::ZERO);
+        self.get_service(old_holder).handle_lease_released(cell, drain_duration);
         self.get_service(new_holder).handle_lease_acquired(cell);
     }
 

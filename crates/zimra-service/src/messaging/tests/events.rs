@@ -2,6 +2,8 @@
 
 use futures::future::join_all;
 use zimra_protocol::api::MessageContent;
+use zimra_social::Effect;
+use zimra_social::messaging::Effect::InboxChanged;
 
 use super::*;
 use crate::testing::NetworkFaults;
@@ -42,6 +44,27 @@ fn r15_message_between_listing_and_subscribing_or_during_handoffs_arrives_once()
     }
     assert_eq!(list_sequences(&select_messages(&stream.take_events())), [2, 3, 4, 5]);
     assert_eq!(stream.take_error(), None);
+}
+
+#[test]
+fn drained_stream_polls_after_a_change_or_at_the_end_of_the_drain() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    for (sequence, is_change_replicated) in [(1, true), (2, false)] {
+        let (stream, previous_holder) = (far.subscribe(None), cluster.get_holder(far.key.cell));
+        cluster.move_lease_with_drain(far.key.cell, 3 * DELIVERY_TIME);
+        near.send_text(conversation_id, "hello").unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        assert_eq!(previous_holder.messaging.remote_poll_count.get(), 0);
+        if is_change_replicated {
+            let effect = Effect::Messaging(InboxChanged(far.key.index));
+            previous_holder.handle_follower_effects(far.key.cell, [effect].into_iter().collect());
+        } else {
+            cluster.advance_time(2 * DELIVERY_TIME);
+        }
+        cluster.advance_time(DELIVERY_TIME);
+        assert_eq!(list_sequences(&select_messages(&stream.take_events())), [sequence]);
+    }
 }
 
 #[test]

@@ -203,6 +203,25 @@ fn active_reader_needs_no_fetch_across_a_prepared_handoff() {
 }
 
 #[test]
+fn post_in_flight_during_a_prepared_handoff_needs_no_fetch() {
+    for delay_ms in (0..1000).step_by(50) {
+        let cluster = TestCluster::new();
+        let [alice, bob, _] = sign_up_users(&cluster);
+        let (cell, successor) = (bob.key.cell, SatelliteId(20));
+        set_following(bob, alice, true).unwrap();
+        load_feed(bob);
+        cluster.get_holder(cell).prepare_handoff(cell, successor, cluster.get_time().monotonic);
+        wait_for_delivery(&cluster);
+        create_posts(alice, 0..2);
+        cluster.advance_time(Duration::from_millis(delay_ms));
+        cluster.move_lease_to(cell, successor);
+        wait_for_delivery(&cluster);
+        assert_eq!(load_feed(bob), format_numbers((0..2).rev()));
+        assert_eq!(get_fetch_count(&cluster, cell), 0, "handoff after {delay_ms} ms");
+    }
+}
+
+#[test]
 fn idle_worker_frees_its_cache_and_stops_its_timer() {
     let cluster = TestCluster::new();
     let [alice, ..] = sign_up_users(&cluster);
