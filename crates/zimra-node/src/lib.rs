@@ -7,6 +7,7 @@
 //! | `listener` | accepts sockets, and passes each to the thread that it names |
 //! | `worker-N` | drives one `NodeCore` and its own connections |
 //! | `wal` | commits the log batches of all workers together |
+//! | `wal-deletion` | deletes log segments, and then ends |
 //! | `admin` | serves operators |
 //! | `password-hash`, `archive`, `cleanup` | run the cores' blocking jobs |
 //!

@@ -47,6 +47,11 @@ impl Retention {
         extents.map(|(group, extent)| (*group, extent.end.offset_bytes - extent.start.offset_bytes))
     }
 
+    /// Returns the number of the oldest segment that any group needs, or `u64::MAX`.
+    pub(super) fn get_oldest_needed_segment(&self) -> u64 {
+        self.extents.values().map(|extent| extent.start.segment).min().unwrap_or(u64::MAX)
+    }
+
     /// Applies an operation that is about to be written to `segment`, and returns its stored form.
     pub(super) fn apply_operation(
         &mut self,

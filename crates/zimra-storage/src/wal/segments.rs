@@ -35,6 +35,7 @@ pub(super) struct Segments {
     last_checksum: Checksum,
     total_bytes: u64,
     encoded_batch: Vec<u8>,
+    deletion: Option<thread::JoinHandle<Result<(), StorageError>>>,
 }
 
 impl Segments {
@@ -52,6 +53,7 @@ impl Segments {
             appender: None,
             last_checksum,
             encoded_batch: Vec::new(),
+            deletion: None,
         }
     }
 
@@ -126,10 +128,31 @@ impl Segments {
         }
     }
 
-    pub(super) fn delete_oldest_sealed(&mut self) -> Result<(), StorageError> {
-        let Some(segment) = self.sealed.pop_front() else { return Ok(()) };
-        self.total_bytes -= segment.length_bytes;
-        delete_segment(&self.directory, segment.number)
+    pub(super) fn is_deleting(&self) -> bool {
+        self.deletion.as_ref().is_some_and(|thread| !thread.is_finished())
+    }
+
+    /// Starts to delete the sealed segments below `end_number`. Another thread does it, because
+    /// each can take tens of milliseconds.
+    pub(super) fn start_deletion(&mut self, end_number: u64) -> Result<(), StorageError> {
+        self.finish_deletion()?;
+        let count = self.sealed.partition_point(|segment| segment.number < end_number);
+        let segments = Vec::from_iter(self.sealed.drain(..count));
+        self.total_bytes -= segments.iter().map(|segment| segment.length_bytes).sum::<u64>();
+        let directory = self.directory.clone();
+        let thread = thread::Builder::new().name("wal-deletion".into()).spawn(move || {
+            segments.iter().try_for_each(|segment| delete_segment(&directory, segment.number))
+        });
+        self.deletion =
+            Some(thread.describe_error("start a thread that deletes from", &self.directory)?);
+        Ok(())
+    }
+
+    /// Waits for the last deletion, and returns its result.
+    pub(super) fn finish_deletion(&mut self) -> Result<(), StorageError> {
+        self.deletion
+            .take()
+            .map_or(Ok(()), |thread| thread.join().expect("deletion does not panic"))
     }
 }
 

@@ -30,6 +30,7 @@ const CHECKPOINT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// until twice as much is free again.
 const RESERVED_BYTES: u64 = 128 * MIB;
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Metrics {
@@ -92,7 +93,7 @@ impl Writer {
     }
 
     pub(super) fn run(mut self) {
-        if let Err(error) = self.serve_queue() {
+        if let Err(error) = self.serve_queue().and(self.segments.finish_deletion()) {
             (self.on_event)(WalEvent::Failed(error));
         }
     }
@@ -112,7 +113,7 @@ impl Writer {
 
     fn get_timeout(&self) -> Option<Duration> {
         if self.may_have_garbage {
-            return Some(Duration::ZERO);
+            return Some(DELETION_POLL_INTERVAL);
         }
         self.is_reported_full.then_some(SPACE_CHECK_INTERVAL)
     }
@@ -159,7 +160,6 @@ impl Writer {
         })
     }
 
-    /// Deletes at most one segment, so that commits continue while many are deleted.
     fn reclaim_space(&mut self) -> Result<(), StorageError> {
         let live_bytes = self.retention.get_live_bytes();
         let limit_bytes = match live_bytes {
@@ -170,14 +170,14 @@ impl Writer {
             self.segments.seal_current();
             self.may_have_garbage = true;
         }
-        if !std::mem::take(&mut self.may_have_garbage) {
+        if self.segments.is_deleting() || !std::mem::take(&mut self.may_have_garbage) {
             return Ok(());
         }
         let Some(oldest) = self.segments.get_oldest_sealed() else { return Ok(()) };
         if self.retention.list_groups_needing(oldest.number).next().is_none() {
             self.checkpoint_requests.clear();
             self.may_have_garbage = true;
-            return self.segments.delete_oldest_sealed();
+            return self.segments.start_deletion(self.retention.get_oldest_needed_segment());
         }
         if self.segments.get_total_bytes()
             > MAX_SPACE_AMPLIFICATION * live_bytes + MIN_SEGMENT_BYTES
