@@ -25,7 +25,7 @@ use super::{Operation, Trial};
 use crate::clock;
 use crate::local_cluster::{AccountLayout, LocalCluster};
 use crate::population::derive_token;
-use crate::preload::BatchSender;
+use crate::preload::{BatchSender, ImportClient};
 use crate::run::wait_until_healthy;
 
 pub(super) async fn measure_cluster(
@@ -67,8 +67,9 @@ impl Accounts {
         workload: &Workload,
         cell_index: usize,
     ) -> Result<()> {
+        let client = ImportClient::new(&local.admin);
         let mut sender =
-            BatchSender::new(&local.admin, self.layout.cells[cell_index], clock::get_time());
+            BatchSender::new(&client, self.layout.cells[cell_index], clock::get_time());
         for key in self.layout.list_numbers(cell_index, workload.key_count) {
             let mut account = local.build_account(self.layout.get_account(key));
             if workload.operation == Operation::Page {
@@ -76,7 +77,7 @@ impl Accounts {
             }
             sender.push_account(account).await?;
         }
-        sender.send_batch().await
+        sender.finish_import().await
     }
 
     fn add_feed(&self, workload: &Workload, key: u32, account: &mut ImportedAccount) {

@@ -17,7 +17,7 @@ use zimra_history::{Digest, Record, StreamKey};
 use zimra_protocol::import::{ImportedAccount, ImportedConversation};
 use zimra_protocol::{AccountKey, CellId, IdCipher};
 
-pub(crate) use self::batches::BatchSender;
+pub(crate) use self::batches::{BatchSender, ImportClient};
 use self::followers::FollowerIndex;
 use crate::history_files::{self, HistoryFile};
 use crate::parts::Parts;
@@ -31,7 +31,7 @@ const MESSAGES_PER_ITEM: usize = 256;
 const HISTORY_AGE: Duration = Duration::from_hours(24);
 
 struct Importer {
-    admin: AdminClient,
+    client: Arc<ImportClient>,
     cipher: IdCipher,
     population: Arc<Population>,
     followers: FollowerIndex,
@@ -58,7 +58,7 @@ pub(crate) async fn preload_population(
             format!("preloading {account_count} accounts"),
             account_count,
         ),
-        admin: admin.clone(),
+        client: ImportClient::new(admin),
         cipher,
         population: population.clone(),
         followers: FollowerIndex::build(population, &importers, parts).await?,
@@ -78,7 +78,7 @@ pub(crate) async fn preload_population(
 impl Importer {
     async fn import_cell(self: Arc<Self>, cell: CellId) -> Result<()> {
         let population = &self.population;
-        let mut sender = BatchSender::new(&self.admin, cell, clock::get_time() - HISTORY_AGE);
+        let mut sender = BatchSender::new(&self.client, cell, clock::get_time() - HISTORY_AGE);
         let hot_groups = population.dedicated.hot_groups.iter();
         let mut conversations: Vec<_> =
             hot_groups.filter(|group| group.key.get_home_cell() == cell).cloned().collect();
@@ -96,7 +96,7 @@ impl Importer {
         for conversation in &conversations {
             self.import_conversation(conversation, &mut sender).await?;
         }
-        sender.send_batch().await
+        sender.finish_import().await
     }
 
     async fn import_conversation(

@@ -17,7 +17,7 @@ use zimra_protocol::{AccountId, ConversationId, ConversationKey, PostId, PostKey
 use crate::clock;
 use crate::local_cluster::{AccountLayout, LocalCluster};
 use crate::population::derive_token;
-use crate::preload::BatchSender;
+use crate::preload::{BatchSender, ImportClient};
 use crate::run::wait_until_healthy;
 
 const CELL_COUNT: usize = 16;
@@ -127,7 +127,8 @@ impl Fixture {
     async fn import_cell(&self, cell_index: usize) -> Result<()> {
         let (cell, size) = (self.layout.cells[cell_index], self.size);
         let created_at = clock::get_time() - HISTORY_AGE;
-        let mut sender = BatchSender::new(&self.cluster.admin, cell, created_at);
+        let client = ImportClient::new(&self.cluster.admin);
+        let mut sender = BatchSender::new(&client, cell, created_at);
         for number in self.layout.list_numbers(cell_index, 2 * size.follow_count + 1) {
             sender.push_account(self.build_account(number)).await?;
         }
@@ -141,7 +142,7 @@ impl Fixture {
             let item = ImportedConversation { key, members, first_sequence, messages };
             sender.push_conversation(item).await?;
         }
-        sender.send_batch().await
+        sender.finish_import().await
     }
 
     fn build_account(&self, number: u32) -> ImportedAccount {
