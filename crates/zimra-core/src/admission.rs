@@ -3,22 +3,26 @@
 //! The signal is the time for which a request has waited, which needs no model of its cost. Only
 //! clients' requests are refused for it. Other calls finish work that was already admitted.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use zimra_protocol::api::Request;
-use zimra_protocol::{Error, ErrorCode};
+use rustc_hash::FxHashMap;
+use zimra_protocol::{CellId, Error, ErrorCode};
 
 use crate::jobs::MAX_PASSWORD_HASH_COUNT;
 use crate::wire::Target;
 use crate::worker::Worker;
 
-/// A read that has waited longer is refused. That keeps the wait below [`MAX_WRITE_BACKLOG`] until
-/// writes alone saturate the worker.
-const MAX_READ_BACKLOG: Duration = Duration::from_millis(75);
-/// The same for writes and new event streams.
-pub(crate) const MAX_WRITE_BACKLOG: Duration = Duration::from_millis(200);
+/// A request that has waited longer is refused.
+const MAX_BACKLOG: Duration = Duration::from_millis(100);
+/// The requests of one cell that may wait here for a holder or for its answer. They are resent until
+/// then, so the bound keeps a slow holder from getting ever more work.
+const MAX_FORWARDED_REQUEST_COUNT: usize = 4096;
+/// Keeps a turn shorter than a heartbeat interval, also when a new lease releases all waiting calls.
+const MAX_HANDLER_STARTS_PER_TURN: usize = 1024;
+/// Unused permits of cells are discarded at this number of cells.
+const MAX_FORWARDED_CELL_COUNT: usize = 64 * 1024;
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
@@ -46,25 +50,65 @@ pub(crate) struct Admission {
     pub(crate) backlog: Cell<Duration>,
     /// By [`TaskKind`]. Each running task holds one clone.
     permits: [Permit; 4],
+    /// By home cell. Each forwarded request holds one clone.
+    forwarding_permits: RefCell<FxHashMap<CellId, Permit>>,
+    /// The calls that have started in this turn, or have reserved a start in a later one.
+    handler_start_count: Cell<usize>,
 }
 
 /// Counts towards the limit of its kind until it is dropped.
 #[derive(Clone, Default)]
 pub(crate) struct Permit(Rc<()>);
 
-impl Admission {
-    pub(crate) fn count_tasks(&self, kind: TaskKind) -> usize {
-        Rc::strong_count(&self.permits[kind as usize].0) - 1
+impl Permit {
+    fn count_clones(&self) -> usize {
+        Rc::strong_count(&self.0) - 1
     }
 }
 
-pub(crate) fn get_backlog_limit(request: &Request) -> Duration {
-    if request.operation.is_write() { MAX_WRITE_BACKLOG } else { MAX_READ_BACKLOG }
+impl Admission {
+    pub(crate) fn count_tasks(&self, kind: TaskKind) -> usize {
+        self.permits[kind as usize].count_clones()
+    }
+
+    pub(crate) fn begin_turn(&self) {
+        self.handler_start_count.update(|count| count.saturating_sub(MAX_HANDLER_STARTS_PER_TURN));
+    }
+
+    /// Reserves the start of a handler, and returns the number of turns until then.
+    pub(crate) fn reserve_handler_start(&self) -> usize {
+        let count = self.handler_start_count.replace(self.handler_start_count.get() + 1);
+        count / MAX_HANDLER_STARTS_PER_TURN
+    }
+
+    /// Reads leave half of the permits to writes, whose stall in a failover must stay short.
+    fn take_forwarding_permit(&self, cell: CellId, is_write: bool) -> Option<Permit> {
+        let mut permits = self.forwarding_permits.borrow_mut();
+        if permits.len() >= MAX_FORWARDED_CELL_COUNT {
+            permits.retain(|_, permit| permit.count_clones() > 0);
+        }
+        let limit = MAX_FORWARDED_REQUEST_COUNT / if is_write { 1 } else { 2 };
+        let permit = permits.entry(cell).or_default();
+        (permit.count_clones() < limit).then(|| permit.clone())
+    }
 }
 
 impl Worker {
-    pub(crate) fn check_backlog(&self, backlog: Duration, limit: Duration) -> Result<(), Error> {
-        if backlog > limit { Err(self.refuse_work()) } else { Ok(()) }
+    pub(crate) fn check_backlog(&self, backlog: Duration) -> Result<(), Error> {
+        if backlog > MAX_BACKLOG { Err(self.refuse_work()) } else { Ok(()) }
+    }
+
+    /// Returns the permit that a client request needs unless its home `cell` is readable here.
+    pub(crate) fn admit_forwarding(
+        &self,
+        cell: CellId,
+        is_write: bool,
+    ) -> Result<Option<Permit>, Error> {
+        if self.read_cell(cell).is_some() {
+            return Ok(None);
+        }
+        let permit = self.admission.take_forwarding_permit(cell, is_write);
+        permit.map(Some).ok_or_else(|| self.refuse_work())
     }
 
     /// Returns whether the disk and the log of `target`, which is served here, take a new write.
@@ -84,5 +128,37 @@ impl Worker {
     pub(crate) fn refuse_work(&self) -> Error {
         self.counters.overload_refusals.increment();
         Error::from(ErrorCode::Overloaded).with_retry_after(REFUSAL_RETRY_DELAY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_orbit::Location;
+
+    use super::*;
+
+    #[test]
+    fn burst_of_handlers_is_spread_over_turns_in_order() {
+        let admission = Admission::default();
+        for index in 0..3 * MAX_HANDLER_STARTS_PER_TURN {
+            assert_eq!(admission.reserve_handler_start(), index / MAX_HANDLER_STARTS_PER_TURN);
+        }
+        for expected_turn_count in [2, 1, 0, 0] {
+            admission.begin_turn();
+            assert_eq!(admission.reserve_handler_start(), expected_turn_count);
+        }
+    }
+
+    #[test]
+    fn unreachable_cell_exhausts_only_its_own_permits_and_reads_first() {
+        let (admission, cell) = (Admission::default(), Location::LAGOS.to_cell());
+        let take_all = |is_write| {
+            Vec::from_iter(std::iter::from_fn(|| admission.take_forwarding_permit(cell, is_write)))
+        };
+        let permits = [false, true].map(take_all);
+        assert_eq!(permits.each_ref().map(Vec::len), [MAX_FORWARDED_REQUEST_COUNT / 2; 2]);
+        assert!(admission.take_forwarding_permit(Location::default().to_cell(), false).is_some());
+        drop(permits);
+        assert_eq!(take_all(true).len(), MAX_FORWARDED_REQUEST_COUNT);
     }
 }

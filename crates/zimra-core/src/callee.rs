@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, SatelliteId};
 
-use crate::admission::{TaskKind, get_backlog_limit};
+use crate::admission::{Permit, TaskKind};
 use crate::caller::convert_after_interruption;
 use crate::clients::convert_to_retry_signal;
 use crate::pending_calls::Answer;
@@ -43,13 +43,11 @@ impl Worker {
                     self.engine.borrow_mut().handle_message(now, from, frame.slice_ref(message))?;
                 }
                 PeerMessage::HolderCall(caller, route, body) => {
-                    let body = frame.slice_ref(body);
-                    self.spawn_call(caller, route.was_interrupted, async move |worker| {
-                        worker.route_call(caller, route, body).await
-                    });
+                    self.accept_holder_call(caller, route, frame.slice_ref(body));
                 }
                 PeerMessage::WorkerCall(caller, call) => {
-                    self.spawn_call(caller, false, async move |worker| {
+                    let permit = self.admit_task(TaskKind::PeerCall);
+                    self.spawn_call(caller, permit, async move |worker| {
                         let result = worker.get_service().handle_worker_call(&call).await;
                         worker.send_reply(caller, None, 1, result.map(Reply::Worker));
                     });
@@ -66,22 +64,47 @@ impl Worker {
         Ok(())
     }
 
+    /// Under overload most calls are resent or refused, and neither costs a task.
+    fn accept_holder_call(self: &Rc<Self>, caller: Caller, route: Route, body: Bytes) {
+        if self.join_execution(caller, route) {
+            return;
+        }
+        let admit_task = || self.admit_task(TaskKind::PeerCall);
+        let permit = if route.was_interrupted {
+            admit_task().map_err(convert_after_interruption)
+        } else if route.is_client_request {
+            self.check_backlog(self.admission.backlog.get()).and_then(|()| admit_task())
+        } else {
+            admit_task()
+        };
+        self.spawn_call(caller, permit, async move |worker| {
+            worker.route_call(caller, route, body).await
+        });
+    }
+
+    /// Adds an attempt to the running execution of its call, and returns whether there is one.
+    fn join_execution(&self, caller: Caller, route: Route) -> bool {
+        let mut executing_calls = self.executing_calls.borrow_mut();
+        let Some(Execution::Running { attempt_count }) = executing_calls.get_mut(&caller) else {
+            return false;
+        };
+        *attempt_count = attempt_count.saturating_add(route.attempt_count);
+        true
+    }
+
     fn spawn_call(
         self: &Rc<Self>,
         caller: Caller,
-        was_interrupted: bool,
+        permit: Result<Permit, Error>,
         handle_call: impl AsyncFnOnce(Rc<Self>) + 'static,
     ) {
-        match self.admit_task(TaskKind::PeerCall) {
+        match permit {
             Ok(permit) => {
                 let worker = self.clone();
                 self.spawn_task(Box::pin(async move {
                     handle_call(worker).await;
                     drop(permit);
                 }));
-            }
-            Err(error) if was_interrupted => {
-                self.send_reply(caller, None, 1, Err(convert_after_interruption(error)))
             }
             Err(error) => self.send_reply(caller, None, 1, Err(error)),
         }
@@ -125,16 +148,6 @@ impl Worker {
         }
     }
 
-    /// Keeps clients from bypassing this worker's admission control through another satellite.
-    fn admit_forwarded_call(&self, route: Route, call: &HolderCall) -> Result<(), Error> {
-        match call {
-            HolderCall::Client { request, .. } if !route.was_interrupted => {
-                self.check_backlog(self.admission.backlog.get(), get_backlog_limit(request))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Answers an attempt that has reached the holder. Returns false if the lease ended first.
     async fn answer_call(
         &self,
@@ -144,21 +157,16 @@ impl Worker {
         call: &HolderCall,
     ) -> bool {
         let send_reply = |count, result| self.send_reply(caller, Some(lease_number), count, result);
-        if let Some(execution) = self.executing_calls.borrow_mut().get_mut(&caller) {
-            match execution {
-                Execution::Running { attempt_count } => {
-                    *attempt_count = attempt_count.saturating_add(route.attempt_count);
-                }
-                Execution::Refused(error) => send_reply(route.attempt_count, Err(*error.clone())),
-            }
+        if self.join_execution(caller, *route) {
+            return true;
+        }
+        if let Some(Execution::Refused(error)) = self.executing_calls.borrow().get(&caller) {
+            send_reply(route.attempt_count, Err(*error.clone()));
             return true;
         }
         let execution = Execution::Running { attempt_count: route.attempt_count };
         self.executing_calls.borrow_mut().insert(caller, execution);
-        let result = match self.admit_forwarded_call(*route, call) {
-            Ok(()) => self.execute_call(route.target, call).await,
-            Err(error) => Some(Err(error)),
-        };
+        let result = self.execute_call(route.target, call).await;
         let execution = self.executing_calls.borrow_mut().remove(&caller);
         if let Some(Execution::Running { attempt_count }) = execution {
             route.attempt_count = attempt_count;
@@ -190,6 +198,13 @@ impl Worker {
         target: Target,
         call: &HolderCall,
     ) -> Option<Result<Reply, Error>> {
+        let turn_count = self.admission.reserve_handler_start();
+        for _ in 0..turn_count {
+            self.timers.sleep_until(self.get_time().monotonic).await;
+        }
+        if turn_count > 0 && !matches!(self.resolve_target(target, 0), Resolution::Local(_)) {
+            return None;
+        }
         let service = self.get_service();
         let result = match (target, call) {
             (_, HolderCall::Client { request, .. })

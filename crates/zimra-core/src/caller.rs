@@ -138,6 +138,7 @@ struct RemoteCall<'a> {
     target: Target,
     body: Bytes,
     creates_cell: bool,
+    is_client_request: bool,
     handler_time: Duration,
 }
 
@@ -148,6 +149,7 @@ impl<'a> RemoteCall<'a> {
             target,
             body: codec::encode(call),
             creates_cell: matches!(call, HolderCall::CreateCell),
+            is_client_request: matches!(call, HolderCall::Client { .. }),
             handler_time: options.handler_time,
         }
     }
@@ -168,6 +170,7 @@ impl<'a> RemoteCall<'a> {
             hop_limit: HOP_LIMIT,
             wait_limit_ms: timeout.as_millis() as u32,
             creates_cell: self.creates_cell,
+            is_client_request: self.is_client_request,
             was_interrupted: false,
             attempt_count: 1,
         };

@@ -12,7 +12,7 @@ use zimra_protocol::{Cursor, Error, ErrorCode, Token};
 use zimra_service::CallOptions;
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
-use crate::admission::{MAX_WRITE_BACKLOG, TaskKind, get_backlog_limit};
+use crate::admission::TaskKind;
 use crate::io::{ConnectionId, Outputs};
 use crate::wire::{HolderCall, Reply, Target};
 use crate::worker::{TaskHandle, Worker};
@@ -86,7 +86,7 @@ impl Clients {
                 .map(|result| ServerFrame::Response { id, result }),
             ClientFrame::Subscribe { id, token, since } => self
                 .worker
-                .check_backlog(backlog, MAX_WRITE_BACKLOG)
+                .check_backlog(backlog)
                 .and_then(|()| self.start_stream(connection, streams, id, token, since))
                 .err()
                 .map(|error| ServerFrame::StreamClosed { id, error }),
@@ -112,7 +112,7 @@ impl Clients {
     ) -> Result<Option<Response>, Error> {
         let worker = self.worker.clone();
         worker.counters.client_requests.increment();
-        worker.check_backlog(backlog, get_backlog_limit(&request))?;
+        worker.check_backlog(backlog)?;
         if let Some(response) = worker.get_service().try_handle_request(&request) {
             return Ok(Some(response));
         }
@@ -123,12 +123,13 @@ impl Clients {
         })?;
         self.worker.spawn_task(Box::pin(async move {
             let is_write = request.operation.is_write();
-            let result = worker.execute_request(request, terminal).await.map_err(|error| {
-                if error.code == ErrorCode::OutcomeUnknown {
-                    worker.counters.request_timeouts.increment();
-                }
-                if is_write { error } else { convert_to_retry_signal(error, false) }
-            });
+            let result =
+                worker.execute_request(request, terminal, backlog).await.map_err(|error| {
+                    if error.code == ErrorCode::OutcomeUnknown {
+                        worker.counters.request_timeouts.increment();
+                    }
+                    if is_write { error } else { convert_to_retry_signal(error, false) }
+                });
             worker.send_to_client(connection, ServerFrame::Response { id, result });
             drop(permit);
         }));
@@ -168,11 +169,12 @@ impl Worker {
         self: &Rc<Self>,
         request: Request,
         terminal: u64,
+        backlog: Duration,
     ) -> Result<Response, Error> {
         let timeout = if request.operation.hashes_password() {
             PASSWORD_REQUEST_TIMEOUT
         } else {
-            REQUEST_TIMEOUT
+            REQUEST_TIMEOUT.saturating_sub(backlog)
         };
         let service = self.get_service();
         let Some(cell) = service.find_home_cell(&request)? else {
@@ -182,6 +184,7 @@ impl Worker {
             return (result.ok_or(ErrorCode::OutcomeUnknown)?)
                 .map_err(|error| convert_to_retry_signal(error, request.operation.is_write()));
         };
+        let _permit = self.admit_forwarding(cell, request.operation.is_write())?;
         let call = HolderCall::Client { request, terminal };
         let options = CallOptions { timeout, ..CallOptions::default() };
         match self.call_holder(Target::Cell(cell), &call, options).await? {

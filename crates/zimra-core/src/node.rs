@@ -94,6 +94,7 @@ impl NodeCore {
     /// is paused afterwards.
     pub fn advance(&mut self, now: Now, outputs: &mut impl Outputs) {
         self.set_time(now);
+        self.worker.admission.begin_turn();
         let mut inputs = std::mem::take(&mut self.inputs);
         inputs.drain(..).for_each(|input| self.apply_input(input));
         self.inputs = inputs;

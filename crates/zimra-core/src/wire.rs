@@ -72,6 +72,8 @@ pub(crate) struct Route {
     pub(crate) wait_limit_ms: u32,
     /// Whether a worker without a replica starts an attempt to create the cell.
     pub(crate) creates_cell: bool,
+    /// Whether the call is a client's request, which a worker with a backlog refuses.
+    pub(crate) is_client_request: bool,
     /// Whether a holder lost its lease while it executed this attempt.
     pub(crate) was_interrupted: bool,
     /// One, plus the further attempts that arrived during an interrupted execution.
