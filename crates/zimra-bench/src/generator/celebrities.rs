@@ -16,7 +16,7 @@ use crate::clock;
 use crate::population::AccountBlock;
 use crate::samples::{Sample, SampleKind};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than the promised lag, so that the history shows a late post.
 const POLL_TIMEOUT: Duration = Duration::from_secs(20);
 

@@ -69,6 +69,8 @@ pub(super) struct LatencyAnalysis<'a> {
     handoff_sends_by_city: FxHashMap<CellId, Distribution>,
     far_send_excess: Distribution,
     fan_outs: FxHashMap<u16, Distribution>,
+    /// The one-way delay from the author's owner to each polling follower's.
+    fan_out_routes: Distribution,
     generator_lag: Distribution,
     errors: BTreeMap<ErrorCode, u64>,
     unexpected_error_count: u64,
@@ -86,6 +88,7 @@ impl<'a> LatencyAnalysis<'a> {
             handoff_sends_by_city: FxHashMap::default(),
             far_send_excess: Distribution::default(),
             fan_outs: FxHashMap::default(),
+            fan_out_routes: Distribution::default(),
             generator_lag: Distribution::default(),
             errors: BTreeMap::new(),
             unexpected_error_count: 0,
@@ -112,7 +115,11 @@ impl<'a> LatencyAnalysis<'a> {
                 let round_trip = 2 * self.compute_route_delay(cells, scheduled_at);
                 self.far_send_excess.add_sample(latency.saturating_sub(round_trip));
             }
-            (FanOut(number), _) => self.fan_outs.entry(number).or_default().add_sample(latency),
+            (FanOut(number), _) => {
+                self.fan_outs.entry(number).or_default().add_sample(latency);
+                let delay = self.compute_route_delay([cells[1], cells[0]], scheduled_at);
+                self.fan_out_routes.add_sample(delay);
+            }
             _ => {}
         }
         self.generator_lag.add_sample(sample.generator_lag);
@@ -146,6 +153,7 @@ impl<'a> LatencyAnalysis<'a> {
         self.handoff_sends_by_city.merge_parts(parts)?;
         self.far_send_excess.merge_parts(parts)?;
         self.fan_outs.merge_parts(parts)?;
+        self.fan_out_routes.merge_parts(parts)?;
         self.generator_lag.merge_parts(parts)?;
         self.errors.merge_parts(parts)?;
         self.unexpected_error_count.merge_parts(parts)?;
@@ -162,6 +170,7 @@ impl<'a> LatencyAnalysis<'a> {
         }
         self.write_worst_city(metrics);
         metrics.set_distribution("far_send.over_round_trip", &self.far_send_excess);
+        metrics.set_distribution("fan_outs.route", &self.fan_out_routes);
         metrics.set_distribution("generator_lag", &self.generator_lag);
         let scenario = &self.observations.plan.scenario;
         let posts = scenario.population.celebrities.iter().flat_map(|it| &it.post_times_s);

@@ -72,9 +72,11 @@ impl<const N: usize> PackedRows<N> {
     /// Appends rows of zeros until there are at least `row_count`.
     pub(super) fn grow_to(&mut self, row_count: usize) {
         if row_count > self.len() {
-            let mut grown = Self::create_zeroed(row_count, self.widths_bits);
-            grown.bytes[..self.bytes.len()].copy_from_slice(&self.bytes);
-            *self = grown;
+            let size_bytes = compute_size_bytes(row_count, self.widths_bits);
+            let mut bytes = std::mem::take(&mut self.bytes).into_vec();
+            bytes.reserve_exact(size_bytes - bytes.len());
+            bytes.resize(size_bytes, 0);
+            (self.bytes, self.row_count) = (bytes.into(), row_count as u32);
         }
     }
 
