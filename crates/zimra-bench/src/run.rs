@@ -24,6 +24,7 @@ use crate::{clock, distributed_check, generator, history_files, preload, progres
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_ARCHIVE_IDLE_DURATION: Duration = Duration::from_secs(15);
 const SATELLITE_NICE_INCREMENT: i32 = 10;
 /// The time that generators get to start.
 const GENERATOR_START_DELAY: Duration = Duration::from_millis(500);
@@ -286,8 +287,11 @@ fn start_satellites(cluster: &Cluster) -> Result<Launcher> {
 /// Waits until the preloaded history has stopped moving to the archive in bulk.
 async fn wait_until_archived(admin: &AdminClient) {
     let _progress = progress::start_stage("waiting for the archive", 1);
-    let (mut counts, mut previous_count) = (BTreeMap::new(), 0);
-    loop {
+    // A cell looks for old records at least four times within this age.
+    let tail_age = Duration::from_secs(admin.get_cluster().config.archive_tail_age_s.into());
+    let idle_duration = (tail_age / 4).min(MAX_ARCHIVE_IDLE_DURATION);
+    let (mut counts, mut previous_count, mut progress_at) = (BTreeMap::new(), 0, clock::get_time());
+    while clock::get_time() < progress_at + idle_duration {
         tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
         let reports = admin.fetch_reports(admin.list_satellites(), ReplicaFilter::None).await;
         // A satellite that is too busy to answer keeps its last count.
@@ -297,10 +301,9 @@ async fn wait_until_archived(admin: &AdminClient) {
             );
         }
         let count: u64 = counts.values().sum();
-        if count <= previous_count + previous_count / 200 {
-            return;
+        if count > previous_count + previous_count / 200 {
+            (previous_count, progress_at) = (count, clock::get_time());
         }
-        previous_count = count;
     }
 }
 
