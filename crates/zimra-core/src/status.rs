@@ -4,6 +4,7 @@ use zimra_protocol::GroupId;
 use zimra_protocol::admin::{ReplicaFilter, ReplicaStatus};
 
 use crate::admission::TaskKind;
+use crate::group_state::GroupState;
 use crate::wire::Target;
 use crate::worker::Worker;
 
@@ -35,6 +36,10 @@ impl Worker {
             }
             _ => 0,
         };
+        let registered_cells = match engine.read_state(now, group) {
+            Some(GroupState::Directory(state)) => state.list_cells(),
+            _ => Vec::new(),
+        };
         let mut unreachable = status.waiting_for;
         unreachable.extend(status.voters.iter().filter(|voter| engine.is_suspected(now, **voter)));
         unreachable.sort_unstable();
@@ -48,6 +53,7 @@ impl Worker {
             learners: status.learners,
             unreachable,
             outbox_age_ms,
+            registered_cells,
         })
     }
 

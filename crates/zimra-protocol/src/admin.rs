@@ -150,6 +150,8 @@ pub struct ReplicaStatus {
     pub unreachable: Vec<SatelliteId>,
     /// The age of the holder's oldest undelivered outbox entry.
     pub outbox_age_ms: u64,
+    /// The cells that exist according to a served directory shard.
+    pub registered_cells: Vec<CellId>,
 }
 
 /// A change of a cell's lease or replicas on one satellite.

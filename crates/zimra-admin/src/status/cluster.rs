@@ -24,7 +24,7 @@ pub struct ClusterStatus {
     /// Whether every satellite answers and none is misconfigured, every group is served and has
     /// three reachable voters, no disk is full, and no outbox entry is older than 10 s.
     pub healthy: bool,
-    /// The number of cells with a reachable replica.
+    /// The number of cells.
     pub cell_count: usize,
     /// The satellites that did not answer.
     pub unreachable: Vec<SatelliteId>,
@@ -112,9 +112,10 @@ impl AdminClient {
         }
     }
 
-    /// Summarizes the groups, asks again about those without a holder, and adds missing shards.
+    /// Summarizes all groups, and asks again about those without a holder.
     async fn collect_groups(&self, reports: &Reports) -> Vec<GroupStatus> {
         let mut groups = summarize_groups(reports);
+        self.add_missing_groups(reports, &mut groups);
         for _ in 0..RECHECK_COUNT {
             let mut satellites = BTreeSet::new();
             for group in groups.values().filter(|group| !group.is_available()) {
@@ -130,12 +131,25 @@ impl AdminClient {
                 summarize_groups(&reports).into_iter().filter(|(_, group)| group.is_available()),
             );
         }
-        for shard in 0..self.cluster.config.directory_shard_count {
-            let name = GroupName::DirectoryShard(shard);
-            let voters = self.cluster.schedule.get_directory_satellites(shard);
-            groups.entry(name).or_insert_with(|| GroupStatus::from_missing_voters(name, &voters));
-        }
         groups.into_values().collect()
+    }
+
+    /// Adds the groups that must exist, but of which no satellite reported a replica.
+    fn add_missing_groups(&self, reports: &Reports, groups: &mut BTreeMap<GroupName, GroupStatus>) {
+        let schedule = &self.cluster.schedule;
+        let now = Timestamp::from(SystemTime::now());
+        let replicas = reports.values().flatten().flat_map(|status| &status.replicas);
+        let cells = replicas.flat_map(|replica| &replica.registered_cells).copied();
+        let shards = (0..self.cluster.config.directory_shard_count).map(GroupName::DirectoryShard);
+        for name in shards.chain(cells.map(GroupName::Cell)) {
+            groups.entry(name).or_insert_with(|| {
+                let voters = match name {
+                    GroupName::Cell(cell) => schedule.select_voters(cell, now, |_| true),
+                    GroupName::DirectoryShard(shard) => schedule.get_directory_satellites(shard),
+                };
+                GroupStatus::from_missing_voters(name, &voters)
+            });
+        }
     }
 
     /// Returns whether the holder, reported after `start`, is not a recently scheduled owner,

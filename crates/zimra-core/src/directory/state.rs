@@ -42,6 +42,15 @@ impl DirectoryState {
         self.entries.get(key).copied()
     }
 
+    pub(crate) fn list_cells(&self) -> Vec<CellId> {
+        // Cells sort before handles, so no handle is visited.
+        let cells = self.entries.keys().map_while(|key| match key {
+            DirectoryKey::Cell(cell) => Some(*cell),
+            DirectoryKey::Handle(_) => None,
+        });
+        cells.collect()
+    }
+
     pub(crate) fn encode_claim(key: &DirectoryKey, entry: DirectoryEntry) -> Bytes {
         codec::encode(&(key, entry))
     }

@@ -149,3 +149,18 @@ fn suspended_account_cannot_write_until_it_is_reinstated() {
     environment.expect_success(&format!("suspend --undo --account-id {}", user.account_id));
     conversation.send_message(user);
 }
+
+#[test]
+fn status_lists_a_cell_without_any_reachable_replica() {
+    let Fixture { environment, .. } = &Fixture::new();
+    let cell = environment.get_lagos_status();
+    for voter in cell["replicas"].as_array().unwrap().iter().chain([&cell["owner"]]) {
+        environment.expect_success(&format!(
+            "fault kill --satellite {} --duration-ms 600000",
+            voter["id"]
+        ));
+    }
+    wait_until("the cell is listed as unavailable", || {
+        environment.get_status("")["unavailable"].to_string().contains(&get_text(&cell, "cell"))
+    });
+}
