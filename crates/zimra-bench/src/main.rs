@@ -5,6 +5,7 @@
 //! [`monitor`] polls the satellites. Last, the history is checked and a [`report`] is built.
 //! Several machines can share a run, as its [`parts`].
 
+mod allocator;
 mod clock;
 mod compare;
 mod distributed_check;

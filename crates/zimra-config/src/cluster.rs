@@ -29,12 +29,21 @@ pub struct ClusterConfig {
     pub base_port: u16,
     /// The largest number of worker threads that a satellite runs.
     pub worker_count: u8,
+    /// The interval at which a busy worker polls its sockets, and so the window of its batches.
+    pub poll_interval_ms: u8,
+    /// The interval at which a busy worker starts to commit the writes of its cells.
+    pub commit_interval_ms: u8,
     /// The orbit time at the epoch.
     pub start_offset_s: f64,
     /// Speeds up the orbits, never timeouts or link delays.
     pub time_scale: f64,
     /// Whether the handoffs of neighbouring cells are spread over time.
     pub phase_offsets: bool,
+    /// A cell is handed to every satellite of a plane (1), or to every second or third. A stride of
+    /// `n` moves `n` times fewer bytes, but makes every commit's round trip `n` times as long and
+    /// needs a lower minimum elevation. Raise it only if link bandwidth is the limit; see
+    /// journal/handoff-stride.md.
+    pub handoff_stride: u8,
     /// The number of directory shards.
     pub directory_shard_count: u16,
     /// The number of archive shards.
@@ -63,6 +72,7 @@ impl ClusterConfig {
             start_offset_s: self.start_offset_s,
             time_scale: self.time_scale,
             phase_offsets: self.phase_offsets,
+            handoff_stride: self.handoff_stride,
             host_count: self.hosts.len(),
             archive_shard_count: self.archive_shard_count,
             hop_delay: Duration::from_secs_f64(self.emulation.hop_delay_ms / 1e3),

@@ -17,6 +17,8 @@ impl ClusterConfig {
         for (key, value, range) in [
             ("base_port", self.base_port.into(), 1..=highest_base_port),
             ("worker_count", self.worker_count.into(), 1..=64),
+            ("poll_interval_ms", self.poll_interval_ms.into(), 0..=10),
+            ("commit_interval_ms", self.commit_interval_ms.into(), 0..=50),
             ("directory_shard_count", self.directory_shard_count.into(), 1..=4096),
             ("archive_shard_count", self.archive_shard_count.into(), 1..=16_384),
             ("post_cache_mib", self.post_cache_mib, 1..=1 << 20),

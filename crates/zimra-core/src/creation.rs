@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
-use zimra_protocol::{CellId, Error, ErrorCode, GroupId};
+use zimra_protocol::{CellId, Error, ErrorCode, GroupId, Priority};
 use zimra_service::CallOptions;
 
 use crate::directory::{DirectoryEntry, DirectoryKey};
@@ -63,7 +63,7 @@ impl Worker {
             }
             match self.call_directory(DirectoryKey::Cell(cell), Some(claim)).await {
                 Ok(Some(entry)) if entry == claim => {
-                    _ = self.propose_command(group, ACTIVATE_COMMAND).await
+                    _ = self.propose_command(group, ACTIVATE_COMMAND, Priority::Interactive).await
                 }
                 Ok(Some(_)) => return self.remove_attempt(group),
                 Ok(None) | Err(_) => {}

@@ -7,8 +7,8 @@ use futures::future::LocalBoxFuture;
 use rand::RngCore;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, JobPool, MonotonicTime, Now, SatelliteId, WorkerAddress,
-    codec,
+    AccountKey, CellId, Error, ErrorCode, JobPool, MonotonicTime, Now, Priority, SatelliteId,
+    WorkerAddress, codec,
 };
 use zimra_service::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
 use zimra_social::{CellState, Command, Outcome};
@@ -58,9 +58,15 @@ impl Host for WorkerHost {
         self.0.peek_cell(cell)
     }
 
-    fn propose(&self, cell: CellId, command: &Command) -> HostFuture<(Outcome, Receipt)> {
+    fn propose(
+        &self,
+        cell: CellId,
+        command: &Command,
+        priority: Priority,
+    ) -> HostFuture<(Outcome, Receipt)> {
         let group = self.0.get_served_group(cell);
-        let proposal = group.map(|group| self.0.propose_command(group, codec::encode(command)));
+        let proposal =
+            group.map(|group| self.0.propose_command(group, codec::encode(command), priority));
         Box::pin(async move {
             match proposal.ok_or(ErrorCode::NotHolder)?.await? {
                 ProposalResult::Cell(outcome, receipt) => Ok((outcome, receipt)),

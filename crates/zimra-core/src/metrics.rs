@@ -41,6 +41,8 @@ define_counters! {
     stale_lease_refusals,
     /// Commands given to the replication engine.
     proposals,
+    /// Batches in which those commands were given.
+    commit_rounds,
     /// Leases acquired by a planned transfer.
     handoffs,
     /// Leases acquired by an election, or by creating a cell.

@@ -115,7 +115,12 @@ impl NodeCore {
     /// Returns when [`Self::advance`] must next be called without input. It may be in the past.
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         let engine_deadline = self.worker.engine.borrow().poll_timeout();
-        engine_deadline.into_iter().chain(self.worker.timers.get_next_deadline()).min()
+        let deadlines = [
+            engine_deadline,
+            self.worker.timers.get_next_deadline(),
+            self.worker.get_round_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Describes the local replicas that `filter` selects, as of the last turn.

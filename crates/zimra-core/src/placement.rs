@@ -101,6 +101,7 @@ impl Worker {
                 plan.placement.leader = holder;
                 deadline = deadline.min(earliest_transfer);
             } else {
+                self.expedite_round();
                 let late_at = late_at.get_or_insert(now.monotonic + LATE_HANDOFF_DELAY);
                 if now.monotonic >= *late_at {
                     self.counters.late_handoffs.increment();

@@ -5,6 +5,7 @@
 use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
@@ -33,8 +34,9 @@ pub(crate) fn run_admin(
     satellite: Arc<Satellite>,
     mailbox: Arc<Mailbox<Message>>,
 ) -> Result<Infallible> {
-    let event_loop = EventLoop::new(satellite.network.clone(), Service::Admin, mailbox)
-        .context("cannot create the event loop")?;
+    let event_loop =
+        EventLoop::new(satellite.network.clone(), Service::Admin, mailbox, Duration::ZERO)
+            .context("cannot create the event loop")?;
     let mut admin = Admin { satellite, event_loop, pending: FxHashMap::default(), last_id: 0 };
     let mut messages = Vec::new();
     loop {

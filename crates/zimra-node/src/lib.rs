@@ -21,6 +21,7 @@ mod faults;
 mod jobs;
 mod launcher_relay;
 mod lease_events;
+mod pacer;
 mod process;
 mod satellite;
 mod threads;

@@ -42,8 +42,10 @@ pub(crate) fn run_worker(
     mailbox: Arc<Mailbox<Message>>,
     records: Vec<LogRecord>,
 ) -> Result<Infallible> {
-    let event_loop = EventLoop::new(satellite.network.clone(), Service::Worker(index), mailbox)
-        .context("cannot create the event loop")?;
+    let poll_interval = Duration::from_millis(satellite.cluster.poll_interval_ms.into());
+    let event_loop =
+        EventLoop::new(satellite.network.clone(), Service::Worker(index), mailbox, poll_interval)
+            .context("cannot create the event loop")?;
     let config = CoreConfig {
         address: WorkerAddress { satellite: satellite.id, worker: index },
         cluster: satellite.cluster.clone(),
@@ -76,7 +78,7 @@ pub(crate) fn run_worker(
 struct Worker {
     core: NodeCore,
     io: WorkerIo,
-    /// When the core must next advance. A turn that only releases emulated frames skips the core.
+    /// When the core must next advance. A turn that only queues emulated frames skips the core.
     deadline: Option<MonotonicTime>,
     status_requests: Vec<(u64, ReplicaFilter)>,
     /// The satellite's state as the core last heard it.
@@ -182,11 +184,12 @@ impl Worker {
     }
 
     fn report_status(&self, id: u64, filter: ReplicaFilter) {
-        let EventLoop { endpoint, mailbox, .. } = &self.io.event_loop;
+        let EventLoop { endpoint, mailbox, pause_count, .. } = &self.io.event_loop;
         let mut metrics = self.core.list_metrics();
         metrics.extend(endpoint.list_metrics());
         metrics.extend([
             ("workers", 1),
+            ("worker_pauses_total", *pause_count),
             ("dropped_worker_messages_total", mailbox.count_dropped_messages()),
         ]);
         let replicas = self.core.list_replicas(filter);

@@ -24,6 +24,8 @@ pub struct ScheduleParameters {
     pub time_scale: f64,
     /// Whether the handoffs of neighbouring cells are spread over the tenure length.
     pub phase_offsets: bool,
+    /// The number of slots between consecutive owners of a cell.
+    pub handoff_stride: u8,
     /// The number of machines that run the satellites.
     pub host_count: usize,
     /// The number of archive shards whose placement is memoized.
@@ -41,6 +43,7 @@ impl Default for ScheduleParameters {
             start_offset_s: 0.0,
             time_scale: 1.0,
             phase_offsets: true,
+            handoff_stride: 1,
             host_count: 1,
             archive_shard_count: 0,
             hop_delay: Duration::from_millis(1),
@@ -88,7 +91,8 @@ impl Schedule {
             )));
         }
         let ephemeris = Ephemeris::new(constellation);
-        let succession = Succession::new(ephemeris)?;
+        ParameterError::check_range("handoff_stride", parameters.handoff_stride, 1..=3)?;
+        let succession = Succession::new(ephemeris, parameters.handoff_stride)?;
         let maximum_phase_offset =
             if parameters.phase_offsets { MAXIMUM_PHASE_OFFSET } else { 0.0 };
         Ok(Self {
@@ -168,17 +172,24 @@ impl Schedule {
     /// Returns the first three distinct usable owners of `cell` from `time` on, on distinct hosts
     /// if three hosts have usable satellites. Unusable satellites complete the result only if
     /// fewer than three satellites are usable.
+    ///
+    /// In the last tenure of a plane, the previous owner stays as the third voter. Otherwise every
+    /// commit would wait for a round trip to the next plane, which takes five times as long.
     pub fn select_voters(
         &self,
         cell: CellId,
         time: Timestamp,
         is_usable: impl Fn(SatelliteId) -> bool,
     ) -> [SatelliteId; 3] {
-        let owners = self.list_tenures(cell, time).map(|tenure| tenure.owner);
-        self.select_replicas(
-            owners.take(self.get_constellation().slots_per_plane.into()),
-            is_usable,
-        )
+        let (constellation, origin) = (self.get_constellation(), self.get_origin(cell));
+        let index = self.find_tenure_index(origin, time);
+        let get_owner = move |offset| self.succession.get_owner(origin, index + offset);
+        let changes_plane =
+            constellation.get_plane(get_owner(0)) != constellation.get_plane(get_owner(1));
+        let offsets = (0..2)
+            .chain(changes_plane.then_some(-1))
+            .chain(2..constellation.slots_per_plane.into());
+        self.select_replicas(offsets.map(get_owner), is_usable)
     }
 
     fn get_origin(&self, cell: CellId) -> CellOrigin {

@@ -4,7 +4,7 @@
 //! index of the plane whose northbound track crosses the cell. The *tenure coordinate* counts the
 //! satellites that have passed. Tenure `k` lasts while the tenure coordinate is in `k..k + 1`. Its
 //! owner is in the plane `p` nearest to the plane coordinate at the tenure's midpoint, at slot
-//! `-k - plane_slot_shift * p`.
+//! `-k - plane_slot_shift * p`. With a `stride` of `n`, a tenure spans `n` units and `n` slots.
 //!
 //! So all tenures have one length, and the plane index never decreases: there is neither flapping
 //! nor a short tenure at a plane change. The price is a small along-track error, which
@@ -17,7 +17,7 @@ use zimra_protocol::SatelliteId;
 use crate::ephemeris::{Direction, EARTH_RADIUS_KM, EARTH_ROTATION_RAD_PER_S, Ephemeris};
 use crate::{Location, ParameterError};
 
-/// The largest phase offset of a cell, in tenures. At 0.5, an equatorial cell midway between two
+/// The largest phase offset of a cell, in slots. At 0.5, an equatorial cell midway between two
 /// planes of the real constellation would have no visibility margin left.
 pub(crate) const MAXIMUM_PHASE_OFFSET: f64 = 0.4;
 /// An upper bound on the distance from the centre of a cell to its vertices.
@@ -37,23 +37,25 @@ pub(crate) struct Succession {
     ephemeris: Ephemeris,
     /// How many slots lower the satellite abreast of a given one is in the next plane, rounded.
     plane_slot_shift: i64,
-    /// How far the tenure coordinate falls when the plane coordinate rises by one.
-    tenures_per_plane_shift: f64,
+    /// By how many slots the tenure coordinate falls when the plane coordinate rises by one.
+    slots_per_plane_shift: f64,
     planes_per_s: f64,
     pub(crate) tenures_per_s: f64,
+    stride: u8,
 }
 
 impl Succession {
-    pub(crate) fn new(ephemeris: Ephemeris) -> Result<Self, ParameterError> {
+    pub(crate) fn new(ephemeris: Ephemeris, stride: u8) -> Result<Self, ParameterError> {
         let plane_count = f64::from(ephemeris.constellation.plane_count);
         let slot_count = f64::from(ephemeris.constellation.slots_per_plane);
         let phasing_slots = f64::from(ephemeris.constellation.phasing) / plane_count;
         let plane_slot_shift =
             (slot_count / plane_count * ephemeris.inclination_cosine + phasing_slots).round();
-        let tenures_per_plane_shift = plane_slot_shift - phasing_slots;
+        let slots_per_plane_shift = plane_slot_shift - phasing_slots;
         let planes_per_s = EARTH_ROTATION_RAD_PER_S * plane_count / TAU;
-        let tenures_per_s =
-            slot_count / ephemeris.period_s - tenures_per_plane_shift * planes_per_s;
+        let tenures_per_s = (slot_count / ephemeris.period_s
+            - slots_per_plane_shift * planes_per_s)
+            / f64::from(stride);
         if tenures_per_s < 2.0 * planes_per_s {
             return Err(ParameterError(
                 "fewer than two satellites of a plane pass over a cell: lower \
@@ -65,9 +67,10 @@ impl Succession {
         Ok(Self {
             ephemeris,
             plane_slot_shift,
-            tenures_per_plane_shift,
+            slots_per_plane_shift,
             planes_per_s,
             tenures_per_s,
+            stride,
         })
     }
 
@@ -76,7 +79,8 @@ impl Succession {
         let (node_rad, anomaly_rad) = self.ephemeris.find_overhead_orbit(centre);
         let plane = node_rad / TAU * f64::from(constellation.plane_count);
         let slot = anomaly_rad / TAU * f64::from(constellation.slots_per_plane);
-        let tenure = 0.5 + phase_offset - slot - self.tenures_per_plane_shift * plane;
+        let tenure = 0.5
+            + (phase_offset - slot - self.slots_per_plane_shift * plane) / f64::from(self.stride);
         CellOrigin { plane, tenure }
     }
 
@@ -107,7 +111,7 @@ impl Succession {
         // The phase differences of all planes add up to `phasing` slots.
         let wrap_count = plane.div_euclid(constellation.plane_count.into());
         let slot = i64::from(constellation.get_slot(owner))
-            - handoff_count
+            - handoff_count * i64::from(self.stride)
             - self.plane_slot_shift * plane_change_count
             + i64::from(constellation.phasing) * wrap_count;
         constellation.get_satellite(plane, slot)
@@ -131,7 +135,7 @@ impl Succession {
             ParameterError(
                 "a cell's owner would be out of view during its tenure: in `constellation`, raise \
                  `plane_count`, `slots_per_plane` or `altitude_km`, or lower \
-                 `minimum_elevation_degrees` or `latitude_limit_degrees`"
+                 `minimum_elevation_degrees` or `latitude_limit_degrees`; or lower `handoff_stride`"
                     .to_owned(),
             )
         })
@@ -150,8 +154,9 @@ impl Succession {
                 let plane_error =
                     rounding_error - elapsed_tenures * self.planes_per_s / self.tenures_per_s;
                 for phase_offset in [-maximum_phase_offset, maximum_phase_offset] {
-                    let slot_error =
-                        elapsed_tenures - phase_offset - self.tenures_per_plane_shift * plane_error;
+                    let slot_error = elapsed_tenures * f64::from(self.stride)
+                        - phase_offset
+                        - self.slots_per_plane_shift * plane_error;
                     let owner = self.ephemeris.get_orbit_direction(
                         node_rad + plane_error * plane_rad,
                         anomaly_rad + slot_error * slot_rad,

@@ -110,6 +110,23 @@ fn phase_offsets_spread_the_handoffs_of_a_city() {
 }
 
 #[test]
+fn handoff_stride_lengthens_tenures_and_needs_a_wider_footprint() {
+    let cell = Location::LAGOS.to_cell();
+    for (handoff_stride, minimum_elevation_degrees) in [(2, 17.0), (3, 10.0)] {
+        let parameters = ScheduleParameters { handoff_stride, ..Default::default() };
+        assert!(Schedule::new(parameters).unwrap_err().0.contains("handoff_stride"));
+        let constellation = Constellation { minimum_elevation_degrees, ..Constellation::FULL };
+        let schedule = Schedule::new(ScheduleParameters { constellation, ..parameters }).unwrap();
+        assert_eq!(schedule.get_tenure_length().as_secs() / 82, handoff_stride.into());
+        for tenure in schedule.list_tenures(cell, START).take(1000) {
+            for time in [tenure.start, tenure.end] {
+                assert!(schedule.get_ground_delay(Location::LAGOS, tenure.owner, time).is_some());
+            }
+        }
+    }
+}
+
+#[test]
 fn invalid_input_is_refused_without_a_panic() {
     let schedule = build_schedule(4);
     for cell in
@@ -150,11 +167,13 @@ fn copies_are_on_distinct_hosts_and_hosts_are_balanced() {
         };
         let cell = Location::LAGOS.to_cell();
         let tenures: Vec<_> = schedule.list_tenures(cell, START).take(1100).collect();
-        for upcoming in tenures.windows(3) {
-            let voters = schedule.select_voters(cell, upcoming[0].start, |_| true);
+        for window in tenures.windows(4) {
+            let voters = schedule.select_voters(cell, window[1].start, |_| true);
             assert_eq!(count_hosts(voters), host_count.min(3));
             if host_count >= 5 {
-                assert_eq!(voters, [0, 1, 2].map(|index| upcoming[index].owner));
+                let planes = [1, 2].map(|index| Constellation::FULL.get_plane(window[index].owner));
+                let third_index = if planes[0] == planes[1] { 3 } else { 0 };
+                assert_eq!(voters, [1, 2, third_index].map(|index| window[index].owner));
             }
         }
         for shard in 0..32 {

@@ -20,6 +20,9 @@ pub struct Config {
     pub orphan_timeout: Duration,
     /// How much longer than a round trip a replica may take to acknowledge and count as caught up.
     pub max_replication_lag: Duration,
+    /// How much longer than a round trip a commit may wait for the nearest follower, before the
+    /// others receive its entries ahead of their heartbeat. `None` sends to all followers at once.
+    pub hedge_delay: Option<Duration>,
     /// The size of a group's uncommitted entries above which proposals are refused.
     pub max_uncommitted_bytes: u64,
     /// The size of the entries that a group keeps in memory for lagging replicas. A group whose
@@ -47,6 +50,7 @@ impl Default for Config {
             disk_stall_timeout: Duration::from_secs(1),
             orphan_timeout: Duration::from_secs(10),
             max_replication_lag: Duration::from_millis(50),
+            hedge_delay: Some(Duration::from_millis(15)),
             max_uncommitted_bytes: 4 << 20,
             max_log_bytes: 16 << 20,
             checkpoint_interval_bytes: 8 << 20,

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
+use crate::catch_up::CatchUp;
 use crate::checkpoint::{CheckpointSender, CheckpointWriter};
 use crate::disk::Disk;
 use crate::message::{Epoch, Incarnation};
@@ -23,6 +24,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) now: MonotonicTime,
     /// Leaders schedule their periodic work for this time too, so that it costs no extra wake-up.
     pub(crate) next_heartbeat_at: MonotonicTime,
+    pub(crate) catch_up: CatchUp,
     pub(crate) is_accepting_replicas: bool,
     pub(crate) outbox: Outbox,
     pub(crate) disk: Disk,
@@ -50,6 +52,7 @@ impl<M: StateMachine> Context<M> {
             satellite,
             now,
             next_heartbeat_at: now,
+            catch_up: CatchUp::default(),
             is_accepting_replicas: true,
             outbox: Outbox::new(Incarnation(incarnation)),
             disk: Disk::default(),

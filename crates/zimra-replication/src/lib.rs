@@ -16,6 +16,7 @@
 //! - Learners are volatile state of the leader, not log entries (`replica/placement.rs`).
 
 mod api;
+mod catch_up;
 mod checkpoint;
 mod config;
 mod context;

@@ -55,6 +55,10 @@ impl Outbox {
         }
     }
 
+    pub(crate) fn has_frame_for(&self, to: SatelliteId) -> bool {
+        self.frames.iter().any(|frame| frame.to == to)
+    }
+
     pub(crate) fn pop_frame(&mut self) -> Option<Outgoing> {
         let Frame { to, is_bulk, buffer } = self.frames.pop_front()?;
         Some(Outgoing { to, is_bulk, frame: buffer.into() })

@@ -41,6 +41,10 @@ pub(crate) struct Peer {
     is_unreachable: bool,
     unused_since: Option<MonotonicTime>,
     notices: BTreeMap<GroupId, PendingNotice>,
+    /// Whether a group has chosen the peer for its quorum. It is then also the likely successor.
+    pub(crate) is_chosen: bool,
+    /// Until this time, no commit relies on this peer alone.
+    pub(crate) hedged_until: MonotonicTime,
 }
 
 impl Peer {
@@ -69,9 +73,13 @@ impl Peer {
         now < self.promise_expires_at && self.has_epoch(epoch)
     }
 
+    pub(crate) fn get_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default()
+    }
+
     /// Returns the time after which a response of this peer is overdue.
     pub(crate) fn get_response_timeout(&self, config: &Config) -> Duration {
-        self.min_round_trip.unwrap_or_default() + config.max_replication_lag
+        self.get_round_trip() + config.max_replication_lag
     }
 
     /// Returns the latest known reading of the peer's own clock.
@@ -110,6 +118,22 @@ impl Peer {
     fn build_heartbeat(&mut self, now: MonotonicTime) -> Message {
         self.unanswered_count = self.unanswered_count.saturating_add(1);
         self.unanswered_since.get_or_insert(now);
+        self.build_uncounted_heartbeat(now)
+    }
+
+    /// Returns whether the peer is a standby that is near and has just answered, so that its
+    /// promise can miss one renewal and still outlast the next by 250 ms.
+    fn may_skip_heartbeat(&self, config: &Config, now: MonotonicTime) -> bool {
+        let half_interval = config.heartbeat_interval / 2;
+        !self.is_chosen
+            && self.notices.is_empty()
+            && self.unanswered_count == 0
+            && !self.is_suspected()
+            && self.get_round_trip() < half_interval
+            && self.response.is_some_and(|last| now - last.sent_at < 3 * half_interval)
+    }
+
+    fn build_uncounted_heartbeat(&mut self, now: MonotonicTime) -> Message {
         let mut notices = Vec::new();
         for (&group, pending) in &mut self.notices {
             if notices.len() < MAX_NOTICES_PER_HEARTBEAT {
@@ -187,10 +211,27 @@ impl Peers {
         timed_out.map(|(&satellite, _)| satellite).collect()
     }
 
-    pub(crate) fn send_all_heartbeats(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+    pub(crate) fn send_periodic_heartbeats(
+        &mut self,
+        config: &Config,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
         self.added.clear();
         for (&satellite, peer) in &mut self.by_satellite {
-            outbox.send(satellite, &peer.build_heartbeat(now));
+            if !peer.may_skip_heartbeat(config, now) || outbox.has_frame_for(satellite) {
+                outbox.send(satellite, &peer.build_heartbeat(now));
+            }
+        }
+    }
+
+    /// Sends an additional heartbeat to each peer with a notice that none has carried.
+    pub(crate) fn send_new_notices(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+        for (&satellite, peer) in &mut self.by_satellite {
+            if peer.unanswered_count <= 1 && peer.notices.values().any(|it| it.sent_since.is_none())
+            {
+                outbox.send(satellite, &peer.build_uncounted_heartbeat(now));
+            }
         }
     }
 

@@ -33,10 +33,12 @@ pub trait Host {
 
     /// Queues `command` in call order, even if the future is dropped, and resolves once it is
     /// applied. After `NotHolder` it may or may not be applied; after `Overloaded` it is not.
+    /// With the `priority` `Bulk`, it may wait up to 100 ms to share another command's log syncs.
     fn propose(
         &self,
         cell: CellId,
         command: &Command,
+        priority: Priority,
     ) -> LocalBoxFuture<'static, Result<(Outcome, Receipt), Error>>;
 
     /// Runs [`crate::Service::handle_cell_call`] at least once on the holder of `cell`, following

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{CellId, Error, ErrorCode};
+use zimra_protocol::{CellId, Error, ErrorCode, Priority};
 use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, RecordRange, StreamKey};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
@@ -45,8 +45,9 @@ impl Service {
         loop {
             let command =
                 build_command(Append { stream, record: record.clone(), checked_sequence });
-            let (outcome, receipt) =
-                self.propose_with_receipt(stream.get_home_cell(), command).await?;
+            let (outcome, receipt) = self
+                .propose_with_receipt(stream.get_home_cell(), command, Priority::Interactive)
+                .await?;
             match outcome {
                 AppendOutcome::Appended(sequence) => {
                     return Ok(StoredRecord { sequence, record, receipt });

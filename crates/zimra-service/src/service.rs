@@ -10,7 +10,9 @@ use futures::{FutureExt, TryFutureExt};
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, WorkerAddress};
+use zimra_protocol::{
+    CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, Priority, WorkerAddress,
+};
 use zimra_social::{Command, Outcome, TypedRequest};
 
 use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
@@ -86,7 +88,16 @@ impl Service {
         cell: CellId,
         command: C,
     ) -> impl Future<Output = Result<C::Output, Error>> + use<C> {
-        self.propose_with_receipt(cell, command).map_ok(|(output, _)| output)
+        self.propose_with_receipt(cell, command, Priority::Interactive).map_ok(|(output, _)| output)
+    }
+
+    /// Like [`Self::propose_command`], for a command whose commit no request waits for.
+    pub(crate) fn propose_in_background<C: TypedRequest<Command, Outcome>>(
+        &self,
+        cell: CellId,
+        command: C,
+    ) -> impl Future<Output = Result<C::Output, Error>> + use<C> {
+        self.propose_with_receipt(cell, command, Priority::Bulk).map_ok(|(output, _)| output)
     }
 
     /// Like [`Self::propose_command`], with a receipt if the cluster is emulated.
@@ -94,10 +105,11 @@ impl Service {
         &self,
         cell: CellId,
         command: C,
+        priority: Priority,
     ) -> impl Future<Output = Result<(C::Output, Option<Receipt>), Error>> + use<C> {
         outbox::handle_proposal(self, cell);
         let is_emulated = self.cluster.get_emulation().is_some();
-        self.host.propose(cell, &command.into()).map(move |result| match result? {
+        self.host.propose(cell, &command.into(), priority).map(move |result| match result? {
             (Outcome::Refused(error), _) => Err(error),
             (outcome, receipt) => {
                 Ok((require_output(C::extract_output(outcome))?, is_emulated.then_some(receipt)))

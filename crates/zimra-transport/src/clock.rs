@@ -10,16 +10,20 @@ use zimra_protocol::{MonotonicTime, Now};
 
 pub(crate) const TICK_US: u64 = 1000;
 
-/// Reads the machine's clocks, without an emulated offset. The monotonic clock keeps running while
-/// the machine is suspended, so that a read lease expires then too.
+/// Reads the machine's clocks, without an emulated offset.
 pub fn read_clocks() -> Now {
+    Now { monotonic: read_monotonic_clock(), wall: SystemTime::now().into() }
+}
+
+/// Reads a clock that keeps running while the machine is suspended, so that a read lease expires
+/// then too.
+pub fn read_monotonic_clock() -> MonotonicTime {
     let uptime = Duration::try_from(clock_gettime(ClockId::Boottime));
-    let monotonic = MonotonicTime(0) + uptime.expect("the time since boot is not negative");
-    Now { monotonic, wall: SystemTime::now().into() }
+    MonotonicTime(0) + uptime.expect("the time since boot is not negative")
 }
 
 /// Returns the first tick that is not before `time`.
-pub(crate) fn round_up_to_tick(time: MonotonicTime) -> MonotonicTime {
+pub fn round_up_to_tick(time: MonotonicTime) -> MonotonicTime {
     MonotonicTime(time.0.div_ceil(TICK_US).saturating_mul(TICK_US))
 }
 

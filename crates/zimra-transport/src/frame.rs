@@ -22,10 +22,10 @@ pub(crate) fn append_frame(
     Ok(())
 }
 
-/// Appends a frame whose content is `header` followed by `data`.
-pub(crate) fn append_raw_frame(buffer: &mut Vec<u8>, header: &[u8], data: &[u8]) {
-    buffer.extend(((header.len() + data.len()) as u32).to_le_bytes());
-    buffer.extend(header);
+/// Appends a frame whose content is the encoding of `header`, followed by `data`.
+pub(crate) fn append_raw_frame(buffer: &mut Vec<u8>, header: &impl Serialize, data: &[u8]) {
+    buffer.extend(((codec::measure_size(header) + data.len()) as u32).to_le_bytes());
+    codec::encode_into(header, buffer);
     buffer.extend(data);
 }
 

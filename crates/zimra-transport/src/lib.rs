@@ -16,7 +16,7 @@ mod handshake;
 mod satellite;
 mod tls;
 
-pub use clock::read_clocks;
+pub use clock::{read_clocks, read_monotonic_clock, round_up_to_tick};
 pub use credential::{Credential, CredentialError, Role, generate_credentials};
 pub use emulation::NetworkFault;
 pub use error::TransportError;

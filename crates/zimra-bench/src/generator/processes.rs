@@ -6,6 +6,8 @@
 use std::cell::Cell;
 use std::io::{self, Write};
 use std::process::Stdio;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
@@ -20,8 +22,8 @@ use crate::{clock, progress};
 
 /// All terminals of a generator must be able to reconnect at once within the client's timeouts.
 const TERMINALS_PER_GENERATOR: usize = 1000;
-/// About 3,000 operations a second at the default rates, which keeps a generator mostly idle.
-const SESSIONS_PER_GENERATOR: usize = 4000;
+/// About 8,000 operations a second at the default rates, which keeps a generator mostly idle.
+const SESSIONS_PER_GENERATOR: usize = 10_000;
 /// Without a terminal, progress is printed once in this many intervals.
 const INTERVALS_PER_LINE: u64 = 10;
 
@@ -99,6 +101,21 @@ async fn show_progress(plan: &RunPlan, totals: &[Cell<Progress>]) -> ! {
     }
 }
 
+/// Builds a runtime that polls its sockets once per tick of its timer, instead of waking for each
+/// response. That adds half a millisecond on average to every measured latency.
+fn build_runtime() -> io::Result<tokio::runtime::Runtime> {
+    const TICK_US: u32 = 1000;
+    static TIMER_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let sleep_until_tick = || {
+        let remaining_us = TICK_US - TIMER_ORIGIN.elapsed().subsec_micros() % TICK_US;
+        std::thread::sleep(Duration::from_micros(remaining_us.into()));
+    };
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().on_thread_park(sleep_until_tick).build();
+    LazyLock::force(&TIMER_ORIGIN);
+    runtime
+}
+
 /// The main function of a generator process.
 pub(crate) fn serve_coordinator() -> Result<()> {
     let line = io::stdin().lines().next().context("expected a plan on standard input")??;
@@ -111,6 +128,6 @@ pub(crate) fn serve_coordinator() -> Result<()> {
     let report_progress = |progress| {
         let _ = writeln!(io::stdout(), "{}", serde_json::json!(progress));
     };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = build_runtime()?;
     tokio::task::LocalSet::new().block_on(&runtime, run_generator(plan, index, report_progress))
 }

@@ -7,7 +7,7 @@ mod state;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{Error, ErrorCode, GroupId};
+use zimra_protocol::{Error, ErrorCode, GroupId, Priority};
 use zimra_service::CallOptions;
 
 pub(crate) use state::{DirectoryEntry, DirectoryKey, DirectoryState};
@@ -51,7 +51,8 @@ impl Worker {
         let (None, Some(claim)) = (existing, call.claim) else {
             return Ok(existing);
         };
-        match self.propose_command(group, DirectoryState::encode_claim(&call.key, claim)).await? {
+        let command = DirectoryState::encode_claim(&call.key, claim);
+        match self.propose_command(group, command, Priority::Interactive).await? {
             ProposalResult::Directory(entry) => Ok(entry),
             _ => Err(ErrorCode::Internal.into()),
         }

@@ -29,14 +29,21 @@ impl<M: StateMachine> Engine<M> {
             self.timers.pop_first();
             self.update_replica(group, |replica, _| replica.deadline = None);
         }
+        let due_groups = self.context.catch_up.take_due_groups(is_heartbeat_due);
+        for &group in due_groups.iter().flatten() {
+            self.update_replica(group, |replica, _| replica.start_catch_up());
+        }
         while let Some(group) = self.dirty_groups.pop() {
             self.advance_replica(group, is_heartbeat_due);
         }
         let context = &mut self.context;
         if is_heartbeat_due {
-            context.peers.send_all_heartbeats(now, &mut context.outbox);
+            context.peers.send_periodic_heartbeats(&context.config, now, &mut context.outbox);
         } else {
             context.peers.send_first_heartbeats(now, &mut context.outbox);
+        }
+        if due_groups.is_some() {
+            context.peers.send_new_notices(now, &mut context.outbox);
         }
         self.send_checkpoints();
         self.write_checkpoints();
@@ -54,6 +61,11 @@ impl<M: StateMachine> Engine<M> {
             context.checkpoint_writer.get_deadline(&context.disk),
         ];
         deadlines.into_iter().flatten().min()
+    }
+
+    /// Returns when [`Self::advance`] next sends heartbeats, whose frames a proposal can share.
+    pub fn get_next_heartbeat(&self) -> MonotonicTime {
+        self.context.next_heartbeat_at
     }
 
     fn advance_replica(&mut self, group: GroupId, is_heartbeat_due: bool) {

@@ -24,6 +24,14 @@ use crate::{Defect, Event, Placement, ProposalId, ProposeError};
 /// begin with outdated suspicions. A leader that has committed in its term waits one interval.
 const QUORUM_GRACE_INTERVAL_COUNT: u32 = 3;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CatchUpState {
+    Idle,
+    /// The group is in the engine's `CatchUp`.
+    Queued,
+    Due,
+}
+
 pub(super) struct Leader {
     /// One entry per satellite with a voter or a learner, other than this one.
     pub(super) followers: Vec<Progress>,
@@ -35,6 +43,7 @@ pub(super) struct Leader {
     /// Whether the lease came by transfer, together with the previous leader's commit index.
     pub(super) is_by_transfer: bool,
     quorum_lost_at: Option<MonotonicTime>,
+    catch_up: CatchUpState,
     /// Whether `Event::Readable` is owed: the lease is new, or a read was refused.
     is_readable_awaited: Cell<bool>,
 }
@@ -66,6 +75,7 @@ impl<M: StateMachine> Replica<M> {
             term_start_index: last.index + u64::from(last.term < self.term),
             is_by_transfer: by_transfer,
             quorum_lost_at: None,
+            catch_up: CatchUpState::Idle,
             is_readable_awaited: Cell::new(true),
         };
         self.set_role(context, RoleState::Leader(Box::new(leader)));
@@ -251,6 +261,7 @@ impl<M: StateMachine> Replica<M> {
         let other_copies = leader.followers.iter().filter(|progress| progress.match_index >= index);
         self.stored_on =
             own_copy.into_iter().chain(other_copies.map(|it| it.satellite)).take(3).collect();
+        context.catch_up.entry_count += index - self.commit.index;
         self.commit_through(context, index);
     }
 
@@ -269,6 +280,13 @@ impl<M: StateMachine> Replica<M> {
                 receiver,
                 checkpoint,
             );
+        }
+    }
+
+    /// Makes the next `advance` send every follower all that it lacks.
+    pub(crate) fn start_catch_up(&mut self) {
+        if let RoleState::Leader(leader) = &mut self.role {
+            leader.catch_up = CatchUpState::Due;
         }
     }
 
@@ -293,16 +311,25 @@ impl<M: StateMachine> Replica<M> {
             let completion = Completion::AcknowledgeLocally { group, last };
             context.disk.defer(self.storage.last_batch_number, completion);
         }
-        let needs_timer = self.replicate(context, is_heartbeat_due);
+        let quorum = self.choose_quorum(context);
+        let only_follower = quorum.as_ref().map(|quorum| quorum.follower);
+        let needs_timer = self.replicate(context, is_heartbeat_due, only_follower);
         if let Some(successor) = successor {
             self.send_transfer(context, successor);
         }
         self.announce_if_readable(context);
-        needs_timer.then_some(context.next_heartbeat_at)
+        let hedge_at = quorum.and_then(|quorum| quorum.hedge_at);
+        needs_timer.then_some(context.next_heartbeat_at).into_iter().chain(hedge_at).min()
     }
 
     /// Sends what is due to each follower, and returns whether the next heartbeat has work.
-    fn replicate(&mut self, context: &mut Context<M>, is_heartbeat_due: bool) -> bool {
+    /// New entries go to `only_follower` if there is one.
+    fn replicate(
+        &mut self,
+        context: &mut Context<M>,
+        is_heartbeat_due: bool,
+        only_follower: Option<SatelliteId>,
+    ) -> bool {
         let RoleState::Leader(leader) = &self.role else { return false };
         let unneeded_index = leader.followers.iter().map(Progress::get_unneeded_index).min();
         self.compact_log(context, unneeded_index.unwrap_or(u64::MAX));
@@ -311,13 +338,34 @@ impl<M: StateMachine> Replica<M> {
         let source = Source { group: self.group, term: self.term, log: &self.log, commit };
         let RoleState::Leader(leader) = &mut self.role else { return false };
         let mut needs_timer = leader.quorum_lost_at.is_some();
+        let is_catch_up_due = leader.catch_up == CatchUpState::Due;
+        if is_catch_up_due {
+            leader.catch_up = CatchUpState::Idle;
+        }
         for progress in &mut leader.followers {
             if is_heartbeat_due {
-                progress.handle_heartbeat_timer(context, &source);
+                progress.handle_heartbeat_timer(context);
             }
-            progress.send_entries(context, &source);
-            needs_timer =
-                needs_timer || progress.needs_timer(&context.peers, &self.log, self.commit.index);
+            if is_catch_up_due
+                || only_follower.is_none_or(|only| only == progress.satellite)
+                || progress.has_full_batch(&self.log)
+            {
+                progress.send_entries(context, &source);
+            }
+            if is_catch_up_due || is_heartbeat_due {
+                progress.announce_commit(context, &source);
+            }
+            progress.send_due_probe(context, &source);
+            // A peer that returns wakes its groups.
+            if context.peers.is_reachable(progress.satellite) {
+                let is_behind = progress.is_behind(&source);
+                needs_timer |= !progress.is_confirmed(&context.peers)
+                    || (is_behind && only_follower.is_none());
+                if is_behind && leader.catch_up == CatchUpState::Idle {
+                    leader.catch_up = CatchUpState::Queued;
+                    context.catch_up.groups.push(self.group);
+                }
+            }
         }
         needs_timer
     }

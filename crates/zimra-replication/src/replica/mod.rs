@@ -7,6 +7,7 @@ mod install;
 mod leader;
 mod placement;
 mod progress;
+mod quorum_choice;
 mod storage;
 mod transfer;
 

@@ -16,6 +16,8 @@ use crate::peers::Peers;
 /// The size of the unacknowledged entries at which sending stops.
 const WINDOW_BYTES: u64 = 2 << 20;
 
+/// The size at which unsent entries stop waiting for others.
+const FULL_BATCH_BYTES: u64 = 32 << 10;
 /// The interval between probes of a replica that is waiting for a checkpoint.
 const STAGING_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -55,8 +57,10 @@ pub(super) struct Progress {
     transfer_promise_expires_at: MonotonicTime,
     /// The previous leader has proposals up to this index, and needs to learn their commit at once.
     awaited_commit_index: Option<u64>,
-    /// The commit index of the last notice. Appends carry one too, but not reliably.
+    /// The commit index of the last notice or acknowledged append.
     announced_commit_index: u64,
+    /// The last index of the newest entries sent, and the commit index that accompanied them.
+    carried_commit: (u64, u64),
     /// When the current wait for a response began. `None` makes the next probe immediate.
     waiting_since: Option<MonotonicTime>,
     /// The leader's last index at some time, until `replica` acknowledges it.
@@ -80,6 +84,7 @@ impl Progress {
             transfer_promise_expires_at: MonotonicTime(0),
             awaited_commit_index: None,
             announced_commit_index: 0,
+            carried_commit: (0, 0),
             waiting_since: None,
             lag_sample: None,
             lag: Duration::MAX,
@@ -186,6 +191,11 @@ impl Progress {
             self.sent_index = self.sent_index.max(last.index);
             self.waiting_since = Some(now);
         }
+        let (carrier_index, commit_index) = self.carried_commit;
+        if last.index == carrier_index {
+            self.announced_commit_index =
+                self.announced_commit_index.max(commit_index.min(last.index));
+        }
         if let Some((_, since)) = self.lag_sample.take_if(|(index, _)| *index <= last.index) {
             self.lag = now - since;
             let last_index = log.get_last().index;
@@ -242,7 +252,11 @@ impl Progress {
         Some(receiver)
     }
 
-    /// Sends the new entries that the window allows, and any message that must not wait.
+    pub(super) fn has_full_batch(&self, log: &Log) -> bool {
+        log.count_bytes_after(self.sent_index) >= FULL_BATCH_BYTES
+    }
+
+    /// Sends the new entries that the window allows.
     pub(super) fn send_entries<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
@@ -263,7 +277,16 @@ impl Progress {
             }
             self.lag_sample.get_or_insert((last_index, context.now));
             self.send_append(context, source, true);
+            self.carried_commit = (self.sent_index, source.commit.position.index);
         }
+    }
+
+    /// Sends a message without entries, if one must not wait.
+    pub(super) fn send_due_probe<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        source: &Source<'_>,
+    ) {
         let commit_index = source.commit.position.index;
         if self.waiting_since.is_none()
             || self.awaited_commit_index.is_some_and(|index| index <= commit_index)
@@ -295,22 +318,20 @@ impl Progress {
         context.outbox.send_to_group(self.satellite, source.group, GroupMessage::Append(append));
     }
 
-    /// Returns whether the replica has acknowledged the whole log under its current promise.
-    fn is_confirmed(&self, peers: &Peers, log: &Log) -> bool {
-        self.match_index == log.get_last().index
+    /// Returns whether the replica has acknowledged all that was sent, under its current promise.
+    pub(super) fn is_confirmed(&self, peers: &Peers) -> bool {
+        self.match_index == self.sent_index
             && self.mode == Mode::Replicating
             && peers.get(self.satellite).is_some_and(|peer| peer.has_epoch(self.epoch))
     }
 
-    /// Returns whether `handle_heartbeat_timer` has work. A peer that returns wakes its groups.
-    pub(super) fn needs_timer(&self, peers: &Peers, log: &Log, commit_index: u64) -> bool {
-        (self.announced_commit_index < commit_index || !self.is_confirmed(peers, log))
-            && peers.is_reachable(self.satellite)
+    /// Returns whether any entry or the commit index has yet to be sent.
+    pub(super) fn is_behind(&self, source: &Source<'_>) -> bool {
+        self.announced_commit_index < source.commit.position.index
+            || self.sent_index < source.log.get_last().index
     }
 
-    /// Announces the commit index, and probes a replica whose response is overdue. The probe
-    /// carries no entries: its rejection says which ones to retransmit.
-    pub(super) fn handle_heartbeat_timer<M: StateMachine>(
+    pub(super) fn announce_commit<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
         source: &Source<'_>,
@@ -321,6 +342,11 @@ impl Progress {
             let notice = Notice::Commit(source.commit.clone());
             context.peers.post_notice(self.satellite, source.group, notice);
         }
+    }
+
+    /// Probes a replica whose response is overdue. The probe carries no entries: its rejection says
+    /// which ones to retransmit.
+    pub(super) fn handle_heartbeat_timer<M: StateMachine>(&mut self, context: &mut Context<M>) {
         let peer = context.peers.get_or_add(self.satellite);
         let timeout = match self.mode {
             Mode::Replicating => peer.get_response_timeout(&context.config),
@@ -328,7 +354,7 @@ impl Progress {
         };
         if peer.is_reachable()
             && self.waiting_since.is_some_and(|since| context.now - since >= timeout)
-            && !self.is_confirmed(&context.peers, source.log)
+            && !self.is_confirmed(&context.peers)
         {
             self.waiting_since = None;
         }

@@ -78,7 +78,8 @@ impl Replay {
         let old_operation_counts = nodes.map(|node| cluster.count_operations(node)).collect();
         let holder = cluster.find_readable().unwrap();
         cluster.isolate((holder + 2) % 3);
-        cluster.write(holder, 0);
+        // A full batch is sent to the isolated replica at once, and so is lost.
+        cluster.write(holder, 32 << 10);
         cluster.heal();
         match scenario {
             Scenario::Handoff => cluster.set_placement(build_placement(1, [1, 2, 3], &[])),

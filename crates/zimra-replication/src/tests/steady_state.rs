@@ -30,9 +30,36 @@ fn write_takes_one_round_trip_and_one_sync() {
 }
 
 #[test]
+fn third_voter_receives_entries_in_batches() {
+    let mut cluster = Cluster::start();
+    let initial_counts = [1, 2].map(|node| cluster.count_operations(node));
+    cluster.run_under_load(from_ms(2000), from_ms(10), 0);
+    assert!(cluster.count_operations(1) - initial_counts[0] >= 199);
+    assert!(cluster.count_operations(2) - initial_counts[1] <= 6);
+    cluster.wait_until(from_ms(600), Cluster::is_converged);
+}
+
+#[test]
+fn stalled_disk_in_the_chosen_quorum_delays_one_write_by_the_hedge_delay() {
+    for stalled_node in [0, 1] {
+        let mut cluster = Cluster::start();
+        cluster.nodes[stalled_node].disk.latency = from_ms(60_000);
+        let round_trip = 2 * cluster.latency;
+        let normal_latency = round_trip + cluster.nodes[2].disk.latency;
+        let hedged_latency = round_trip + cluster.config.hedge_delay.unwrap() + normal_latency;
+        for maximum_latency in [hedged_latency, normal_latency] {
+            let started_at = cluster.now;
+            cluster.write(0, 0);
+            assert!(cluster.now - started_at <= maximum_latency);
+        }
+    }
+}
+
+#[test]
 fn idle_group_needs_only_heartbeats() {
     let mut cluster = Cluster::start();
     cluster.write(0, 0);
+    cluster.run_for(from_ms(500));
     cluster.intercept = |frame| frame.contains(|_| true);
     cluster.run_for(from_ms(30_000));
     assert!(cluster.intercepted.is_empty());

@@ -206,7 +206,8 @@ async fn commit_settlement(
     source: Weak<RefCell<Source>>,
     command: Settle,
 ) {
-    while source.strong_count() > 0 && service.propose_command(cell, command.clone()).await.is_err()
+    while source.strong_count() > 0
+        && service.propose_in_background(cell, command.clone()).await.is_err()
     {
         service.sleep_for(MIN_BACKOFF).await;
     }

@@ -29,9 +29,10 @@ const COMMIT_PHASE: Duration = Duration::from_millis(210);
 const MAX_BUFFER_BYTES: usize = 32 * 1024 * 1024;
 const MAX_NOTICES_PER_COMMAND: usize = 128;
 /// A large batch is proposed in steps, between which the worker serves requests.
-const STEP_INTERVAL: Duration = Duration::from_millis(2);
-/// The work of one step, in notices.
-const STEP_COST: usize = 512;
+const STEP_INTERVAL: Duration = Duration::from_millis(8);
+const MAX_STEP_COUNT: usize = 40;
+/// The least work of one step, in notices.
+const MIN_STEP_COST: usize = 128;
 /// The fixed work of one command, in notices.
 const COMMAND_COST: usize = 8;
 
@@ -136,7 +137,7 @@ pub(crate) async fn handle_cell_call(
     cell: CellId,
     CellCall::ApplyNotices(command): &CellCall,
 ) -> Result<CellReply, Error> {
-    service.propose_command(cell, command.clone()).await.map(CellReply::ApplyNotices)
+    service.propose_in_background(cell, command.clone()).await.map(CellReply::ApplyNotices)
 }
 
 /// Adds `envelopes` to a buffer that `flush` empties on its next tick, and waits for the result.
@@ -202,15 +203,17 @@ async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSe
             notices_by_cell.entry(cell).or_default().push(notice);
         }
     }
-    let mut commits = Vec::new();
-    let mut total_cost = 0;
-    for (&cell, notices) in &notices_by_cell {
-        for notices in notices.chunks(MAX_NOTICES_PER_COMMAND) {
-            let delay = STEP_INTERVAL * (total_cost / STEP_COST) as u32;
-            commits.push(commit_notices(service, cell, notices, delay));
-            total_cost += COMMAND_COST + notices.len();
-        }
-    }
+    let commands = notices_by_cell.iter().flat_map(|(&cell, notices)| {
+        notices.chunks(MAX_NOTICES_PER_COMMAND).map(move |notices| (cell, notices))
+    });
+    let total_cost: usize = commands.clone().map(|(_, notices)| COMMAND_COST + notices.len()).sum();
+    let step_cost = MIN_STEP_COST.max(total_cost.div_ceil(MAX_STEP_COUNT));
+    let mut planned_cost = 0;
+    let commits = commands.map(|(cell, notices)| {
+        let delay = STEP_INTERVAL * (planned_cost / step_cost) as u32;
+        planned_cost += COMMAND_COST + notices.len();
+        commit_notices(service, cell, notices, delay)
+    });
     join_all(commits).await.into_iter().filter_map(Result::err).collect()
 }
 

@@ -8,7 +8,7 @@ use zimra_protocol::MonotonicTime;
 use crate::Service;
 
 /// The interval of the interactive class.
-pub(super) const INTERACTIVE_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const INTERACTIVE_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval of the bulk class, on the sender and on the receiver.
 pub(super) const BULK_INTERVAL: Duration = Duration::from_millis(400);
 

@@ -12,8 +12,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, JobPool, MonotonicTime, Now, SatelliteId, WorkerAddress,
-    codec,
+    AccountKey, CellId, Error, ErrorCode, JobPool, MonotonicTime, Now, Priority, SatelliteId,
+    WorkerAddress, codec,
 };
 use zimra_social::{CellState, Command, Outcome};
 
@@ -97,7 +97,7 @@ impl Host for TestHost {
         self.read_cell(cell).ok()
     }
 
-    fn propose(&self, cell: CellId, command: &Command) -> Pending<(Outcome, Receipt)> {
+    fn propose(&self, cell: CellId, command: &Command, _: Priority) -> Pending<(Outcome, Receipt)> {
         let (proposer, result) = oneshot::channel();
         if self.read_cell(cell).is_ok() {
             self.world.queue_proposal(cell, Proposal { command: codec::encode(command), proposer });

@@ -92,7 +92,7 @@ impl Links {
     }
 
     /// Returns how long to hold `frame`, or `None` if it is lost. An inbound frame has already
-    /// been held by its sender, so only this satellite's own faults apply to it.
+    /// travelled its route, so only this satellite's own faults apply to it.
     pub(super) fn compute_delay(
         &self,
         now: Now,
@@ -189,8 +189,13 @@ mod tests {
     fn compute_delay_ms(links: &Links, time_ms: u64, direction: Direction) -> Option<u128> {
         let now = Now { monotonic: MonotonicTime(time_ms * 1000), wall: Timestamp(time_ms * 1000) };
         let payload = vec![0; 1000].into();
-        let frame =
-            PeerFrame { peer: SatelliteId(2), worker: 0, priority: Priority::Bulk, payload };
+        let frame = PeerFrame {
+            peer: SatelliteId(2),
+            worker: 0,
+            transit: None,
+            priority: Priority::Bulk,
+            payload,
+        };
         links.compute_delay(now, direction, &frame).map(|delay| delay.as_millis())
     }
 

@@ -14,6 +14,7 @@ use super::Network;
 use super::admission::check_hello;
 use super::fragment::{MAX_FRAGMENT_BYTES, PeerFrame, Reassembler};
 use super::stream::Stream;
+use crate::emulation::RemoteClock;
 use crate::frame::{append_frame, take_frame};
 use crate::handshake::{Hello, HelloReply, MAX_HELLO_BYTES, Origin};
 use crate::{Role, Service, TransportError};
@@ -64,6 +65,7 @@ pub(super) struct Connection {
     pub(super) is_hung_up: bool,
     /// The consecutive idle intervals in which a peer's connection was not used.
     pub(super) idle_interval_count: u8,
+    pub(super) remote_clock: RemoteClock,
 }
 
 impl Connection {
@@ -79,6 +81,7 @@ impl Connection {
             is_write_blocked: false,
             is_hung_up: false,
             idle_interval_count: 0,
+            remote_clock: RemoteClock::default(),
         }
     }
 

@@ -2,25 +2,32 @@
 //!
 //! A frame travels as fragments of at most 32 KiB, so a frame of higher priority can pass one that
 //! is partly sent. Fragments of one priority stay in order. A fragment's header is its priority,
-//! its destination worker, and whether it is the last of its frame.
+//! its destination worker, whether it is the last of its frame, and any emulated delay.
 
 use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use zimra_protocol::codec::DecodeError;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FRAME_BYTES;
-use zimra_protocol::{Priority, SatelliteId};
+use zimra_protocol::{Priority, SatelliteId, codec};
 
+use crate::emulation::Transit;
 use crate::frame::{append_raw_frame, check_length};
 use crate::{PRIORITY_COUNT, TransportError};
 
-const HEADER_BYTES: usize = 3;
+const MAX_HEADER_BYTES: usize = 19;
 const MAX_DATA_BYTES: usize = 32 * 1024;
-pub(super) const MAX_FRAGMENT_BYTES: usize = HEADER_BYTES + MAX_DATA_BYTES;
+pub(super) const MAX_FRAGMENT_BYTES: usize = MAX_HEADER_BYTES + MAX_DATA_BYTES;
 const MAX_QUEUED_BYTES_PER_PRIORITY: usize = 4 * MAX_FRAME_BYTES;
-const PRIORITIES: [Priority; PRIORITY_COUNT] =
-    [Priority::Control, Priority::Interactive, Priority::Bulk];
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    priority: Priority,
+    worker: u8,
+    is_last: bool,
+    transit: Option<Transit>,
+}
 
 /// A frame from or to `peer`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +36,8 @@ pub(crate) struct PeerFrame {
     /// The index of the destination worker.
     pub(crate) worker: u8,
     pub(crate) priority: Priority,
+    /// `None` without emulation.
+    pub(crate) transit: Option<Transit>,
     pub(crate) payload: Bytes,
 }
 
@@ -83,8 +92,8 @@ impl SendQueues {
             {
                 let end = frame.payload.len().min(queue.sent_bytes + MAX_DATA_BYTES);
                 let is_last = end == frame.payload.len();
-                let header: [u8; HEADER_BYTES] =
-                    [frame.priority as u8, frame.worker, is_last.into()];
+                let PeerFrame { priority, worker, transit, .. } = *frame;
+                let header = Header { priority, worker, is_last, transit };
                 append_raw_frame(output, &header, &frame.payload[queue.sent_bytes..end]);
                 queue.sent_bytes = end;
                 if is_last {
@@ -106,18 +115,15 @@ impl Reassembler {
     pub(super) fn add_fragment(
         &mut self,
         peer: SatelliteId,
-        fragment: &[u8],
+        mut fragment: &[u8],
     ) -> Result<Option<PeerFrame>, TransportError> {
-        let create_error = || DecodeError("malformed fragment header".into());
-        let (&[priority, worker, is_last], data) =
-            fragment.split_first_chunk().ok_or_else(create_error)?;
-        let priority = *PRIORITIES.get(usize::from(priority)).ok_or_else(create_error)?;
+        let Header { priority, worker, is_last, transit } = codec::decode_next(&mut fragment)?;
         let partial = &mut self.0[priority as usize];
-        check_length(partial.len() + data.len(), MAX_FRAME_BYTES)?;
-        partial.extend(data);
+        check_length(partial.len() + fragment.len(), MAX_FRAME_BYTES)?;
+        partial.extend(fragment);
         let create_frame =
-            || PeerFrame { peer, worker, priority, payload: mem::take(partial).into() };
-        Ok((is_last != 0).then(create_frame))
+            || PeerFrame { peer, worker, priority, transit, payload: mem::take(partial).into() };
+        Ok(is_last.then(create_frame))
     }
 }
 
@@ -130,7 +136,7 @@ mod tests {
 
     fn create_frame(priority: Priority, length_bytes: usize) -> PeerFrame {
         let payload = (0..length_bytes).map(|index| (index % 251) as u8).collect();
-        PeerFrame { peer: PEER, worker: 1, priority, payload }
+        PeerFrame { peer: PEER, worker: 1, priority, transit: None, payload }
     }
 
     fn reassemble_frames(mut input: &[u8]) -> Vec<PeerFrame> {
@@ -177,8 +183,8 @@ mod tests {
     fn malformed_and_endless_fragments_are_errors() {
         let mut reassembler = Reassembler::default();
         assert!(reassembler.add_fragment(PEER, &[0, 0]).is_err());
-        assert!(reassembler.add_fragment(PEER, &[3, 0, 1]).is_err());
-        let fragment = vec![0; MAX_FRAGMENT_BYTES];
+        assert!(reassembler.add_fragment(PEER, &[3, 0, 1, 0]).is_err());
+        let fragment = vec![0; 4 + MAX_DATA_BYTES];
         let accepted_count =
             (0..1000).take_while(|_| reassembler.add_fragment(PEER, &fragment).is_ok()).count();
         assert_eq!(accepted_count, MAX_FRAME_BYTES / MAX_DATA_BYTES);

@@ -25,7 +25,7 @@ use super::peer::Peer;
 use super::poller::Poller;
 use super::{ConnectionId, Network, PeerFrame};
 use crate::emulation::DelayQueue;
-use crate::{Service, read_clocks};
+use crate::{PRIORITY_COUNT, Service, read_clocks};
 
 /// Something that an endpoint received. Only the admin service receives `AdminFrame`, and only a
 /// worker receives the others.
@@ -58,6 +58,8 @@ struct Metrics {
     failed_handshake_count: u64,
     slow_client_count: u64,
     dropped_frame_count: u64,
+    /// By priority.
+    sent_frame_counts: [u64; PRIORITY_COUNT],
 }
 
 impl Metrics {
@@ -137,6 +139,7 @@ impl Endpoint {
         let count_connections = |is_selected: fn(&State) -> bool| {
             self.connections.values().filter(|each| is_selected(&each.state)).count() as u64
         };
+        let [control_count, interactive_count, bulk_count] = metrics.sent_frame_counts;
         vec![
             ("peer_connections", count_connections(|state| matches!(state, State::Peer(..)))),
             (
@@ -150,6 +153,9 @@ impl Endpoint {
             ("opened_connections_total", metrics.opened_connection_count),
             ("failed_handshakes_total", metrics.failed_handshake_count),
             ("slow_client_disconnects_total", metrics.slow_client_count),
+            ("sent_control_frames_total", control_count),
+            ("sent_interactive_frames_total", interactive_count),
+            ("sent_bulk_frames_total", bulk_count),
             ("dropped_peer_frames_total", metrics.dropped_frame_count),
             ("emulated_frame_losses_total", self.delay_queue.lost_frame_count),
             ("worker_wakeups_total", self.poller.blocking_wait_count),

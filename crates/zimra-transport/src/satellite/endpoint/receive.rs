@@ -11,10 +11,9 @@ use zimra_protocol::MonotonicTime;
 
 use super::fair_queue::FairQueue;
 use super::{Endpoint, Event};
-use crate::emulation::Direction;
 use crate::satellite::connection::{Connection, Received, State};
 use crate::satellite::{ConnectionId, PeerFrame};
-use crate::{TransportError, read_clocks};
+use crate::{TransportError, read_clocks, read_monotonic_clock};
 
 pub(super) struct ReadBudget {
     /// For all connections in one turn.
@@ -64,16 +63,23 @@ impl Endpoint {
         self.queue_ready_connections();
         self.read_connections(|endpoint| &mut endpoint.readable.peers, PEER_BUDGET);
         self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
+        while let Some(frame) = self.delay_queue.pop_frame(self.now) {
+            self.deliver_frame(frame);
+        }
         self.handle_timers();
         Ok(())
     }
 
-    fn poll_timeout(&self) -> Option<MonotonicTime> {
-        let is_idle = self.readable.peers.is_empty()
+    /// Returns whether no input or output is left over from the last turn.
+    pub fn is_idle(&self) -> bool {
+        self.readable.peers.is_empty()
             && self.readable.clients.is_empty()
             && self.writable.is_empty()
-            && self.events.is_empty();
-        if !is_idle {
+            && self.events.is_empty()
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        if !self.is_idle() {
             return Some(self.now.monotonic);
         }
         let first_timer = self.timers.first().map(|(deadline, _)| *deadline);
@@ -158,13 +164,7 @@ impl Endpoint {
             Received::AdminFrame(frame) => {
                 self.events.push_back(Event::AdminFrame { connection, frame });
             }
-            Received::PeerFrame(frame) => {
-                if let Some(frame) =
-                    self.delay_queue.delay_frame(self.now, Direction::Inbound, frame)
-                {
-                    self.deliver_frame(frame);
-                }
-            }
+            Received::PeerFrame(frame) => self.receive_frame(connection, frame),
             Received::TerminalConnected { terminal, lifetime } => {
                 self.set_timeout(connection, lifetime);
                 self.events.push_back(Event::TerminalConnected { connection, terminal });
@@ -174,7 +174,16 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn deliver_frame(&mut self, PeerFrame { peer, worker, payload, .. }: PeerFrame) {
+    fn receive_frame(&mut self, id: ConnectionId, frame: PeerFrame) {
+        let Some(transit) = frame.transit else { return self.deliver_frame(frame) };
+        if let Some(connection) = self.connections.get_mut(&id) {
+            // The frame may have been sent after `self.now`.
+            let arrival = connection.remote_clock.compute_arrival(read_monotonic_clock(), transit);
+            self.delay_queue.push_frame(arrival, frame);
+        }
+    }
+
+    fn deliver_frame(&mut self, PeerFrame { peer, worker, payload, .. }: PeerFrame) {
         self.events.push_back(Event::PeerFrame { from: peer, worker, frame: payload });
     }
 }

@@ -8,7 +8,6 @@ use zimra_protocol::limits::MAX_FRAME_BYTES;
 use zimra_protocol::{Priority, WorkerAddress};
 
 use super::Endpoint;
-use crate::emulation::Direction;
 use crate::frame::{append_frame, check_length};
 use crate::satellite::peer::PeerState;
 use crate::satellite::{ConnectionId, PeerFrame};
@@ -66,26 +65,24 @@ impl Endpoint {
         if let Err(error) = check_length(frame.len(), MAX_FRAME_BYTES) {
             tracing::error!(%peer, %error, "cannot send a frame");
         } else if self.network.is_peer(peer) {
-            self.new_frames.push_back(PeerFrame { peer, worker, priority, payload: frame });
+            self.new_frames.push_back(PeerFrame {
+                peer,
+                worker,
+                priority,
+                transit: None,
+                payload: frame,
+            });
         }
     }
 
-    /// Writes the output of this turn, and the emulated frames that are due.
+    /// Writes the output of this turn.
     pub fn flush_output(&mut self) {
         // A frame's delay starts now, or the time spent on the turn would count towards it.
         self.now = read_clocks();
         while let Some(frame) = self.new_frames.pop_front() {
-            if let Some(frame) = self.delay_queue.delay_frame(self.now, Direction::Outbound, frame)
-            {
+            if let Some(frame) = self.delay_queue.route_frame(self.now, frame) {
+                self.metrics.sent_frame_counts[frame.priority as usize] += 1;
                 self.queue_frame(frame);
-            }
-        }
-        while let Some(frames) = self.delay_queue.pop_due_frames(self.now.monotonic) {
-            for (direction, frame) in frames {
-                match direction {
-                    Direction::Inbound => self.deliver_frame(frame),
-                    Direction::Outbound => self.queue_frame(frame),
-                }
             }
         }
         for _ in 0..self.writable.len() {
