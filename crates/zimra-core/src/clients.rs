@@ -55,14 +55,12 @@ impl Clients {
         outputs: &mut impl Outputs,
     ) {
         while let length @ 1.. = frames.len().min(PREFETCH_BATCH_LENGTH) {
-            if length > 1 {
-                let requests =
-                    frames.as_slice()[..length].iter().filter_map(|(_, frame, _)| match frame {
-                        ClientFrame::Request { request, .. } => Some(request),
-                        _ => None,
-                    });
-                self.worker.get_service().prefetch_requests(requests);
-            }
+            let requests =
+                frames.as_slice()[..length].iter().filter_map(|(_, frame, _)| match frame {
+                    ClientFrame::Request { request, .. } => Some(request),
+                    _ => None,
+                });
+            self.worker.get_service().prefetch_requests(requests);
             for (connection, frame, backlog) in frames.by_ref().take(length) {
                 self.handle_frame(connection, frame, backlog, outputs);
             }

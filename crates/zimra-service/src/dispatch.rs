@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use zimra_protocol::admin::AccountSelector;
-use zimra_protocol::api::{Event, Operation, PostRequest, Request, Response};
+use zimra_protocol::api::{Event, Operation, PostRequest, Request, Response, SyncPosition};
 use zimra_protocol::import::ImportBatch;
 use zimra_protocol::{CellId, Cursor, Error, MonotonicTime, Priority, SatelliteId, Token};
-use zimra_social::{Effect, Effects, PrefetchBatch};
+use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
 use crate::{CallOptions, CellCall, CellReply, Service, WorkerCall, WorkerReply};
 use crate::{accounts, archive, messaging, outbox, publishing};
@@ -26,17 +26,26 @@ impl Service {
 
     /// Starts loading the accounts of the next `requests` into the processor's cache.
     pub fn prefetch_requests<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
-        let accounts = PrefetchBatch::from_iter(requests.filter_map(|request| {
+        let callers = PrefetchBatch::from_iter(requests.filter_map(|request| {
             let account = self.shared.cipher.decrypt_session(request.token?.session_id)?.account;
-            Some((self.host.peek_cell(account.cell)?, account, request))
+            Some((self.host.peek_cell(account.cell)?, account, &request.operation))
         }));
-        for (state, account, _) in &accounts {
-            state.accounts.get(account.index).inspect(|account| account.prefetch_sessions());
-        }
-        for (state, account, request) in accounts {
-            if let Operation::Post(PostRequest::GetFeed { .. }) = request.operation {
-                publishing::prefetch_feed(self, &state, account);
+        let mut feeds = PrefetchBatch::new();
+        for (state, account, operation) in &callers {
+            state.accounts.prefetch_pointer(account.index);
+            if let Operation::Post(PostRequest::GetFeed { position, .. }) = operation {
+                publishing::prefetch_reader(self, *account);
+                feeds.push((
+                    prefetch_value(state.publishing.feeds.get_feed(account.index)),
+                    position,
+                ));
             }
+        }
+        for (state, account, _) in &callers {
+            state.accounts.get(account.index).map(prefetch_value);
+        }
+        for (feed, position) in feeds {
+            feed.prefetch_page(matches!(position, SyncPosition::Since(_)));
         }
     }
 

@@ -21,7 +21,7 @@ mod table;
 mod typed_request;
 
 pub use command::{Applied, Command, Effect, Effects, Outcome};
-pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_bytes};
+pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_value, prefetch_values};
 pub use state::CellState;
 pub use table::{DenseTable, Shared, Table};
 pub use typed_request::TypedRequest;

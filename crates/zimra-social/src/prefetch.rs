@@ -1,26 +1,50 @@
-//! Prefetching without `unsafe`: loads whose results nothing waits for.
+//! Prefetching into the processor's cache.
 //!
-//! Requests touch random accounts, so their cost is mostly chains of dependent cache misses. A
-//! prefetch follows the chains of a batch one step at a time, in loops that are short enough for the
-//! processor to overlap their iterations.
+//! Requests touch random accounts, so their cost is mostly chains of dependent cache misses. A batch
+//! follows its chains one step at a time, so that the misses of each step overlap.
 
 use smallvec::SmallVec;
 
 /// The number of operations whose cache misses overlap.
 pub const PREFETCH_BATCH_LENGTH: usize = 32;
 
-/// The results of one step of a prefetch.
-pub type PrefetchBatch<T> = SmallVec<[T; PREFETCH_BATCH_LENGTH]>;
+/// The results of one step of a prefetch. An operation may have two chains.
+pub type PrefetchBatch<T> = SmallVec<[T; 2 * PREFETCH_BATCH_LENGTH]>;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// The hardware prefetcher continues a longer sequential read by itself.
-const PREFETCHED_LINE_COUNT: usize = 5;
+const MAX_PREFETCH_BYTES: usize = 1024;
 
-/// Starts loading the beginning of `bytes` into the processor's cache. It has no branch on the
-/// length, so a misprediction does not discard the loads of the next call.
+/// Starts loading the beginning of `value`, and returns `value`.
 #[inline]
-pub fn prefetch_bytes(bytes: &[u8]) {
-    let Some(last_offset) = bytes.len().checked_sub(1) else { return };
-    let offsets = (0..PREFETCHED_LINE_COUNT).map(|line| last_offset.min(line * CACHE_LINE_BYTES));
-    std::hint::black_box(offsets.fold(0, |union, offset| union | bytes[offset]));
+pub fn prefetch_value<T: ?Sized>(value: &T) -> &T {
+    prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
+    value
 }
+
+/// Starts loading each of `values`, and returns them.
+#[inline]
+pub fn prefetch_values<'a, T>(values: impl Iterator<Item = &'a T>) -> PrefetchBatch<&'a T> {
+    values.map(prefetch_value).collect()
+}
+
+#[inline]
+pub(crate) fn prefetch_range(start: *const u8, size_bytes: usize) {
+    let Some(last_offset) = size_bytes.min(MAX_PREFETCH_BYTES).checked_sub(1) else { return };
+    for offset in (0..last_offset).step_by(CACHE_LINE_BYTES) {
+        prefetch_line(start.wrapping_add(offset));
+    }
+    prefetch_line(start.wrapping_add(last_offset));
+}
+
+/// An ordinary load would do without `unsafe`, but it stalls the instructions that follow it.
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "a prefetch accesses no memory, and every x86-64 processor has SSE")]
+#[inline]
+fn prefetch_line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_address: *const u8) {}

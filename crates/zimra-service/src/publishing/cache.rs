@@ -7,16 +7,17 @@
 //! full or the segment expires. A hit in a segment near eviction appends the body again.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use zimra_protocol::api::Post;
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
 use zimra_protocol::{PostKey, SatelliteId};
-use zimra_social::prefetch_bytes;
+use zimra_social::prefetch_value;
 use zimra_social::publishing::PostVersion;
 
 use super::bodies::Bodies;
@@ -32,6 +33,7 @@ const EXPIRY_AGE_TICKS: u32 = 9;
 
 #[derive(Clone, Copy)]
 struct Location {
+    post: PostKey,
     revision: u32,
     segment_number: u32,
     offset_bytes: u32,
@@ -48,7 +50,7 @@ struct Segment {
 
 /// A byte-bounded cache that holds the highest revision that it has seen of each post.
 pub(super) struct PostCache {
-    shards: [FxHashMap<PostKey, Location>; SHARD_COUNT],
+    shards: [HashTable<Location>; SHARD_COUNT],
     segments: VecDeque<Segment>,
     /// The number of the oldest segment. Segment numbers wrap.
     first_segment_number: u32,
@@ -59,7 +61,7 @@ pub(super) struct PostCache {
 impl PostCache {
     pub(super) fn new(capacity_bytes: usize) -> Self {
         Self {
-            shards: std::array::from_fn(|_| FxHashMap::default()),
+            shards: std::array::from_fn(|_| HashTable::new()),
             segments: VecDeque::new(),
             first_segment_number: 0,
             max_segment_count: (capacity_bytes / SEGMENT_BYTES).max(1),
@@ -83,14 +85,15 @@ impl PostCache {
 
     /// Returns the posts of `versions`, or `None` if any is missing.
     pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<Encoded<Vec<Post>>> {
-        // Separate short loops let the processor overlap the cache misses of different posts.
+        for &PostVersion { post, .. } in versions {
+            self.get_shard(post).iter_hash(hash_key(post)).next().map(prefetch_value);
+        }
         let mut locations = SmallVec::<[_; DEFAULT_PAGE_ITEMS as usize]>::new();
         for &version in versions {
             locations.push(*self.find_location(version)?);
         }
         let bodies: SmallVec<[_; DEFAULT_PAGE_ITEMS as usize]> =
-            locations.iter().map(|location| self.get_body(location)).collect();
-        bodies.iter().copied().for_each(prefetch_bytes);
+            locations.iter().map(|location| prefetch_value(self.get_body(location))).collect();
         let page = Encoded::from_items(bodies.into_iter());
         for (&version, location) in versions.iter().zip(&locations) {
             if self.is_near_eviction(location) {
@@ -101,11 +104,10 @@ impl PostCache {
     }
 
     pub(super) fn insert_post(&mut self, version: PostVersion, body: &[u8]) {
-        let is_redundant =
-            self.get_shard(version.post).get(&version.post).copied().is_some_and(|stored| {
-                stored.revision > version.revision
-                    || (stored.revision == version.revision && !self.is_near_eviction(&stored))
-            });
+        let is_redundant = self.find_any_revision(version.post).copied().is_some_and(|stored| {
+            stored.revision > version.revision
+                || (stored.revision == version.revision && !self.is_near_eviction(&stored))
+        });
         if !is_redundant {
             self.append_body(version, body);
         }
@@ -142,12 +144,16 @@ impl PostCache {
         is_expired
     }
 
-    fn get_shard(&mut self, key: PostKey) -> &mut FxHashMap<PostKey, Location> {
+    fn get_shard(&mut self, key: PostKey) -> &mut HashTable<Location> {
         &mut self.shards[key.author.index.wrapping_add(key.sequence) as usize % SHARD_COUNT]
     }
 
+    fn find_any_revision(&mut self, post: PostKey) -> Option<&mut Location> {
+        self.get_shard(post).find_mut(hash_key(post), |location| location.post == post)
+    }
+
     fn find_location(&mut self, version: PostVersion) -> Option<&mut Location> {
-        let location = self.get_shard(version.post).get_mut(&version.post)?;
+        let location = self.find_any_revision(version.post)?;
         (location.revision == version.revision).then_some(location)
     }
 
@@ -183,6 +189,7 @@ impl PostCache {
         let index = self.segments.len() - 1;
         let segment = &mut self.segments[index];
         let location = Location {
+            post: version.post,
             revision: version.revision,
             segment_number: self.first_segment_number.wrapping_add(index as u32),
             offset_bytes: segment.bytes.len() as u32,
@@ -191,7 +198,10 @@ impl PostCache {
         };
         segment.bytes.extend_from_slice(body);
         segment.keys.push(version.post);
-        self.get_shard(version.post).insert(version.post, location);
+        let is_same_post = |other: &Location| other.post == version.post;
+        self.get_shard(version.post)
+            .entry(hash_key(version.post), is_same_post, hash_location)
+            .insert(location);
     }
 
     fn open_segment(&mut self) {
@@ -212,16 +222,24 @@ impl PostCache {
         self.first_segment_number = number.wrapping_add(1);
         for key in segment.keys {
             let shard = self.get_shard(key);
-            if let Entry::Occupied(entry) = shard.entry(key)
+            if let Ok(entry) = shard.find_entry(hash_key(key), |location| location.post == key)
                 && entry.get().segment_number == number
             {
                 entry.remove();
             }
             if shard.len() * 8 < shard.capacity() {
-                shard.shrink_to(shard.len() * 2);
+                shard.shrink_to(shard.len() * 2, hash_location);
             }
         }
     }
+}
+
+fn hash_key(post: PostKey) -> u64 {
+    FxBuildHasher.hash_one(post)
+}
+
+fn hash_location(location: &Location) -> u64 {
+    hash_key(location.post)
 }
 
 #[cfg(test)]

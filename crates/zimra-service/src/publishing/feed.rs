@@ -16,10 +16,8 @@ use crate::Service;
 use crate::accounts::authenticate_request;
 use crate::validation::check_limit;
 
-/// Starts loading what every feed load of `reader` accesses into the processor's cache.
-#[inline]
-pub(crate) fn prefetch_feed(service: &Service, state: &CellState, reader: AccountKey) {
-    state.publishing.feeds.get_feed(reader.index).prefetch_newest_entry();
+/// Starts loading the activity of `reader` into the processor's cache.
+pub(crate) fn prefetch_reader(service: &Service, reader: AccountKey) {
     service.publishing.readers.borrow().prefetch_reader(reader);
 }
 

@@ -32,7 +32,7 @@ use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
 pub(crate) use bodies::Bodies as Attachment;
 use cache::PostCache;
-pub(crate) use feed::{prefetch_feed, try_handle_request};
+pub(crate) use feed::{prefetch_reader, try_handle_request};
 use fetch::{FetchPosts, FetchedPost, SharedFetch};
 use lists::{PostPage, ReadPostPage, ReadReplyLinks, ReplyLinks};
 use notices::CommitNotice;

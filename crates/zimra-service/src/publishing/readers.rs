@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zimra_protocol::{AccountKey, CellId, MonotonicTime};
+use zimra_social::prefetch_value;
 
 /// How long a reader stays active after a feed load.
 pub(super) const ACTIVITY_S: u32 = 60;
@@ -42,9 +43,7 @@ impl ActiveReaders {
     #[inline]
     pub(super) fn prefetch_reader(&self, reader: AccountKey) {
         let readers = self.cells.get(&reader.cell);
-        std::hint::black_box(
-            readers.and_then(|it| it.expiry_times_s.get(reader.index as usize)).copied(),
-        );
+        readers.and_then(|it| it.expiry_times_s.get(reader.index as usize)).map(prefetch_value);
     }
 
     /// Returns whether any account of `cell` with one of `indexes` is active.

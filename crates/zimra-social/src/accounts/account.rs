@@ -84,12 +84,6 @@ impl Account {
         self.check_not_suspended()
     }
 
-    /// Starts loading what [`Self::check_session`] reads into the processor's cache.
-    #[inline]
-    pub fn prefetch_sessions(&self) {
-        std::hint::black_box((self.is_suspended, self.sessions.first().cloned()));
-    }
-
     /// Returns an open session.
     pub fn get_session(&self, number: u32) -> Option<&Session> {
         self.sessions.iter().find(|session| session.number == number)

@@ -44,6 +44,12 @@ pub struct Accounts {
 checkpoint_fields!(Accounts { accounts });
 
 impl Accounts {
+    /// Starts loading the pointer to the account `index` into the processor's cache.
+    #[inline]
+    pub fn prefetch_pointer(&self, index: u32) {
+        self.accounts.get(index).map(crate::prefetch_value);
+    }
+
     /// Returns the number of accounts, which is also the next index.
     pub fn get_account_count(&self) -> u32 {
         self.accounts.len()

@@ -76,7 +76,7 @@ impl ChangeLog {
     }
 
     pub(super) fn prefetch_last_entry(&self) {
-        std::hint::black_box(self.entries.back().map(|entry| entry.row_index));
+        self.entries.back().map(crate::prefetch_value);
     }
 
     /// Logs a change other than a message, and returns its position.

@@ -5,7 +5,6 @@
 //! whichever updates were lost, repeated or reordered before it.
 
 use std::cmp::Reverse;
-use std::hint::black_box;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +16,7 @@ use super::commands::MarkRead;
 use super::view::{Progress, Span};
 use crate::accounts::RecentWrites;
 use crate::checkpoint::checkpoint_fields;
-use crate::{DenseTable, PrefetchBatch, Shared};
+use crate::{DenseTable, PrefetchBatch, Shared, prefetch_value, prefetch_values};
 
 /// A conversation's key without the inbox's owner, which saves about 7 bytes a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -162,14 +161,9 @@ impl Inboxes {
 
     /// Starts loading what [`Self::merge_update`] accesses for each of `owners`.
     pub(super) fn prefetch_updates(&self, owners: impl Iterator<Item = AccountKey>) {
-        let inboxes = PrefetchBatch::from_iter(owners.filter_map(|it| self.inboxes.get(it.index)));
-        for inbox in &inboxes {
-            inbox.prefetch_reference_count();
-            black_box((inbox.rows.len(), inbox.log.get_last_position()));
-        }
-        for inbox in inboxes {
-            let middle_index = inbox.rows.len() / 2;
-            black_box([0, middle_index].map(|index| inbox.rows.get(index).copied()));
+        let pointers = prefetch_values(owners.filter_map(|owner| self.inboxes.get(owner.index)));
+        for inbox in PrefetchBatch::from_iter(pointers.into_iter().map(Shared::prefetch_target)) {
+            prefetch_value(inbox.rows.as_slice());
             inbox.log.prefetch_last_entry();
         }
     }

@@ -119,11 +119,6 @@ impl Feed {
         })
     }
 
-    /// Returns whether the feed has never had a source or an entry.
-    pub(super) fn is_empty(&self) -> bool {
-        self.sources.len() as u64 | self.newest_position == 0
-    }
-
     /// Returns the active sources with their slots, in slot order.
     pub fn list_active_sources(&self) -> impl Iterator<Item = (u16, Source)> {
         self.list_sources().filter(|(_, source)| source.is_active)
@@ -196,10 +191,13 @@ impl Feed {
         }
     }
 
-    /// Starts loading the entry at which most pages begin into the processor's cache.
+    /// Starts loading what a refresh or a full page reads into the processor's cache.
     #[inline]
-    pub fn prefetch_newest_entry(&self) {
+    pub fn prefetch_page(&self, is_refresh: bool) {
         self.entries.prefetch_row(to_ring_index(self.newest_position.max(1)));
+        if !is_refresh {
+            self.sources.prefetch_first_rows();
+        }
     }
 
     /// Starts loading the rows that a delivery to `slot` writes.
@@ -242,7 +240,6 @@ impl Feed {
     }
 
     fn select_before(&self, boundary: u64, limit: usize) -> FeedPage {
-        self.sources.prefetch_first_rows();
         let mut visible = self.list_visible_posts(0).filter(|&(position, _)| position <= boundary);
         let items = visible.by_ref().take(limit).map(|(_, item)| item).collect();
         let older_boundary = visible.next().map(|(position, _)| position);

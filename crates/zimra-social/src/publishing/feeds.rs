@@ -97,7 +97,7 @@ impl Feeds {
     pub(super) fn deliver_heads(&mut self, deliveries: &[(Follower, AccountKey, &AuthorHead)]) {
         for batch in deliveries.chunks(PREFETCH_BATCH_LENGTH) {
             for (follower, ..) in batch {
-                std::hint::black_box(self.get_feed(follower.index).is_empty());
+                crate::prefetch_value(self.get_feed(follower.index));
             }
             for (follower, ..) in batch {
                 self.get_feed(follower.index).prefetch_delivery(follower.slot);

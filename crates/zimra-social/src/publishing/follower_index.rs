@@ -10,7 +10,6 @@ use zimra_protocol::{AccountKey, CellId};
 const MEAN_BUCKET_LENGTH: usize = 96;
 /// Bounds what a damaged checkpoint can allocate.
 const MAX_INITIAL_BUCKETS: usize = 1 << 19;
-const CACHE_LINE_BYTES: usize = 64;
 const SLOT_BITS: u32 = 14;
 /// The slot bits that share a word with the cell; the rest share one with the account index.
 const SLOT_HIGH_BITS: u32 = u32::BITS - CellId::BIT_COUNT;
@@ -108,10 +107,7 @@ impl FollowerIndex {
 
     /// Starts loading the bucket of `author` into the processor's cache.
     pub(super) fn prefetch_followers(&self, author: AccountKey) {
-        let edges = self.buckets[select_bucket(author, self.buckets.len())].iter();
-        for edge in edges.take(MEAN_BUCKET_LENGTH).step_by(CACHE_LINE_BYTES / size_of::<Edge>()) {
-            std::hint::black_box(edge.author_index);
-        }
+        crate::prefetch_value(self.buckets[select_bucket(author, self.buckets.len())].as_slice());
     }
 
     fn split_bucket(&mut self) {

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_bytes::{ByteArray, Bytes};
 
+use crate::prefetch::{prefetch_range, prefetch_value};
+
 const MAX_WIDTH_BITS: u8 = 63;
 /// A row and its bit offset within a byte fit in one 128-bit word.
 const MAX_ROW_BITS: usize = 120;
@@ -39,14 +41,12 @@ impl<const N: usize> PackedRows<N> {
     #[inline(always)]
     pub(super) fn prefetch_row(&self, index: usize) {
         let offset_bytes = index * sum_widths(self.widths_bits) / 8;
-        for offset_bytes in [offset_bytes, offset_bytes + WORD_BYTES - 1] {
-            std::hint::black_box(self.bytes.get(offset_bytes).copied());
-        }
+        prefetch_range(self.bytes.as_ptr().wrapping_add(offset_bytes), WORD_BYTES);
     }
 
-    /// Starts loading the first few hundred bytes of rows into the processor's cache.
+    /// Starts loading the first rows into the processor's cache.
     pub(super) fn prefetch_first_rows(&self) {
-        crate::prefetch_bytes(&self.bytes);
+        prefetch_value(&*self.bytes);
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = [u64; N]> {

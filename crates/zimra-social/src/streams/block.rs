@@ -10,9 +10,11 @@ use smallvec::SmallVec;
 use zimra_protocol::{IdempotencyKey, codec};
 
 use super::record::{Record, RecordRef};
+use crate::prefetch::prefetch_range;
 
 /// A block of this size takes no further record, so every offset fits in a [`Slot`].
 const FULL_BLOCK_BYTES: usize = 3840;
+const TYPICAL_RECORD_BYTES: usize = 192;
 const OFFSET_MASK: u64 = 0xffff;
 
 /// The upper 48 bits of [`hash_key`], and the record's offset in bytes. Slots are rebuilt on loading
@@ -58,12 +60,11 @@ impl Block {
         self.bytes.len() >= FULL_BLOCK_BYTES
     }
 
+    /// Starts loading the memory that the next record overwrites.
     pub(super) fn prefetch_end(&self) {
-        std::hint::black_box((
-            self.highest_key_rank,
-            self.slots.last().copied(),
-            self.bytes.last().copied(),
-        ));
+        let spare_bytes = self.bytes.capacity() - self.bytes.len();
+        prefetch_range(self.bytes.as_ptr_range().end, spare_bytes.min(TYPICAL_RECORD_BYTES));
+        prefetch_range(self.slots.as_ptr_range().end.cast(), 1);
     }
 
     /// Lists those of `sequences` that the block holds.

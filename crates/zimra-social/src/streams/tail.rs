@@ -12,7 +12,7 @@ use super::block::{Block, hash_key};
 use super::watermarks::Watermarks;
 use super::{Record, RecordId, RecordRef, StreamId};
 use crate::checkpoint::checkpoint_fields;
-use crate::{Shared, Table};
+use crate::{PrefetchBatch, Shared, Table};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Header {
@@ -52,11 +52,10 @@ impl Tails {
     }
 
     pub(super) fn prefetch_appends(&self, streams: impl Iterator<Item = StreamId>) {
-        let headers = self.headers.get_batch(streams);
-        for block in headers.into_iter().filter_map(|header| header.open_block.as_ref()) {
-            block.prefetch_reference_count();
-            block.prefetch_end();
-        }
+        let headers = self.headers.prefetch_values(streams).into_iter();
+        let blocks =
+            headers.filter_map(|header| Some(header.open_block.as_ref()?.prefetch_target()));
+        PrefetchBatch::from_iter(blocks).into_iter().for_each(Block::prefetch_end);
     }
 
     /// Appends `record`, and returns its sequence number and its size in bytes.

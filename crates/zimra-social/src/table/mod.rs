@@ -17,6 +17,7 @@ pub use dense::DenseTable;
 pub use ordered::Table;
 
 use crate::checkpoint::Encoder;
+use crate::prefetch::prefetch_range;
 
 /// The greatest number of entries in a page.
 const PAGE_CAPACITY: usize = 64;
@@ -34,9 +35,13 @@ impl<T> Shared<T> {
         Self(Arc::new(value))
     }
 
-    /// Starts loading the counter that mutable access checks.
-    pub(crate) fn prefetch_reference_count(&self) {
-        std::hint::black_box(Arc::strong_count(&self.0));
+    /// Starts loading the value, and the reference counts before it, which mutable access checks.
+    #[inline]
+    pub(crate) fn prefetch_target(&self) -> &T {
+        const COUNT_BYTES: usize = 2 * size_of::<usize>();
+        let start = Arc::as_ptr(&self.0).wrapping_byte_sub(COUNT_BYTES);
+        prefetch_range(start.cast(), COUNT_BYTES + size_of::<T>());
+        self
     }
 }
 

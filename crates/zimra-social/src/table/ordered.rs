@@ -1,7 +1,6 @@
 //! [`Table`]: a copy-on-write ordered map, as a B+ tree of two levels.
 
 use std::borrow::Borrow;
-use std::hint::black_box;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
@@ -10,8 +9,8 @@ use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
 use super::{PAGE_CAPACITY, encode_pages};
-use crate::PrefetchBatch;
 use crate::checkpoint::{Encoder, Section, decode_entry};
+use crate::{PrefetchBatch, prefetch_value, prefetch_values};
 
 /// A search within a page first selects a group of this many keys.
 const SEARCH_GROUP_LENGTH: usize = PAGE_CAPACITY.isqrt();
@@ -94,16 +93,17 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         Some(&self.pages[page_index].values[index])
     }
 
-    /// Returns the values of those `keys` that have one. Their cache misses overlap.
-    pub(crate) fn get_batch(&self, keys: impl Iterator<Item = K>) -> PrefetchBatch<&V> {
-        let pages = keys.filter_map(|key| Some((self.pages.get(self.find_page(&key))?, key)));
-        let pages = PrefetchBatch::from_iter(pages);
+    /// Starts loading the values of those `keys` that have one, and returns them.
+    pub(crate) fn prefetch_values(&self, keys: impl Iterator<Item = K>) -> PrefetchBatch<&V> {
+        let pages = PrefetchBatch::from_iter(keys.filter_map(|key| {
+            Some((prefetch_value(&**self.pages.get(self.find_page(&key))?), key))
+        }));
         for (page, _) in &pages {
-            page.list_group_ends().for_each(|it| drop(black_box(it.clone())));
+            prefetch_value(page.keys.as_slice());
         }
-        let values =
-            pages.into_iter().map(|(page, key)| page.values.get(page.find_key(&key).ok()?));
-        values.flatten().collect()
+        prefetch_values(
+            pages.into_iter().filter_map(|(page, key)| page.values.get(page.find_key(&key).ok()?)),
+        )
     }
 
     /// Returns the value of `key` for writing.
