@@ -1,5 +1,7 @@
 //! Blocks. Both accounts' cells store a block, so either can enforce it without a remote call.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, Timestamp};
@@ -61,10 +63,7 @@ impl Blocks {
     /// Lists the accounts that the account `index` blocks, each with a number that is higher for
     /// a later block.
     pub fn list_blocked(&self, index: u32) -> impl Iterator<Item = (u64, AccountKey)> {
-        self.outgoing
-            .range((index, AccountKey { cell: CellId(0), index: 0 })..)
-            .take_while(move |((blocker_index, _), _)| *blocker_index == index)
-            .map(|(&(_, target), &version)| (version, target))
+        self.outgoing.range(select_keys(index)).map(|(&(_, target), &version)| (version, target))
     }
 
     pub(super) fn is_blocking(&self, index: u32, other: AccountKey) -> bool {
@@ -83,6 +82,12 @@ impl Blocks {
     }
 }
 
+/// Returns the range of all keys of the local account `index`.
+fn select_keys(index: u32) -> RangeInclusive<(u32, AccountKey)> {
+    let build_key = |bound| (index, AccountKey { cell: CellId(bound), index: bound });
+    build_key(0)..=build_key(u32::MAX)
+}
+
 pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<(), Error> {
     let SetBlocked { blocker_index, target, is_blocked, fingerprint, now } = command;
     if state.accounts.is_repeated_write(blocker_index, fingerprint)? {
@@ -90,7 +95,9 @@ pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<
     }
     let blocks = &mut state.publishing.blocks;
     if is_blocked != blocks.is_blocking(blocker_index, target) {
-        if is_blocked && blocks.list_blocked(blocker_index).count() >= MAX_FOLLOWED_ACCOUNTS {
+        if is_blocked
+            && blocks.outgoing.count_range(select_keys(blocker_index)) >= MAX_FOLLOWED_ACCOUNTS
+        {
             let detail = format!("an account can block at most {MAX_FOLLOWED_ACCOUNTS} accounts");
             return Err(Error::new(ErrorCode::LimitExceeded, detail));
         }

@@ -169,6 +169,19 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         &self,
         bounds: R,
     ) -> impl DoubleEndedIterator<Item = (&K, &V)> + use<'_, K, V, R> {
+        self.list_slices(bounds).flat_map(|(keys, values)| keys.iter().zip(values))
+    }
+
+    /// Returns the number of entries within `bounds`, without visiting each.
+    pub fn count_range(&self, bounds: impl RangeBounds<K>) -> usize {
+        self.list_slices(bounds).map(|(keys, _)| keys.len()).sum()
+    }
+
+    /// Lists the part of each page that is within `bounds`.
+    fn list_slices<R: RangeBounds<K>>(
+        &self,
+        bounds: R,
+    ) -> impl DoubleEndedIterator<Item = (&[K], &[V])> + use<'_, K, V, R> {
         let find_boundary = |key, is_after_key| match self.find_position::<K>(key) {
             Ok((page_index, index)) => (page_index, index + usize::from(is_after_key)),
             Err(position) => position,
@@ -183,11 +196,11 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
             Bound::Excluded(key) => find_boundary(key, false),
             Bound::Unbounded => (self.pages.len(), 0),
         };
-        (first_page..self.pages.len().min(last_page + 1)).flat_map(move |page_index| {
+        (first_page..self.pages.len().min(last_page + 1)).map(move |page_index| {
             let page = &self.pages[page_index];
             let end = if page_index == last_page { end } else { page.keys.len() };
             let start = if page_index == first_page { start.min(end) } else { 0 };
-            page.keys[start..end].iter().zip(&page.values[start..end])
+            (&page.keys[start..end], &page.values[start..end])
         })
     }
 
