@@ -45,7 +45,9 @@ async fn measure_credentials(fixture: &Fixture, timer: &mut RouteTimer) -> Resul
     for _ in 1..fixture.size.session_count {
         client.sign_in(HANDLE, PASSWORD).await?;
     }
-    timer.measure_read(user, ListSessions, fixture.size.session_count).await?;
+    // A retried sign-in opens a further session.
+    let session_count = user.list_sessions().await?.len() as u32;
+    timer.measure_read(user, ListSessions, session_count).await?;
     let change =
         ChangePassword { current_password: create_password(), password: create_password() };
     timer.measure_write(user, async || Ok(change.clone())).await?;

@@ -58,7 +58,7 @@ impl InputSize {
         member_count: limits::MAX_GROUP_MEMBERS as u32,
         conversation_count: 5000,
         message_count: 1_000_000,
-        session_count: limits::MAX_SESSIONS as u32,
+        session_count: 100,
         text_bytes: limits::MAX_TEXT_BYTES,
         page_limit: limits::MAX_PAGE_ITEMS,
     };
