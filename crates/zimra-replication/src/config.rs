@@ -29,7 +29,7 @@ pub struct Config {
     /// checkpoint is larger keeps up to the size of its checkpoint.
     pub max_log_bytes: u64,
     /// The size of a group's records on disk at which a new checkpoint replaces them. A group
-    /// whose checkpoint is larger waits for the size of its checkpoint.
+    /// whose checkpoint is larger waits for three times the size of its checkpoint.
     pub checkpoint_interval_bytes: u64,
     /// The rate at which an engine sends checkpoints, and the rate at which it writes its own.
     pub staging_bytes_per_second: u64,

@@ -15,6 +15,9 @@ use crate::record::{Record, StoredReplica};
 /// An estimate of what the write-ahead log adds to each record.
 const RECORD_OVERHEAD_BYTES: u64 = 32;
 
+/// A log may reach this multiple of its checkpoint. A lower value saves disk space and costs CPU time.
+const LOG_TO_CHECKPOINT_RATIO: u64 = 3;
+
 #[derive(Default)]
 pub(super) struct Storage {
     /// The last entry that was submitted to the disk.
@@ -146,10 +149,12 @@ impl<M: StateMachine> Replica<M> {
         self.storage.is_checkpoint_requested = true;
     }
 
-    /// Waiting for as many log bytes as a checkpoint costs at most doubles the bytes written.
     fn needs_checkpoint(&self, context: &Context<M>) -> bool {
         let storage = &self.storage;
-        let interval_bytes = context.config.checkpoint_interval_bytes.max(storage.checkpoint_bytes);
+        let interval_bytes = context
+            .config
+            .checkpoint_interval_bytes
+            .max(LOG_TO_CHECKPOINT_RATIO * storage.checkpoint_bytes);
         (storage.is_checkpoint_requested || storage.log_bytes > interval_bytes)
             && self.state.is_some()
             && self.installation.is_none()
