@@ -19,12 +19,26 @@ pub enum Command {
     Import(ImportBatch),
 }
 
-impl Command {
-    /// Returns the conversation of an encoded `AppendMessage`, without decoding its record.
-    pub(crate) fn peek_conversation(encoding: &[u8]) -> Option<ConversationKey> {
-        /// The variant indexes of `Messaging`, `AppendMessage` and `StreamKey::Conversation`.
-        const PREFIX: [u8; 3] = [1, 0, 0];
-        codec::decode_next(&mut encoding.strip_prefix(&PREFIX)?).ok()
+/// What one of the two commands of a send accesses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SendTarget {
+    /// The conversation of an `AppendMessage`.
+    Conversation(ConversationKey),
+    /// The account index of a `MergeView`.
+    Inbox(u32),
+}
+
+impl SendTarget {
+    /// Decodes only the first field of an encoded [`Command`], which follows its variant indexes.
+    pub(crate) fn from_command(mut encoding: &[u8]) -> Option<Self> {
+        match encoding.split_off(..2)? {
+            [1, 0] => match codec::decode_next(&mut encoding).ok()? {
+                streams::StreamKey::Conversation(key) => Some(Self::Conversation(key)),
+                _ => None,
+            },
+            [1, 5] => codec::decode_next(&mut encoding).ok().map(Self::Inbox),
+            _ => None,
+        }
     }
 }
 
@@ -86,15 +100,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn peek_conversation_matches_the_encoding_of_append_message() {
+    fn send_target_matches_the_encoding_of_its_commands() {
         let sender = AccountKey { cell: CellId(1), index: 2 };
-        let conversation = ConversationKey::Group { creator: sender, number: 3 };
+        let conversation = ConversationKey::Direct(sender, AccountKey { index: 3, ..sender });
         let body = messaging::encode_text("text");
         let record =
             streams::Record { sender, idempotency_key: None, created_at: Timestamp(0), body };
         let append = streams::Append { stream: conversation.into(), record, checked_sequence: 0 };
-        let commands = [messaging::AppendMessage(append).into(), ImportBatch::default().into()];
-        let peeked = commands.map(|it: Command| Command::peek_conversation(&codec::encode(&it)));
-        assert_eq!(peeked, [Some(conversation), None]);
+        let state = crate::CellState::from_cell(sender.cell);
+        let view = messaging::get_view(&state, conversation, sender).unwrap();
+        let merge = messaging::MergeView {
+            index: 2,
+            conversation,
+            view,
+            is_sender: true,
+            now: Timestamp(0),
+        };
+        let commands =
+            [messaging::AppendMessage(append).into(), merge.into(), ImportBatch::default().into()];
+        let targets = commands.map(|it: Command| SendTarget::from_command(&codec::encode(&it)));
+        assert_eq!(
+            targets,
+            [Some(SendTarget::Conversation(conversation)), Some(SendTarget::Inbox(2)), None]
+        );
     }
 }

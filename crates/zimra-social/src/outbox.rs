@@ -219,6 +219,11 @@ pub(crate) fn apply_command(
 ) -> Outcome {
     match command {
         Command::ApplyNotices(ApplyNotices(notices)) => {
+            let messaging_notices = notices.iter().filter_map(|notice| match notice {
+                Notice::Messaging(notice) => Some(notice),
+                Notice::Publishing(_) => None,
+            });
+            messaging::prefetch_notices(state, messaging_notices);
             let mut publishing_notices = Vec::new();
             for notice in notices {
                 match notice {

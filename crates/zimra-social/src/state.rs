@@ -6,6 +6,7 @@ use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 
 use crate::accounts::{self, Accounts};
 use crate::checkpoint::{self, checkpoint_fields};
+use crate::command::SendTarget;
 use crate::messaging::{self, Messaging};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
@@ -102,8 +103,8 @@ impl StateMachine for CellState {
     }
 
     fn prefetch_commands(&self, commands: &mut dyn Iterator<Item = &Bytes>) {
-        let conversations = commands.filter_map(|command| Command::peek_conversation(command));
-        messaging::prefetch_appends(self, &PrefetchBatch::from_iter(conversations));
+        let targets = commands.filter_map(|command| SendTarget::from_command(command));
+        messaging::prefetch_sends(self, &PrefetchBatch::from_iter(targets));
     }
 
     fn apply_command(&mut self, command: &Bytes) -> Applied {

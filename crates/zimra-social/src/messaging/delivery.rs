@@ -123,6 +123,11 @@ pub fn build_notices(
     notices
 }
 
+pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Item = &'a Notice>) {
+    let recipients = notices.flat_map(|notice| &notice.recipients);
+    state.messaging.inboxes.prefetch_updates(recipients.map(|(index, _)| *index));
+}
+
 pub(crate) fn apply_notice(state: &mut CellState, notice: Notice, effects: &mut Effects) {
     for (index, spans) in notice.recipients {
         let account = AccountKey { cell: state.cell, index };

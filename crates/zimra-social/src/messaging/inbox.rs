@@ -159,9 +159,9 @@ impl Inboxes {
         }))
     }
 
-    /// Starts loading what [`Self::merge_update`] accesses for each of `owners`.
-    pub(super) fn prefetch_updates(&self, owners: impl Iterator<Item = AccountKey>) {
-        let pointers = prefetch_values(owners.filter_map(|owner| self.inboxes.get(owner.index)));
+    /// Starts loading what [`Self::merge_update`] accesses for each account of `indexes`.
+    pub(super) fn prefetch_updates(&self, indexes: impl Iterator<Item = u32>) {
+        let pointers = prefetch_values(indexes.filter_map(|index| self.inboxes.get(index)));
         for inbox in PrefetchBatch::from_iter(pointers.into_iter().map(Shared::prefetch_target)) {
             prefetch_value(inbox.rows.as_slice());
             inbox.log.prefetch_last_entry();

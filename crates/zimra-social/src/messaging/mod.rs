@@ -24,15 +24,16 @@ pub use commands::{
 };
 pub use content::{Content, decode_content, encode_text};
 pub use conversations::Conversations;
-pub(crate) use delivery::apply_notice;
 pub use delivery::{Notice, Topic, build_notices};
+pub(crate) use delivery::{apply_notice, prefetch_notices};
 pub use groups::check_member_count;
 pub use inbox::{Change, Inboxes, Row, RowRange};
 pub use view::{Progress, View};
 
 use crate::checkpoint::checkpoint_fields;
+use crate::command::SendTarget;
 use crate::streams::{Append, AppendOutcome, Record, StreamKey};
-use crate::{CellState, Effects, Shared};
+use crate::{CellState, Effects, PrefetchBatch, Shared};
 use conversations::Group;
 use delivery::deliver_topic;
 use inbox::Update;
@@ -117,15 +118,23 @@ pub(crate) fn apply_command(
     }
 }
 
-/// Starts loading the streams of `conversations`, and the inboxes of direct conversations' members.
-pub(crate) fn prefetch_appends(state: &CellState, conversations: &[ConversationKey]) {
-    state.streams.prefetch_appends(conversations.iter().map(|&it| it.into()));
-    let pairs = conversations.iter().filter_map(|conversation| match *conversation {
-        ConversationKey::Direct(lower, higher) => Some([lower, higher]),
-        ConversationKey::Group { .. } => None,
-    });
-    let members = pairs.flatten().filter(|member| member.cell == state.cell);
-    state.messaging.inboxes.prefetch_updates(members);
+/// Starts loading the streams and inboxes that a batch of sends accesses, except groups' inboxes.
+pub(crate) fn prefetch_sends(state: &CellState, targets: &[SendTarget]) {
+    let (mut streams, mut inboxes) = (PrefetchBatch::new(), PrefetchBatch::new());
+    for &target in targets {
+        match target {
+            SendTarget::Inbox(index) => inboxes.push(index),
+            SendTarget::Conversation(conversation) => {
+                streams.push(conversation.into());
+                if let ConversationKey::Direct(lower, higher) = conversation {
+                    let members = [lower, higher].into_iter().filter(|it| it.cell == state.cell);
+                    inboxes.extend(members.map(|member| member.index));
+                }
+            }
+        }
+    }
+    state.streams.prefetch_appends(streams.into_iter());
+    state.messaging.inboxes.prefetch_updates(inboxes.into_iter());
 }
 
 fn append_message(
