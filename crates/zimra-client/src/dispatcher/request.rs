@@ -18,6 +18,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The interval at which a late request that could not be hedged is examined again.
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A retry with less time left would risk turning a refusal into an unknown outcome.
+const OVERLOADED_RESPONSE_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AttemptState {
@@ -169,8 +171,9 @@ impl PendingRequest {
         self.trace.signal_count += 1;
         self.trace.first_signal.get_or_insert((error.code, elapsed));
         let delay = backoff::compute_delay(&error, elapsed, &mut context.rng);
-        let may_retry =
-            error.code != ErrorCode::Overloaded || context.retry_budget.take_retry(self.is_write);
+        let may_retry = error.code != ErrorCode::Overloaded
+            || (now + delay + OVERLOADED_RESPONSE_TIME < self.deadline
+                && context.retry_budget.take_retry(self.is_write));
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         // Another satellite would forward to the same overloaded holder. But a satellite that is
         // cut off reports overload too, once its queues are full, so that cannot last.

@@ -15,6 +15,10 @@ use crate::Service;
 const STEP_FOLLOWER_COUNT: usize = 1024;
 /// The pause before each step, in which the worker and the other replicas serve requests.
 const STEP_INTERVAL: Duration = Duration::from_micros(500);
+/// A large expansion is spread over this time, which leaves its replicas mostly idle.
+const EXPANSION_DURATION: Duration = Duration::from_millis(600);
+/// An expansion with fewer steps takes proportionally less time.
+const FULL_DURATION_STEP_COUNT: usize = 16;
 const MAX_CONCURRENT_STEPS: usize = 32;
 const MAX_CONCURRENT_ITEMS: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -77,7 +81,13 @@ async fn expand_head(service: &Service, cell: CellId, author: AccountKey) -> Res
         let Some(pending) = publishing.pending_expansions.get(&author) else { return Ok(()) };
         (pending.clone(), publishing.feeds.list_followers(author).collect())
     };
-    let steps = stream::iter(followers.chunks(STEP_FOLLOWER_COUNT)).then(async |followers| {
+    let chunks = followers.chunks(STEP_FOLLOWER_COUNT);
+    let interval = EXPANSION_DURATION / chunks.len().max(FULL_DURATION_STEP_COUNT) as u32;
+    let start = service.host.get_time().monotonic;
+    let steps = stream::iter((0..).zip(chunks)).then(async |(index, followers): (u32, &[_])| {
+        if index > 0 {
+            service.host.sleep_until(start + interval * index).await;
+        }
         wait_for_step(service, followers.len()).await;
         Ok(DeliverHead { author, head: pending.head.clone(), followers: followers.to_vec() })
     });
