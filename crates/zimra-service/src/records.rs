@@ -19,12 +19,12 @@ pub(crate) struct StoredRecord {
     pub(crate) sequence: u64,
     /// The record as first stored, or its tombstone.
     pub(crate) record: Record,
-    /// `None` outside emulated clusters, and for a retry of an archived record.
+    /// `None` outside emulated clusters. For a retry, it describes the retry's own commit.
     pub(crate) receipt: Option<Receipt>,
 }
 
 enum KeyLookup {
-    Found(StoredRecord),
+    Found(u64, Record),
     /// No record up to this sequence number has the key.
     AbsentThrough(u64),
 }
@@ -58,7 +58,9 @@ impl Service {
                 // Boxing the rare path keeps the future of every send small.
                 AppendOutcome::NeedsArchiveCheck => {
                     match Box::pin(self.look_up_key(stream, &record)).await? {
-                        KeyLookup::Found(original) => return Ok(original),
+                        KeyLookup::Found(sequence, record) => {
+                            return Ok(StoredRecord { sequence, record, receipt });
+                        }
                         KeyLookup::AbsentThrough(sequence) => checked_sequence = sequence,
                     }
                 }
@@ -84,7 +86,7 @@ impl Service {
             && record.has_same_key(retry)
         {
             record.check_retry(retry)?;
-            return Ok(KeyLookup::Found(StoredRecord { sequence, record, receipt: None }));
+            return Ok(KeyLookup::Found(sequence, record));
         }
         Ok(KeyLookup::AbsentThrough(last_sequence))
     }

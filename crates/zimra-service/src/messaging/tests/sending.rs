@@ -20,6 +20,7 @@ fn r11_retry_gets_the_first_result_concurrently_later_after_failover_and_after_a
     let send_twice = || {
         let copies = requests.iter().chain(&requests).map(|request| cluster.send_request(request));
         let results = cluster.block_on(join_all(copies));
+        assert!(results.iter().all(|result| matches!(result, Ok(Response::Message(_, Some(_))))));
         Vec::from_iter(results.into_iter().map(|result| to_message(result.unwrap())))
     };
     let expected = send_twice();
