@@ -23,6 +23,15 @@ pub enum Topic {
     Publishing(publishing::Topic),
 }
 
+impl Topic {
+    fn get_delivery_class(self) -> DeliveryClass {
+        match self {
+            Self::Messaging(topic) => topic.get_delivery_class(),
+            Self::Publishing(topic) => topic.get_delivery_class(),
+        }
+    }
+}
+
 /// What a destination cell commits about a [`Topic`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the modules describe their notices")]
@@ -115,12 +124,16 @@ impl Outbox {
         if crate::defects::is_enabled(crate::defects::Defect::DropOutboxEntry) && version % 3 == 2 {
             return;
         }
-        let queue = self.get_queue_mut(match topic {
-            Topic::Messaging(topic) => topic.get_delivery_class(),
-            Topic::Publishing(topic) => topic.get_delivery_class(),
-        });
+        let queue = self.get_queue_mut(topic.get_delivery_class());
         let position = queue.allocate_position();
         queue.entries.insert(position, (topic, version));
+    }
+
+    /// Returns whether `destination` is known to have committed every published version of `topic`.
+    pub fn is_delivered(&self, topic: Topic, destination: CellId) -> bool {
+        let queue = self.get_queue(topic.get_delivery_class());
+        !queue.backlog.contains_key(&(destination, Some(topic)))
+            && queue.entries.iter().rev().all(|(_, (other, _))| *other != topic)
     }
 
     /// Returns the queue of `class`.

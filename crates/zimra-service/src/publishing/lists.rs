@@ -13,7 +13,7 @@ use zimra_social::publishing::{AuthorHead, ReplyLink};
 use zimra_social::streams::StreamKey;
 
 use super::fetch::{commit_heads, fetch_posts, list_heads, read_local_posts};
-use super::{decrypt_cursor, posts};
+use super::{decrypt_cursor, notices, posts};
 use crate::Service;
 use crate::validation::check_limit;
 
@@ -95,6 +95,7 @@ pub(super) fn read_head(service: &Service, author: AccountKey) -> Result<AuthorH
 /// Reads at most `count` links after the first `skipped_count` of a reply list in the called cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadReplyLinks {
+    reader: AccountKey,
     parent: PostKey,
     skipped_count: u32,
     count: u32,
@@ -109,8 +110,9 @@ pub struct ReplyLinks {
 
 pub(super) async fn read_reply_links(
     service: &Service,
-    &ReadReplyLinks { parent, skipped_count, count }: &ReadReplyLinks,
+    &ReadReplyLinks { reader, parent, skipped_count, count }: &ReadReplyLinks,
 ) -> Result<ReplyLinks, Error> {
+    append_pending_links(service, reader, parent).await?;
     let (stream, skipped_count) = (StreamKey::Replies(parent), u64::from(skipped_count));
     let sequences = skipped_count + 1..=skipped_count + check_limit(count)? as u64;
     let records = service.read_records(stream, sequences).await?;
@@ -119,6 +121,23 @@ pub(super) async fn read_reply_links(
         replies: records.iter().filter_map(|(_, record)| ReplyLink::decode_reply(record)).collect(),
         total_count: state.streams.get_last_sequence(stream) as u32,
     })
+}
+
+/// Appends the pending links of `reader`, whose replies may already have been acknowledged.
+async fn append_pending_links(
+    service: &Service,
+    reader: AccountKey,
+    parent: PostKey,
+) -> Result<(), Error> {
+    let links: Vec<_> = {
+        let state = service.host.read_cell(parent.author.cell)?;
+        let links = state.publishing.pending_reply_links.iter().map(|(&link, ())| link);
+        links.filter(|link| link.parent == parent && link.reply.author == reader).collect()
+    };
+    for link in links {
+        notices::append_reply_link(service, link).await?;
+    }
+    Ok(())
 }
 
 pub(super) async fn list_replies(
@@ -153,8 +172,12 @@ async fn scan_replies(
 ) -> Result<(Vec<Encoded<Post>>, Option<u32>), Error> {
     let mut items = Vec::new();
     for round in 0..MAX_SCAN_ROUNDS {
-        let call =
-            ReadReplyLinks { parent, skipped_count, count: compute_round_length(limit, round) };
+        let call = ReadReplyLinks {
+            reader,
+            parent,
+            skipped_count,
+            count: compute_round_length(limit, round),
+        };
         let links = service.call_cell(parent.author.cell, call).await?;
         let replies = fetch_posts(service, links.replies).await?;
         commit_heads(service, reader, list_heads(&replies)).await?;

@@ -96,7 +96,14 @@ pub(super) async fn deliver_topic(
     cell: CellId,
     topic: Topic,
 ) -> Result<(), Error> {
-    let (notice, destinations) = build_notice(&*service.host.read_cell(cell)?, topic, u64::MAX);
+    let (notice, destinations) = {
+        let state = service.host.read_cell(cell)?;
+        let (notice, mut destinations) = build_notice(&state, topic, u64::MAX);
+        // The late retry of a reply would otherwise search the archive of its parent's cell too.
+        let topic = outbox::Topic::Publishing(topic);
+        destinations.retain(|&destination| !state.outbox.is_delivered(topic, destination));
+        (notice, destinations)
+    };
     for destination in destinations {
         let result = service.call_cell(destination, CommitNotice(notice.clone())).await;
         result.map_err(|_| ErrorCode::OutcomeUnknown)?;

@@ -96,27 +96,65 @@ fn reply_to_a_deleted_post_is_refused_unless_it_is_a_retry() {
     assert_eq!(bob.execute(PostRequest::ListReplies { post_id, page }), Err(ErrorCode::NotFound));
 }
 
+/// Returns a post with the reply "first", and the undelivered link of the earlier reply "late".
+fn create_late_link(author: TestUser, replier: TestUser) -> (PostId, ReplyLink) {
+    let parent_id = create_post(author, "parent");
+    let cipher = author.cluster.get_access_service().shared.cipher.clone();
+    let link = ReplyLink {
+        parent: cipher.decrypt_post(parent_id).unwrap(),
+        reply: cipher.decrypt_post(create_post(replier, "late")).unwrap(),
+        created_at: author.cluster.get_time().wall,
+    };
+    create_reply(replier, "first", Some(parent_id)).unwrap();
+    (parent_id, link)
+}
+
+fn deliver_after_archiving(cluster: &TestCluster, link: ReplyLink) {
+    wait_for_archiving(cluster);
+    let notices = ApplyNotices(vec![outbox::Notice::Publishing(Notice::Reply(link))]);
+    let cell = link.parent.author.cell;
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, notices)).unwrap();
+    assert_eq!(cluster.get_state(cell).publishing.pending_reply_links.len(), 1);
+}
+
 #[test]
 fn reply_notice_that_is_older_than_the_archive_is_stored_once() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
-    let parent_id = create_post(alice, "parent");
-    let cipher = cluster.get_access_service().shared.cipher.clone();
-    let link = ReplyLink {
-        parent: cipher.decrypt_post(parent_id).unwrap(),
-        reply: cipher.decrypt_post(create_post(bob, "late")).unwrap(),
-        created_at: cluster.get_time().wall,
-    };
-    create_reply(bob, "first", Some(parent_id)).unwrap();
+    let (parent_id, link) = create_late_link(alice, bob);
+    let cell = alice.key.cell;
     for _ in 0..2 {
-        wait_for_archiving(&cluster);
-        let notices = ApplyNotices(vec![outbox::Notice::Publishing(Notice::Reply(link))]);
-        let cell = alice.key.cell;
-        cluster.block_on(cluster.get_holder(cell).propose_command(cell, notices)).unwrap();
-        assert_eq!(cluster.get_state(cell).publishing.pending_reply_links.len(), 1);
+        deliver_after_archiving(&cluster, link);
         cluster.move_lease(cell);
         wait_for_delivery(&cluster);
         assert_eq!(load_replies(alice, parent_id), ["first", "late"]);
         assert!(cluster.get_state(cell).publishing.pending_reply_links.is_empty());
     }
+}
+
+#[test]
+fn author_reads_a_reply_whose_link_is_delivered_but_still_pending() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let (parent_id, link) = create_late_link(alice, bob);
+    deliver_after_archiving(&cluster, link);
+    let holder = cluster.get_holder(alice.key.cell);
+    crate::publishing::pending::stop_tasks(&holder, alice.key.cell);
+    assert_eq!(load_replies(bob, parent_id), ["first", "late"]);
+}
+
+#[test]
+fn retry_of_an_archived_reply_does_not_search_the_reply_list() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let parent_id = create_post(alice, "parent");
+    let request = bob.build_request(build_post("reply", Some(parent_id)));
+    cluster.execute_request(&request).unwrap();
+    wait_for_archiving(&cluster);
+
+    cluster.execute_request(&request).unwrap();
+    // The one query reads the parent.
+    let metrics = cluster.get_holder(alice.key.cell).list_metrics();
+    assert!(metrics.contains(&("archive_queries_total", 1)), "{metrics:?}");
+    assert_eq!(load_replies(bob, parent_id), ["reply"]);
 }
