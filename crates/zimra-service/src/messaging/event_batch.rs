@@ -66,13 +66,25 @@ async fn fetch_pages(
             PageQuery::new(conversation, MessageRange::After(first_sequence - 1), limit)
         }));
     service.messaging.event_fetch_count.update(|count| count + 1);
-    let pages = read_pages(service, reader, &queries).await?;
+    let known_counts =
+        list_deletion_counts(&*service.host.read_cell(reader.cell)?, reader, &missing);
+    let mut pages = read_pages(service, reader, &queries).await?;
+    // A page reflects every deletion that the inbox counted before the read, unless a forced
+    // recovery lost that deletion. Reading again would then never reach the inbox's count.
+    for (page, known_count) in pages.iter_mut().zip(known_counts) {
+        page.min_deletion_count = page.min_deletion_count.max(known_count);
+    }
     // After a recovery with data loss, an inbox can list records that their cell does not have.
     let mut first_records = missing.values().zip(&pages);
     if first_records.any(|(&(sequence, _), page)| !page.view.contains_record(sequence)) {
         return Err(ErrorCode::CursorExpired.into());
     }
     Ok(missing.into_keys().zip(pages).collect())
+}
+
+fn list_deletion_counts(state: &CellState, reader: AccountKey, missing: &MissingPages) -> Vec<u64> {
+    let rows = missing.keys().map(|&key| state.messaging.inboxes.get_row(reader, key));
+    rows.map(|row| row.map_or(0, |row| row.progress.deletion_count)).collect()
 }
 
 /// Returns the events before the first missing record, and the pages of all missing records.

@@ -89,9 +89,7 @@ async fn load_page(
     loop {
         let page =
             select_page(service, &*service.host.read_cell(reader.cell)?, reader, position, limit)?;
-        if previous_page.as_ref() == Some(&page) {
-            return Err(Error::new(ErrorCode::Internal, "the feed refers to an unknown post"));
-        }
+
         let cache = &service.publishing.cache;
         let cached: Vec<_> =
             page.items.iter().map(|&version| cache.borrow_mut().get_post(version)).collect();
@@ -102,8 +100,10 @@ async fn load_page(
         let fetched = fetch_versions(service, &missing).await?;
         commit_heads(service, reader, list_heads(&fetched)).await?;
         let mut fetched = fetched.into_iter();
-        let bodies = cached.into_iter().map(|body| body.or_else(|| fetched.next()?.body));
-        if let Some(bodies) = bodies.collect::<Option<Vec<_>>>() {
+        let bodies = cached.into_iter().filter_map(|body| body.or_else(|| fetched.next()?.body));
+        let bodies = Vec::from_iter(bodies);
+        // No head hides a post that its author's cell lost in a forced recovery, so it is omitted.
+        if bodies.len() == page.items.len() || previous_page.as_ref() == Some(&page) {
             let items = Encoded::from_items(bodies.iter().map(Encoded::as_bytes));
             return Ok(LoadedPage { page, items, has_missed });
         }

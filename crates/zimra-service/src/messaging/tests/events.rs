@@ -4,6 +4,7 @@ use futures::future::join_all;
 use zimra_protocol::api::MessageContent;
 use zimra_social::Effect;
 use zimra_social::messaging::Effect::InboxChanged;
+use zimra_social::messaging::{MergeView, get_view};
 
 use super::*;
 use crate::testing::NetworkFaults;
@@ -156,4 +157,21 @@ fn member_that_rejoined_while_its_cell_was_unreachable_gets_both_spans() {
     cluster.set_reachable(satellite, true);
     cluster.advance_time(10 * DELIVERY_TIME);
     assert_eq!(list_sequences(&select_messages(&stream.take_events())), [1, 2, 4]);
+}
+
+#[test]
+fn stream_continues_after_a_forced_recovery_lost_a_deletion() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let conversation = ConversationKey::from_pair(near.key, far.key);
+    let mut view = get_view(&cluster.get_state(near.key.cell), conversation, far.key).unwrap();
+    view.progress.deletion_count += 1;
+    let (cell, index, now) = (far.key.cell, far.key.index, cluster.get_time().wall);
+    let command = MergeView { index, conversation, view, is_sender: false, now };
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, command)).unwrap();
+
+    let stream = far.subscribe(None);
+    near.send_text(conversation_id, "after the recovery").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(list_sequences(&select_messages(&stream.take_events())), [1]);
 }

@@ -1,5 +1,8 @@
 //! Paging, deletions and display names in feeds.
 
+use zimra_social::outbox::{self, ApplyNotices};
+use zimra_social::publishing::{AuthorHead, Notice};
+
 use super::*;
 
 #[test]
@@ -232,4 +235,16 @@ fn idle_worker_frees_its_cache_and_stops_its_timer() {
     wait_for_archiving(&cluster);
     assert_eq!(state.cache.borrow().get_size_bytes(), 0);
     assert!(state.readers.borrow().is_empty() && !state.is_expiry_running.get());
+}
+
+#[test]
+fn feed_omits_a_post_that_a_forced_recovery_lost() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    create_post(alice, "retained");
+    set_following(bob, alice, true).unwrap();
+    let lost_head = Notice::Head(alice.key, AuthorHead { sequence: 2, ..AuthorHead::default() });
+    let (cell, notices) = (bob.key.cell, ApplyNotices(vec![outbox::Notice::Publishing(lost_head)]));
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, notices)).unwrap();
+    assert_eq!(load_feed(bob), ["retained"]);
 }
