@@ -86,6 +86,9 @@ impl ArchiveStore {
 
     /// Keeps the files of the latest corrupt store beside the new one, for an operator to inspect.
     fn rename_corrupt_files(&self) -> io::Result<()> {
+        if !self.directory.try_exists()? {
+            return Ok(());
+        }
         let destination = self.directory.with_extension("corrupt");
         if destination.try_exists()? {
             fs::remove_dir_all(&destination)?;
@@ -212,5 +215,14 @@ mod tests {
         store.write_batch(vec![build_entry("key", "repaired")]).unwrap();
         store.reset().unwrap();
         assert_eq!(store.get(b"key"), Ok(Some(b"repaired".to_vec())));
+    }
+
+    #[test]
+    fn corrupt_store_is_reset_even_if_its_directory_was_deleted() {
+        let parent = tempfile::tempdir().unwrap();
+        let store = ArchiveStore::new(parent.path().join("archive"));
+        *store.lock_state() = State::Corrupt("a table file is missing".to_owned());
+        assert_eq!(store.reset(), Ok(()));
+        assert_eq!(store.get(b"key"), Ok(None));
     }
 }
