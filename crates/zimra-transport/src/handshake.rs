@@ -54,7 +54,7 @@ pub(crate) struct Hello {
 /// What the connector claims to be.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Origin {
-    Satellite(SatelliteId),
+    Satellite { id: SatelliteId, restore_generation: u64 },
     Terminal(Location),
     Admin,
 }
@@ -77,4 +77,7 @@ pub enum Refusal {
     /// The satellite keeps its remaining file descriptors for other satellites and its disk.
     #[error("the satellite has too many connections")]
     TooManyConnections,
+    /// The satellite has this `restore_generation`, so it issues other ids than the connector.
+    #[error("its `restore_generation` is {0}; use the newest cluster.toml on every host")]
+    OtherRestoreGeneration(u64),
 }

@@ -30,7 +30,12 @@ pub(super) fn check_hello(
     }
     let location = match (role, hello.origin, service) {
         (Role::Admin, Origin::Admin, Service::Admin) => return Ok(None),
-        (Role::Host, Origin::Satellite(peer), Service::Worker(_)) if network.is_peer(peer) => {
+        (Role::Host, Origin::Satellite { restore_generation, .. }, _)
+            if restore_generation != network.cluster.restore_generation =>
+        {
+            return Err(Refusal::OtherRestoreGeneration(network.cluster.restore_generation));
+        }
+        (Role::Host, Origin::Satellite { id, .. }, Service::Worker(_)) if network.is_peer(id) => {
             return Ok(None);
         }
         (Role::Terminal, Origin::Terminal(location), Service::Worker(_)) => location,

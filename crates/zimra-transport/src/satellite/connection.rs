@@ -167,7 +167,7 @@ impl Connection {
         let lifetime = result?;
         let received;
         (self.state, received) = match hello.origin {
-            Origin::Satellite(peer) => {
+            Origin::Satellite { id: peer, .. } => {
                 (State::Peer(peer, Reassembler::default()), Received::PeerConnected(peer))
             }
             Origin::Terminal(location) => (

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 
 use zimra_orbit::Location;
 use zimra_protocol::Priority;
@@ -128,4 +129,17 @@ fn malformed_and_silent_connections_are_closed() {
     let client =
         async move { sockets.map(|mut socket| socket.read_to_end(&mut Vec::new()).is_ok()) };
     assert_eq!(satellite.serve_client(client, reject_event), [true; 6]);
+}
+
+#[test]
+fn satellite_of_another_restore_generation_is_refused() {
+    let mut cluster = TestCluster::without_emulation();
+    let mut sender = cluster.start_worker(FIRST);
+    Arc::make_mut(&mut cluster.config).restore_generation += 1;
+    let mut receiver = cluster.start_worker(SECOND);
+    sender.endpoint.send_to_peer(SECOND, Priority::Control, "frame".into());
+    repeat_until(|| {
+        assert!(sender.run_turn().is_empty() && receiver.run_turn().is_empty());
+        receiver.get_metric("failed_handshakes_total") > 0
+    });
 }

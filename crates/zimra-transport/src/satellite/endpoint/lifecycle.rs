@@ -63,7 +63,8 @@ impl Endpoint {
     fn connect_peer(&mut self, satellite: SatelliteId) -> Result<ConnectionId, TransportError> {
         let socket = self.network.connect_socket(satellite)?;
         let mut stream = Stream::connect(socket, &self.network.tls, self.service)?;
-        let origin = Origin::Satellite(self.network.satellite);
+        let restore_generation = self.network.cluster.restore_generation;
+        let origin = Origin::Satellite { id: self.network.satellite, restore_generation };
         let hello = Hello { satellite, service: self.service, origin };
         append_frame(&mut stream.output, &hello, MAX_HELLO_BYTES)?;
         self.add_connection(stream, State::Connecting(satellite))
