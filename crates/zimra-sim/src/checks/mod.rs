@@ -7,6 +7,7 @@
 
 mod convergence;
 mod invariants;
+mod permissions;
 mod responses;
 
 use rustc_hash::FxHashMap;
@@ -19,6 +20,7 @@ pub(crate) use self::convergence::{
 };
 use self::invariants::Invariants;
 pub(crate) use self::invariants::format_write_tag;
+use self::permissions::Permissions;
 use self::responses::Handles;
 pub(crate) use self::responses::{Attempt, CONFLICTING_TEXT};
 use crate::cluster::{Cluster, Observation};
@@ -40,6 +42,7 @@ pub(crate) struct Checks {
     cipher: IdCipher,
     invariants: Invariants,
     handles: Handles,
+    permissions: Permissions,
     violations: Vec<String>,
 }
 
@@ -55,6 +58,7 @@ impl Checks {
             cipher,
             invariants: Invariants::default(),
             handles: Handles::default(),
+            permissions: Permissions::default(),
             violations: Vec::new(),
         }
     }
@@ -86,6 +90,7 @@ impl Checks {
         self.history.drain(..).for_each(|record| checker.add_record(record));
         let findings = checker.finish();
         let mut violations = std::mem::take(&mut self.violations);
+        violations.extend(self.permissions.list_violations().take(MAX_VIOLATION_COUNT));
         violations.extend(findings.violations.examples.iter().map(ToString::to_string));
         (violations, findings.statistics)
     }

@@ -2,7 +2,6 @@
 
 use rustc_hash::FxHashMap;
 use zimra_history::{Call, Record, Reply};
-use zimra_orbit::Constellation;
 use zimra_protocol::api::{
     AccountRequest, ConversationRequest, Operation, PostRequest, Request, Response,
 };
@@ -64,6 +63,7 @@ impl Checks {
                 reply,
             }));
         }
+        self.permissions.record_attempt(&self.cipher, attempt);
         let result = self.check_attempt(cluster, attempt);
         self.record_result(end, result.map_err(|reason| format!("{reason}: {attempt:?}")));
     }
@@ -93,9 +93,12 @@ impl Checks {
             (_, Some(Err(error))) if error.code == ErrorCode::NotHolder => {
                 Err("an internal error code".into())
             }
-            (_, Some(Err(error))) if is_rate_limited(cluster, error) => Ok(()),
-            (_, Some(Err(error))) if self.may_be_unconfirmed_refusal(attempt, error) => Ok(()),
-            (operation, Some(Err(error))) if may_exceed_timeout(cluster, operation, error) => {
+            (operation, Some(Err(error))) if is_rate_limited(cluster, operation, error) => Ok(()),
+            (_, Some(Err(error))) if self.may_be_unconfirmed_refusal(attempt, error) => {
+                let result = self.check_retry_signal(attempt.address.satellite, attempt.start);
+                if let Err(reason) = result {
+                    self.permissions.require_revocation(&self.cipher, attempt, &reason);
+                }
                 Ok(())
             }
             (_, Some(Err(error))) if error.code.is_retryable() => {
@@ -120,6 +123,7 @@ impl Checks {
         let is_refusal =
             |code: &ErrorCode| self.is_expected_error(&attempt.request.operation, *code);
         error.code == ErrorCode::OutcomeUnknown
+            && attempt.request.operation.is_write()
             && self.fault_ends.values().any(|end| *end > attempt.start)
             && ErrorCode::ALL.iter().any(is_refusal)
     }
@@ -180,22 +184,15 @@ impl Checks {
 }
 
 /// A rate limit that refuses a resent request is reported as `OutcomeUnknown`, with its delay.
-fn is_rate_limited(cluster: &Cluster, error: &Error) -> bool {
-    error.code == ErrorCode::RateLimited
-        || (error.code == ErrorCode::OutcomeUnknown
-            && error.retry_after_ms > 0
-            && cluster.config.limits.account_writes == LOW_WRITE_LIMIT)
+fn is_rate_limited(cluster: &Cluster, operation: &Operation, error: &Error) -> bool {
+    let has_low_limit = cluster.config.limits.account_writes == LOW_WRITE_LIMIT;
+    let is_refused_resend = error.code == ErrorCode::OutcomeUnknown && error.retry_after_ms > 0;
+    has_low_limit
+        && operation.is_write()
+        && (error.code == ErrorCode::RateLimited || is_refused_resend)
 }
 
 /// A stream stores its refusals of appends. No other refusal is stored.
 fn may_accept_duplicate(call: &Call, error: &Error) -> bool {
     call.is_write() && (error.code.is_retryable() || !matches!(call, Call::Append { .. }))
-}
-
-/// The retry of an archived reply takes up to eight round trips in sequence, to two cells and their
-/// archives. On the longest routes of the real constellation, that exceeds the request timeout.
-fn may_exceed_timeout(cluster: &Cluster, operation: &Operation, error: &Error) -> bool {
-    error.code == ErrorCode::OutcomeUnknown
-        && cluster.config.constellation == Constellation::FULL
-        && matches!(operation, Operation::Post(PostRequest::CreatePost { reply_to: Some(_), .. }))
 }
