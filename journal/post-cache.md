@@ -22,7 +22,7 @@ The price is that one deletion makes all of that author's cached posts miss once
 
 ## One cache per satellite or per worker
 
-DESIGN.md has one cache per satellite. Both were timed in a scratch program that is not in the
+The first design has one cache per satellite. Both were timed in a scratch program that is not in the
 repository: four threads, 400,000 posts of 270 bytes on average, Zipf lookups, pages of 20 copied to an
 output buffer. The figures are thread CPU time per page in three alternating runs, on a 32-core AMD EPYC
 VM with a load average of about 150 from other jobs.

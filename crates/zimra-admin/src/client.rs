@@ -63,7 +63,7 @@ impl AdminClient {
     }
 
     /// Sends `request` to each of `satellites` concurrently. The results are in no fixed order.
-    pub async fn broadcast_request(
+    pub(crate) async fn broadcast_request(
         &self,
         satellites: Vec<SatelliteId>,
         request: &AdminRequest,

@@ -6,11 +6,10 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::header;
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 use zimra_protocol::{Error, ErrorCode};
-use zimra_terminal::Problem;
+use zimra_terminal::{Problem, get_bearer_token};
 
 const TOKEN_DIGIT_COUNT: usize = 32;
 
@@ -23,12 +22,8 @@ pub(crate) async fn require_token(
     State(expected): State<Arc<str>>,
     request: Request,
 ) -> Result<Request, Problem> {
-    let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let is_valid = value.and_then(|value| value.split_once(' ')).is_some_and(|(scheme, token)| {
-        scheme.eq_ignore_ascii_case("bearer")
-            && token.trim().as_bytes().ct_eq(expected.as_bytes()).into()
-    });
-    if is_valid {
+    let token = get_bearer_token(request.headers());
+    if token.is_some_and(|token| token.as_bytes().ct_eq(expected.as_bytes()).into()) {
         return Ok(request);
     }
     let detail = "the bearer token must be the one in the map link that `zimra up` prints";

@@ -149,7 +149,7 @@ impl Worker {
         if satellite == self.address.satellite {
             return self.is_accepting_replicas();
         }
-        !self.engine.borrow().is_suspected(self.get_time().monotonic, satellite)
+        !self.engine.borrow().is_suspected(satellite)
     }
 
     /// Returns a lead that covers the cell's size. Its random part spreads the checkpoints of cells

@@ -62,7 +62,7 @@ impl Worker {
     }
 
     pub(crate) fn get_status(&self, group: GroupId) -> Option<GroupStatus> {
-        self.engine.borrow().get_status(self.get_time().monotonic, group)
+        self.engine.borrow().get_status(group)
     }
 
     pub(crate) fn is_active(&self, group: GroupId) -> bool {

@@ -28,7 +28,7 @@ impl Worker {
     fn describe_replica(&self, group: GroupId) -> Option<ReplicaStatus> {
         let now = self.get_time().monotonic;
         let engine = self.engine.borrow();
-        let status = engine.get_status(now, group)?;
+        let status = engine.get_status(group)?;
         let is_serving = engine.read_state(now, group).is_some_and(|state| state.is_active());
         let outbox_age_ms = match group {
             GroupId::Cell { cell, .. } if is_serving => {
@@ -41,7 +41,7 @@ impl Worker {
             _ => Vec::new(),
         };
         let mut unreachable = status.waiting_for;
-        unreachable.extend(status.voters.iter().filter(|voter| engine.is_suspected(now, **voter)));
+        unreachable.extend(status.voters.iter().filter(|voter| engine.is_suspected(**voter)));
         unreachable.sort_unstable();
         unreachable.dedup();
         Some(ReplicaStatus {

@@ -52,7 +52,6 @@ pub fn run(
         cluster.constellation.contains(id),
         "the satellite must be below {satellite_count}, but is {id}"
     );
-    process::raise_descriptor_limit()?;
     let (threads, failures) = Threads::new();
     let satellite = Satellite::start(directory, cluster, id, threads)?;
     let listener = bind_listener(&satellite)?;

@@ -1,30 +1,13 @@
-//! The process's limits, and its use of CPU, memory and disk.
+//! The process's use of CPU, memory and disk.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::satellite::ARCHIVE_DIRECTORY;
-
-const MIN_DESCRIPTOR_LIMIT: u64 = 512;
-
-/// Raises the descriptor limit to the hard limit, because every connection needs a descriptor.
-pub(crate) fn raise_descriptor_limit() -> Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let limit = maximum.unwrap_or(u64::MAX);
-    ensure!(
-        limit >= MIN_DESCRIPTOR_LIMIT,
-        "a satellite needs at least {MIN_DESCRIPTOR_LIMIT} file descriptors, but the hard limit is \
-         {limit}: raise it with `ulimit -n` or systemd's LimitNOFILE"
-    );
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("cannot raise the file descriptor limit")
-}
 
 /// Returns the metrics of the process and of its data `directory`, without any that is unreadable.
 pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static str, u64)> {

@@ -81,7 +81,7 @@ struct Worker {
     /// When the core must next advance. A turn that only queues emulated frames skips the core.
     deadline: Option<MonotonicTime>,
     status_requests: Vec<(u64, ReplicaFilter)>,
-    /// The satellite's state as the core last heard it.
+    /// The satellite's state as last reported to the core.
     is_draining: bool,
     is_disk_full: bool,
     reported_backlog: Duration,

@@ -12,8 +12,8 @@ use aes::Aes128;
 use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
 
 use crate::{
-    AccountId, AccountKey, CellId, ConversationId, ConversationKey, Cursor, ErrorCode, PostId,
-    PostKey, SessionId, SessionKey,
+    AccountId, AccountKey, ConversationId, ConversationKey, Cursor, ErrorCode, PostId, PostKey,
+    SessionId, SessionKey,
 };
 
 const ACCOUNT_TAG: u8 = 1;
@@ -94,7 +94,7 @@ impl IdCipher {
     pub fn encrypt_conversation(&self, conversation: ConversationKey) -> ConversationId {
         ConversationId(match conversation {
             ConversationKey::Direct(lower, higher) => {
-                self.encrypt(DIRECT_TAG, lower, pack_account(higher))
+                self.encrypt(DIRECT_TAG, lower, higher.to_bits())
             }
             ConversationKey::Group { creator, number } => {
                 self.encrypt(GROUP_TAG, creator, number.into())
@@ -105,7 +105,7 @@ impl IdCipher {
     /// Returns the key of a conversation id that this cluster issued.
     pub fn decrypt_conversation(&self, id: ConversationId) -> Option<ConversationKey> {
         if let Some((lower, value)) = self.decrypt(DIRECT_TAG, id.0) {
-            let higher = unpack_account(value)?;
+            let higher = AccountKey::from_bits(value)?;
             return (lower <= higher).then_some(ConversationKey::Direct(lower, higher));
         }
         let (creator, value) = self.decrypt(GROUP_TAG, id.0)?;
@@ -138,7 +138,7 @@ impl IdCipher {
     }
 
     fn encrypt(&self, tag: u8, account: AccountKey, value: u64) -> [u8; 16] {
-        let header = u64::from(tag) << 56 | pack_account(account);
+        let header = u64::from(tag) << 56 | account.to_bits();
         let mut block = (u128::from(header) << 64 | u128::from(value)).to_le_bytes().into();
         self.permutation.encrypt_block(&mut block);
         self.apply_generation(tag, block.into())
@@ -148,25 +148,17 @@ impl IdCipher {
         let mut block = self.apply_generation(expected_tag, ciphertext).into();
         self.permutation.decrypt_block(&mut block);
         let plaintext = u128::from_le_bytes(block.into());
-        // Another tag leaves high bits set, which `unpack_account` rejects.
-        let account = unpack_account((plaintext >> 64) as u64 ^ u64::from(expected_tag) << 56)?;
+        // Another tag leaves high bits set, which `AccountKey::from_bits` rejects.
+        let account =
+            AccountKey::from_bits((plaintext >> 64) as u64 ^ u64::from(expected_tag) << 56)?;
         Some((account, plaintext as u64))
     }
-}
-
-fn pack_account(account: AccountKey) -> u64 {
-    u64::from(account.cell.0) << 32 | u64::from(account.index)
-}
-
-fn unpack_account(packed: u64) -> Option<AccountKey> {
-    let cell = (packed >> 32) as u32;
-    (cell >> CellId::BIT_COUNT == 0)
-        .then_some(AccountKey { cell: CellId(cell), index: packed as u32 })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CellId;
 
     const FIRST: AccountKey = AccountKey { cell: CellId(0x3f_ffff), index: u32::MAX };
     const SECOND: AccountKey = AccountKey { cell: CellId(7), index: 0 };

@@ -49,8 +49,7 @@ impl CellId {
 
     /// Returns the index of the worker that carries this cell, which is the same on every satellite.
     pub const fn select_worker(self, worker_count: u8) -> u8 {
-        let hash = (self.0 as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        ((hash * worker_count as u64) >> 32) as u8
+        crate::hash::select_bucket(self.0 as u64, worker_count as u16) as u8
     }
 }
 

@@ -13,6 +13,20 @@ pub struct AccountKey {
     pub index: u32,
 }
 
+impl AccountKey {
+    /// Packs the key into the low 54 bits of an integer.
+    #[inline]
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.cell.0) << 32 | u64::from(self.index)
+    }
+
+    /// Reverses [`Self::to_bits`]. Returns `None` if a higher bit is set.
+    pub(crate) fn from_bits(bits: u64) -> Option<Self> {
+        let cell = (bits >> 32) as u32;
+        (cell >> CellId::BIT_COUNT == 0).then_some(Self { cell: CellId(cell), index: bits as u32 })
+    }
+}
+
 /// One signed-in device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionKey {

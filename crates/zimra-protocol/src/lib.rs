@@ -12,6 +12,7 @@ pub mod api;
 mod cipher;
 pub mod codec;
 mod error;
+pub mod hash;
 mod idempotency_key;
 mod ids;
 pub mod import;

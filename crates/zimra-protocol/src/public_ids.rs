@@ -7,7 +7,6 @@ use base64::Engine;
 use base64::display::Base64Display;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 /// Text that is not the text form of an id, cursor or token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,8 +88,7 @@ impl Token {
 
     /// Returns the truncated SHA-256 hash of the secret.
     pub fn hash_secret(&self) -> [u8; 16] {
-        let digest = Sha256::digest(self.secret);
-        std::array::from_fn(|index| digest[index])
+        crate::hash::hash_bytes(&self.secret)
     }
 }
 

@@ -258,17 +258,14 @@ pub(crate) fn begin_frame(incarnation: Incarnation, buffer: &mut Vec<u8>) {
     codec::encode_into(&(WIRE_VERSION, incarnation), buffer);
 }
 
-pub(crate) fn decode_frame(frame: &[u8]) -> Result<(Incarnation, Vec<Message>), DecodeError> {
-    let convert_error = |error: postcard::Error| DecodeError(error.to_string());
-    let ((version, incarnation), mut remainder): ((u8, Incarnation), _) =
-        postcard::take_from_bytes(frame).map_err(convert_error)?;
+pub(crate) fn decode_frame(mut frame: &[u8]) -> Result<(Incarnation, Vec<Message>), DecodeError> {
+    let (version, incarnation): (u8, Incarnation) = codec::decode_next(&mut frame)?;
     if version != WIRE_VERSION {
         return Err(DecodeError(format!("frame has version {version}, expected {WIRE_VERSION}")));
     }
     let mut messages = Vec::new();
-    while !remainder.is_empty() {
-        let message: Message;
-        (message, remainder) = postcard::take_from_bytes(remainder).map_err(convert_error)?;
+    while !frame.is_empty() {
+        let message: Message = codec::decode_next(&mut frame)?;
         let counter = message.get_highest_counter();
         if counter > MAX_COUNTER {
             return Err(DecodeError(format!("term or index {counter} exceeds {MAX_COUNTER}")));

@@ -56,6 +56,9 @@ impl Service {
 
     /// Answers a request on the holder of its home cell. `terminal` identifies the sender for
     /// throttling.
+    ///
+    /// A write may have committed before a later step fails with `Overloaded` or `Unavailable`, so
+    /// the caller reports those as `OutcomeUnknown`.
     pub async fn handle_request(
         &self,
         request: &Request,

@@ -2,7 +2,9 @@
 
 use zimra_protocol::api::Request;
 use zimra_protocol::limits::{HANDLE_BYTES, MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
-use zimra_protocol::{Error, ErrorCode, IdempotencyKey};
+use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode, IdempotencyKey};
+
+use crate::Service;
 
 pub(crate) fn create_field_error(field: &'static str, detail: impl Into<String>) -> Error {
     Error::new(ErrorCode::InvalidRequest, detail.into()).with_field(field)
@@ -47,4 +49,16 @@ pub(crate) fn normalize_handle(handle: &str) -> Result<String, Error> {
     }
     Error::check_length("handle", handle, HANDLE_BYTES)?;
     Ok(handle.to_ascii_lowercase())
+}
+
+/// Returns the position of `cursor`, the value of `field`, in the list `kind` of `owner`.
+pub(crate) fn decrypt_cursor(
+    service: &Service,
+    kind: CursorKind,
+    owner: AccountKey,
+    cursor: Cursor,
+    field: &'static str,
+) -> Result<u64, Error> {
+    let position = service.shared.cipher.decrypt_cursor(kind, owner, cursor);
+    position.map_err(|code| Error::from(code).with_field(field))
 }

@@ -6,7 +6,6 @@
 //! Equal states give equal chunks, whatever the layout of their pages.
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
 /// Changes with the list of sections and with the encoding of any entry.
@@ -74,17 +73,9 @@ impl Section for u64 {
     }
 
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
-        *self = decode_entry(input)?;
+        *self = codec::decode_next(input)?;
         Ok(())
     }
-}
-
-/// Consumes one value from the start of `input`.
-pub(crate) fn decode_entry<T: DeserializeOwned>(input: &mut &[u8]) -> Result<T, DecodeError> {
-    let (value, remainder) =
-        postcard::take_from_bytes(input).map_err(|error| DecodeError(error.to_string()))?;
-    *input = remainder;
-    Ok(value)
 }
 
 /// Returns the lazily encoded chunks of `state`. There is at least one.
@@ -109,7 +100,7 @@ pub(crate) fn take_checkpoint(state: &dyn Checkpoint) -> impl Iterator<Item = By
 }
 
 pub(crate) fn load_chunk(state: &mut dyn Checkpoint, mut chunk: &[u8]) -> Result<(), DecodeError> {
-    let version: u8 = decode_entry(&mut chunk)?;
+    let version: u8 = codec::decode_next(&mut chunk)?;
     if version != FORMAT_VERSION {
         return Err(DecodeError(format!(
             "the checkpoint has format version {version}, expected {FORMAT_VERSION}"

@@ -119,7 +119,7 @@ checkpoint_fields!(Outbox { interactive, bulk });
 impl Outbox {
     /// Records that `topic` changed. `version` tells the topic's module which part to send, for
     /// example a sequence number; a topic that is always sent whole may pass 0.
-    pub fn publish_topic(&mut self, topic: Topic, version: u64) {
+    pub(crate) fn publish_topic(&mut self, topic: Topic, version: u64) {
         #[cfg(feature = "defects")]
         if crate::defects::is_enabled(crate::defects::Defect::DropOutboxEntry) && version % 3 == 2 {
             return;
@@ -165,7 +165,7 @@ checkpoint_fields!(Queue { end_position, entries, backlog });
 
 impl Queue {
     /// Returns a position above those of all entries.
-    pub fn get_end_position(&self) -> u64 {
+    pub(crate) fn get_end_position(&self) -> u64 {
         self.end_position
     }
 

@@ -74,7 +74,8 @@ impl FromRequestParts<Client> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, client: &Client) -> Result<Self> {
-        let token = parse_token(&parts.headers).ok_or_else(|| {
+        let token = get_bearer_token(&parts.headers).and_then(|text| text.parse().ok());
+        let token = token.ok_or_else(|| {
             let reason = "expected `Bearer TOKEN`, with the token of a sign-up or sign-in";
             create_field_problem(ErrorCode::Unauthenticated, AUTHORIZATION_HEADER, reason)
         })?;
@@ -101,7 +102,8 @@ fn select_timeout(operation: &Operation) -> Duration {
     }
 }
 
-fn parse_token(headers: &HeaderMap) -> Option<Token> {
+/// Returns the token of an `Authorization: Bearer TOKEN` header.
+pub fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = get_header(headers, AUTHORIZATION_HEADER).ok()??.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("Bearer").then_some(token)?.parse().ok()
+    scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim())
 }

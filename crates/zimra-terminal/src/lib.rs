@@ -13,6 +13,7 @@ mod routes;
 mod server;
 mod web;
 
+pub use caller::get_bearer_token;
 pub use monitoring::encode_registry;
 pub use problem::Problem;
 pub use server::{BindError, Terminal, TlsFiles};

@@ -6,6 +6,7 @@
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
+use zimra_protocol::hash::hash_integer;
 use zimra_protocol::{MonotonicTime, Now};
 
 pub(crate) const TICK_US: u64 = 1000;
@@ -31,7 +32,7 @@ pub fn round_up_to_tick(time: MonotonicTime) -> MonotonicTime {
 /// interval `time` lies. The function is monotonic, so it reorders nothing.
 pub(crate) fn dither_to_tick(time: MonotonicTime) -> MonotonicTime {
     let (tick_index, remainder_us) = (time.0 / TICK_US, time.0 % TICK_US);
-    let threshold_us = (tick_index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % TICK_US;
+    let threshold_us = hash_integer(tick_index) % TICK_US;
     MonotonicTime((tick_index + u64::from(remainder_us > threshold_us)).saturating_mul(TICK_US))
 }
 

@@ -93,9 +93,10 @@ impl GroupStatus {
     }
 
     fn from_replica(satellite: SatelliteId, replica: &ReplicaStatus, reports: &Reports) -> Self {
-        let silent_voters =
+        let unresponsive_voters =
             replica.voters.iter().filter(|voter| matches!(reports.get(voter), Some(Err(_))));
-        let mut unreachable: Vec<_> = silent_voters.chain(&replica.unreachable).copied().collect();
+        let mut unreachable: Vec<_> =
+            unresponsive_voters.chain(&replica.unreachable).copied().collect();
         unreachable.sort_unstable();
         unreachable.dedup();
         Self {

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use zimra_protocol::codec::{self, DecodeError};
+use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, CellId};
 
 const CHUNK_ENTRY_COUNT: usize = 2048;
@@ -18,8 +18,7 @@ pub(crate) enum DirectoryKey {
 impl DirectoryKey {
     /// Returns the key's shard. The result decides where data is stored, so it never changes.
     pub(crate) fn select_shard(&self, shard_count: u16) -> u16 {
-        let digest = Sha256::digest(codec::encode(self));
-        let hash = u32::from_le_bytes(std::array::from_fn(|index| digest[index]));
+        let hash = u32::from_le_bytes(hash_value(self));
         (hash % u32::from(shard_count)) as u16
     }
 }

@@ -150,7 +150,7 @@ impl<M: StateMachine> Engine<M> {
     /// Returns whether `satellite` fails to answer heartbeats, has a stalled disk or declines
     /// replicas. It is false for satellites that this engine has no reason to contact. The result
     /// changes only together with an [`Event::SuspicionChanged`].
-    pub fn is_suspected(&self, _now: MonotonicTime, satellite: SatelliteId) -> bool {
+    pub fn is_suspected(&self, satellite: SatelliteId) -> bool {
         self.context.peers.is_suspected(satellite)
     }
 
@@ -186,7 +186,7 @@ impl<M: StateMachine> Engine<M> {
     }
 
     /// Returns the local replica's view of the group.
-    pub fn get_status(&self, _now: MonotonicTime, group: GroupId) -> Option<GroupStatus> {
+    pub fn get_status(&self, group: GroupId) -> Option<GroupStatus> {
         self.replicas.get(&group).map(|replica| replica.get_status(&self.context))
     }
 

@@ -7,7 +7,7 @@ use crate::membership::{Member, Membership};
 use crate::message::VoteResponse;
 use crate::tombstones::History;
 
-pub(super) enum Victory {
+pub(super) enum ElectionResult {
     /// A quorum of voters granted.
     Quorum,
     /// Every voter's satellite granted. The membership names the replicas that did.
@@ -21,7 +21,7 @@ pub(super) struct Ballot {
 }
 
 impl Ballot {
-    pub(super) fn record(&mut self, from: SatelliteId, response: VoteResponse) {
+    pub(super) fn record_response(&mut self, from: SatelliteId, response: VoteResponse) {
         self.responses.retain(|(satellite, _)| *satellite != from);
         self.responses.push((from, response));
     }
@@ -42,7 +42,7 @@ impl Ballot {
         self.responses.iter().map(|(_, response)| response.min_term).max().unwrap_or(0)
     }
 
-    pub(super) fn count(&self, log: &Log, candidate: Member) -> Option<Victory> {
+    pub(super) fn count_votes(&self, log: &Log, candidate: Member) -> Option<ElectionResult> {
         let membership = log.get_membership();
         // A single voter cannot tell whether its disk was rolled back to before the group grew.
         if membership.has_single_voter() || !membership.contains_satellite(candidate.satellite) {
@@ -52,7 +52,7 @@ impl Ballot {
             self.find_grant(voter.satellite).is_some_and(|it| it.replica == Some(voter.replica))
         };
         if membership.contains(candidate) && membership.has_quorum(has_granted) {
-            return Some(Victory::Quorum);
+            return Some(ElectionResult::Quorum);
         }
 
         let mut recovered = membership.clone();
@@ -60,14 +60,15 @@ impl Ballot {
             voter.replica = self.find_grant(voter.satellite)?.replica.unwrap_or(voter.replica);
         }
         // Two satellites with bad disks may have held the only copies of an entry.
-        (self.list_unsupportive(log).len() <= 1).then(|| Victory::Recovery(Box::new(recovered)))
+        (self.list_unusable_grants(log).len() <= 1)
+            .then(|| ElectionResult::Recovery(Box::new(recovered)))
     }
 
     /// Returns the satellites that have not granted, or whose grant shows a bad disk: they know
     /// nothing of the group, or only what they knew before their voter existed.
-    fn list_unsupportive(&self, log: &Log) -> Vec<SatelliteId> {
+    fn list_unusable_grants(&self, log: &Log) -> Vec<SatelliteId> {
         let membership = log.get_membership();
-        let is_supportive = |voter: Member| {
+        let has_usable_grant = |voter: Member| {
             self.find_grant(voter.satellite).is_some_and(|grant| {
                 grant.history != History::Unknown
                     && (grant.history.get_position().index >= voter.replica.first_index
@@ -76,14 +77,14 @@ impl Ballot {
         };
         let mut satellites = membership.list_satellites().to_vec();
         satellites
-            .retain(|&satellite| !membership.find_voter(satellite).is_some_and(is_supportive));
+            .retain(|&satellite| !membership.find_voter(satellite).is_some_and(has_usable_grant));
         satellites
     }
 
     /// Returns the satellites that have not responded or, if all have, those that prevent recovery.
     pub(super) fn list_awaited(&self, log: &Log) -> Vec<SatelliteId> {
-        let mut silent = log.get_membership().list_satellites().to_vec();
-        silent.retain(|&satellite| self.find_response(satellite).is_none());
-        if silent.is_empty() { self.list_unsupportive(log) } else { silent }
+        let mut unresponsive = log.get_membership().list_satellites().to_vec();
+        unresponsive.retain(|&satellite| self.find_response(satellite).is_none());
+        if unresponsive.is_empty() { self.list_unusable_grants(log) } else { unresponsive }
     }
 }

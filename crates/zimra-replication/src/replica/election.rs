@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 
-use super::ballot::{Ballot, Victory};
+use super::ballot::{Ballot, ElectionResult};
 use super::{Replica, RoleState};
 use crate::context::Context;
 use crate::log::{Payload, Position, Term};
@@ -147,7 +147,7 @@ impl<M: StateMachine> Replica<M> {
         let own_response = self.build_vote_response(VoteKind::PreVote, true);
         let RoleState::Leaderless(election) = &mut self.role else { return };
         election.is_campaigning = true;
-        election.pre_votes.record(self.member.satellite, own_response);
+        election.pre_votes.record_response(self.member.satellite, own_response);
         let kind = if election.force_at.is_some() { VoteKind::Forced } else { VoteKind::PreVote };
         let mut recipients = self.log.get_membership().list_satellites();
         if let History::Committed { position, satellites } = &election.newest_history
@@ -253,8 +253,8 @@ impl<M: StateMachine> Replica<M> {
 
         if !matches!(response.kind, VoteKind::Vote(_)) {
             let may_proceed = election.is_campaigning && response.is_granted;
-            election.pre_votes.record(from, response);
-            if may_proceed && election.pre_votes.count(&self.log, self.member).is_some() {
+            election.pre_votes.record_response(from, response);
+            if may_proceed && election.pre_votes.count_votes(&self.log, self.member).is_some() {
                 let min_term = election.pre_votes.get_min_term();
                 self.request_votes(context, min_term);
             }
@@ -262,11 +262,11 @@ impl<M: StateMachine> Replica<M> {
             && response.is_granted
             && let Some(votes) = &mut election.votes
         {
-            votes.record(from, response);
-            let payload = match votes.count(&self.log, self.member) {
+            votes.record_response(from, response);
+            let payload = match votes.count_votes(&self.log, self.member) {
                 None => return,
-                Some(Victory::Quorum) => Payload::Empty,
-                Some(Victory::Recovery(membership)) => Payload::Membership(membership),
+                Some(ElectionResult::Quorum) => Payload::Empty,
+                Some(ElectionResult::Recovery(membership)) => Payload::Membership(membership),
             };
             self.acquire_lease(context, false);
             self.append_entry(payload);
@@ -280,7 +280,7 @@ impl<M: StateMachine> Replica<M> {
         let kind = VoteKind::Vote(term);
         let [pre_votes, votes] = [VoteKind::PreVote, kind].map(|kind| {
             let mut ballot = Ballot::default();
-            ballot.record(self.member.satellite, self.build_vote_response(kind, true));
+            ballot.record_response(self.member.satellite, self.build_vote_response(kind, true));
             ballot
         });
         if let RoleState::Leaderless(election) = &mut self.role {

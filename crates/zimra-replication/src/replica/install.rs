@@ -129,7 +129,7 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Discards a checkpoint whose source has gone silent, so that the leader sends another.
+    /// Discards a checkpoint whose stream has timed out, so that the leader sends another.
     pub(super) fn advance_installation(
         &mut self,
         context: &mut Context<M>,

@@ -155,7 +155,7 @@ impl<M: StateMachine> Replica<M> {
     pub(crate) fn create_group(context: &mut Context<M>, group: GroupId) -> Self {
         let mut replica = Self::new(context, group, 1, 1);
         let membership = Membership::from_single_voter(replica.member);
-        replica.format(context, Position { term: 1, index: 1 }, membership);
+        replica.initialize_state(context, Position { term: 1, index: 1 }, membership);
         replica.acquire_lease(context, false);
         replica
     }
@@ -171,7 +171,11 @@ impl<M: StateMachine> Replica<M> {
         replica.boot_term = Some(term);
         let voters =
             satellites.map(|satellite| Member { satellite, replica: ReplicaId::PLACEHOLDER });
-        replica.format(context, Position::default(), Membership::from_voters(voters.into()));
+        replica.initialize_state(
+            context,
+            Position::default(),
+            Membership::from_voters(voters.into()),
+        );
         replica
     }
 

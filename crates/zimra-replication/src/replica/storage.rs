@@ -96,7 +96,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Gives the replica the empty state at `position`, in memory and on disk.
-    pub(super) fn format(
+    pub(super) fn initialize_state(
         &mut self,
         context: &mut Context<M>,
         position: Position,

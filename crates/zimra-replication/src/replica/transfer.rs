@@ -78,7 +78,7 @@ impl<M: StateMachine> Replica<M> {
         self.announce_if_readable(context);
     }
 
-    /// Ends the promise to a successor that has not been heard from.
+    /// Ends the promise to a successor that has sent no message.
     pub(super) fn advance_transfer(&mut self, context: &mut Context<M>) -> Option<MonotonicTime> {
         let RoleState::Transferring { expires_at, .. } = self.role else { return None };
         if context.now < expires_at {

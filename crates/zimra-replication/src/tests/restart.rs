@@ -285,7 +285,7 @@ fn holder_reports_a_restarted_follower_until_it_votes_again() {
     cluster.run_under_load(from_ms(2000), from_ms(100), 0);
     cluster.restart(2);
     cluster.wait_until(from_ms(10_000), |cluster| {
-        !cluster.get_engine(0).is_suspected(cluster.now, SatelliteId(2))
+        !cluster.get_engine(0).is_suspected(SatelliteId(2))
             && cluster.get_status(0).unwrap().waiting_for.is_empty()
     });
     assert_eq!(cluster.get_role(2), Some(Role::Follower));

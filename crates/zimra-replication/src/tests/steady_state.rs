@@ -95,7 +95,7 @@ fn uncommitted_bytes_are_bounded_and_proposals_time_out() {
 
 #[test]
 fn suspicion_outlasts_the_placement_and_clears_on_return() {
-    let is_suspected = |it: &Cluster| it.get_engine(0).is_suspected(it.now, SatelliteId(2));
+    let is_suspected = |it: &Cluster| it.get_engine(0).is_suspected(SatelliteId(2));
     let mut cluster = Cluster::start();
     cluster.crash(2);
     cluster.wait_until(from_ms(900), is_suspected);
@@ -117,7 +117,7 @@ fn draining_satellite_is_suspected_and_transfers_its_fixed_group() {
     cluster.run_for(from_ms(200));
     let holder = cluster.find_readable().unwrap();
     assert_eq!(cluster.get_role(draining), Some(Role::Follower));
-    assert!(cluster.get_engine(holder).is_suspected(cluster.now, SatelliteId(draining as u16)));
+    assert!(cluster.get_engine(holder).is_suspected(SatelliteId(draining as u16)));
     assert_eq!(cluster.statistics.election_count, 0);
 }
 

@@ -1,12 +1,12 @@
 //! Password hashing on background threads, and password changes.
 
 use argon2::{Algorithm, Argon2, Params, Version};
-use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 use zimra_config::PasswordHashConfig;
 use zimra_protocol::api::Password;
+use zimra_protocol::hash::hash_value;
 use zimra_protocol::limits::PASSWORD_BYTES;
-use zimra_protocol::{Error, ErrorCode, IdempotencyKey, JobPool, SessionKey, codec};
+use zimra_protocol::{Error, ErrorCode, IdempotencyKey, JobPool, SessionKey};
 use zimra_social::accounts::{
     Account, ChangePassword, PasswordCheck, PasswordHash, TokenBucket, WriteFingerprint,
 };
@@ -91,11 +91,7 @@ pub(super) async fn change_password(
     };
     // A retry derives the same salt, so the fingerprint can cover the Argon2id output. A fast hash
     // of the password itself would speed up an offline attack.
-    let derive_salt = |key| {
-        let account_id = service.shared.cipher.encrypt_account(account);
-        let digest = Sha256::digest(codec::encode(&(account_id, key)));
-        std::array::from_fn(|index| digest[index])
-    };
+    let derive_salt = |key| hash_value(&(service.shared.cipher.encrypt_account(account), key));
     let salt = key.map_or_else(|| generate_random_bytes(service), derive_salt);
     let password = hash_password(service, password, salt).await?;
     let check = verify_password(service, current_password, current_hash).await?;

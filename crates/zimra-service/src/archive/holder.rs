@@ -2,7 +2,7 @@
 //!
 //! A batch and its version are written atomically. Sequence numbers are consecutive and values
 //! have checksums, so a lost or corrupt record is detected when it is read. The partition's version
-//! then drops to 0: it is no longer believed, and repair overwrites it batch by batch.
+//! then drops to 0: it answers no further read, and repair overwrites it batch by batch.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -90,7 +90,7 @@ impl Holder {
         Ok(())
     }
 
-    /// Stops believing the data that `error` shows to be wrong.
+    /// Invalidates the data that `error` shows to be wrong.
     pub(super) fn discard_damage(
         &self,
         partition: PartitionId,

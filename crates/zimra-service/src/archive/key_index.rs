@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
-use sha2::{Digest, Sha256};
-use zimra_protocol::codec;
+use zimra_protocol::hash::hash_value;
 use zimra_social::streams::{Record, StreamId};
 
 use super::holder::{Batch, HolderError, StoredPartition};
@@ -32,8 +31,7 @@ pub(super) struct IndexedKey {
 impl IndexedKey {
     pub(super) fn new(stream: StreamId, record: &Record) -> Self {
         let key = &record.idempotency_key;
-        let digest = Sha256::digest(codec::encode(&(stream, record.sender, key)));
-        let hash = ByteArray::new(std::array::from_fn(|index| digest[index]));
+        let hash = ByteArray::new(hash_value(&(stream, record.sender, key)));
         Self { hash, time_ms: key.as_ref().and_then(|key| key.get_time_ms()) }
     }
 }

@@ -2,6 +2,7 @@
 //! changing it breaks existing clusters.
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::hash::select_bucket;
 use zimra_protocol::{CellId, WorkerAddress};
 
 use crate::Service;
@@ -27,8 +28,7 @@ impl PartitionId {
     pub(super) fn select_shard(self, shard_count: u16) -> u16 {
         let cell = if self.number == 0 { self.cell.0 & !REGION_MASK } else { self.cell.0 };
         let key = u64::from(self.number) << CellId::BIT_COUNT | u64::from(cell);
-        let hash = key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        ((hash * u64::from(shard_count)) >> 32) as u16
+        select_bucket(key, shard_count)
     }
 
     /// Returns the three holders. Each serves the partition on the worker of its cell.

@@ -14,12 +14,12 @@ use zimra_social::messaging::{
     CreateGroup, MarkRead, OpenDirect, Row, RowRange, check_member_count,
 };
 
+use super::Membership;
 use super::groups::normalize_title;
 use super::messages::build_message;
 use super::pages::{Page, PageQuery, read_page, read_pages};
-use super::{Membership, report_unknown_outcome};
 use crate::Service;
-use crate::validation::{check_limit, create_field_error, require_key};
+use crate::validation::{check_limit, create_field_error, decrypt_cursor, require_key};
 
 pub(super) async fn create_conversation(
     service: &Service,
@@ -57,7 +57,7 @@ pub(super) async fn create_conversation(
         }
     };
     let membership = Membership { service, caller, conversation };
-    get_conversation(membership).await.map_err(report_unknown_outcome)
+    get_conversation(membership).await
 }
 
 /// Returns the distinct accounts other than `caller`, in the order of their ids.
@@ -126,13 +126,14 @@ fn select_rows(
 ) -> Result<SyncPage<(ConversationKey, Row)>, Error> {
     let state = service.host.read_cell(caller.cell)?;
     let last_position = state.messaging.inboxes.get_last_position(caller);
-    let decode_position = |field, cursor| match decrypt_cursor(service, caller, field, cursor)? {
-        // Only a cursor from before the restore of a backup is ahead of the inbox.
-        position if position > last_position => {
-            Err(Error::from(ErrorCode::CursorExpired).with_field(field))
-        }
-        position => Ok(position),
-    };
+    let decode_position =
+        |field, cursor| match decrypt_cursor(service, CursorKind::Inbox, caller, cursor, field)? {
+            // Only a cursor from before the restore of a backup is ahead of the inbox.
+            position if position > last_position => {
+                Err(Error::from(ErrorCode::CursorExpired).with_field(field))
+            }
+            position => Ok(position),
+        };
     let range = match position {
         SyncPosition::Newest => RowRange::ActiveBefore(u64::MAX),
         SyncPosition::Before(cursor) => RowRange::ActiveBefore(decode_position("cursor", cursor)?),
@@ -199,14 +200,4 @@ fn get_row(membership: Membership<'_>) -> Result<Option<Row>, Error> {
 
 pub(super) fn encrypt_cursor(service: &Service, owner: AccountKey, position: u64) -> Cursor {
     service.shared.cipher.encrypt_cursor(CursorKind::Inbox, owner, position)
-}
-
-pub(super) fn decrypt_cursor(
-    service: &Service,
-    owner: AccountKey,
-    field: &'static str,
-    cursor: Cursor,
-) -> Result<u64, Error> {
-    let position = service.shared.cipher.decrypt_cursor(CursorKind::Inbox, owner, cursor);
-    position.map_err(|code| Error::from(code).with_field(field))
 }

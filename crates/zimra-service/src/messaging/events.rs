@@ -11,11 +11,12 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Event;
-use zimra_protocol::{Cursor, Error, ErrorCode, Priority, Token, codec};
+use zimra_protocol::{Cursor, CursorKind, Error, ErrorCode, Priority, Token, codec};
 
-use super::conversations::{decrypt_cursor, encrypt_cursor};
+use super::conversations::encrypt_cursor;
 use super::event_batch::{EventBatch, MAX_BATCH_POSITIONS, Subscription, read_batch};
 use crate::accounts::decrypt_session;
+use crate::validation::decrypt_cursor;
 use crate::{CallOptions, Service};
 
 const POLL_DURATION: Duration = Duration::from_secs(1);
@@ -63,8 +64,9 @@ async fn run_stream(
 ) -> Result<Infallible, Error> {
     let session = decrypt_session(service, token)?;
     let account = session.account;
-    let position =
-        since.map(|cursor| decrypt_cursor(service, account, "since", cursor)).transpose()?;
+    let position = since
+        .map(|cursor| decrypt_cursor(service, CursorKind::Inbox, account, cursor, "since"))
+        .transpose()?;
     let subscription = Subscription { session, token_hash: token.hash_secret(), position };
     let mut poll = PollEvents { subscription, may_wait: false };
     loop {

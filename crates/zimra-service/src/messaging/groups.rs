@@ -7,7 +7,7 @@ use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{ChangeGroup, GroupChange, View, get_view};
 
 use super::conversations::get_conversation;
-use super::{Membership, commit_view, report_unknown_outcome};
+use super::{Membership, commit_view};
 use crate::Service;
 use crate::validation::check_size;
 
@@ -23,7 +23,7 @@ pub(super) async fn set_title(
     title: &str,
 ) -> Result<Response, Error> {
     change_group(membership, key, GroupChange::SetTitle(normalize_title(title)?)).await?;
-    get_conversation(membership).await.map_err(report_unknown_outcome)
+    get_conversation(membership).await
 }
 
 pub(super) async fn change_group(
@@ -47,7 +47,7 @@ pub(super) async fn change_group(
     let now = service.host.get_time().wall;
     let command = ChangeGroup { conversation, actor: caller, change, is_blocked, write, now };
     let view = service.call_cell(conversation.get_home_cell(), command).await?;
-    commit_view(membership, &view, false).await.map_err(report_unknown_outcome)?;
+    commit_view(membership, &view, false).await?;
     Ok(Response::Done)
 }
 

@@ -9,7 +9,7 @@ use zimra_social::messaging::{
 use zimra_social::streams::{Body, Record};
 
 use super::pages::{PageQuery, read_page};
-use super::{Membership, commit_view, report_unknown_outcome};
+use super::{Membership, commit_view};
 use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::{check_limit, check_text};
@@ -82,7 +82,7 @@ async fn send_to_other_cell(
     // The sender's own event streams need the record as soon as the view commits.
     let cache = &service.messaging.record_cache;
     cache.borrow_mut().insert_record(conversation, sequence, record.clone(), deletion_count);
-    commit_view(membership, &view, true).await.map_err(report_unknown_outcome)?;
+    commit_view(membership, &view, true).await?;
     Ok(StoredRecord { sequence, record, receipt })
 }
 
@@ -135,7 +135,7 @@ pub(super) async fn delete_message(
     let Membership { service, caller, conversation } = membership;
     let call = DeleteMessage { conversation, caller, sequence };
     let view = service.call_cell(conversation.get_home_cell(), call).await?;
-    commit_view(membership, &view, false).await.map_err(report_unknown_outcome)?;
+    commit_view(membership, &view, false).await?;
     Ok(Response::Done)
 }
 

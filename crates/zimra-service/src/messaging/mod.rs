@@ -20,7 +20,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use zimra_protocol::api::{ConversationRequest, Request, Response};
-use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::define_requests;
 use zimra_social::messaging::{
     ChangeGroup, Effect, GroupChange, MergeView, View, create_not_found_error,
@@ -180,15 +180,6 @@ async fn commit_view(
     let (view, now) = (view.clone(), service.host.get_time().wall);
     let command = MergeView { index: caller.index, conversation, view, is_sender, now };
     service.call_cell(caller.cell, command).await
-}
-
-/// Corrects an error of a step that follows a committed write: it must not say that nothing was
-/// written.
-fn report_unknown_outcome(error: Error) -> Error {
-    match error.code {
-        ErrorCode::Overloaded | ErrorCode::Unavailable => ErrorCode::OutcomeUnknown.into(),
-        _ => error,
-    }
 }
 
 pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {

@@ -11,10 +11,10 @@ use zimra_social::publishing::{FeedPage, FeedRange};
 
 use super::fetch::{commit_heads, fetch_versions, list_heads};
 use super::readers::ACTIVITY_S;
-use super::{add_count, decrypt_cursor, warming};
+use super::{add_count, warming};
 use crate::Service;
 use crate::accounts::authenticate_request;
-use crate::validation::check_limit;
+use crate::validation::{check_limit, decrypt_cursor};
 
 /// Starts loading the activity of `reader` into the processor's cache.
 pub(crate) fn prefetch_reader(service: &Service, reader: AccountKey) {

@@ -13,9 +13,9 @@ use zimra_social::publishing::{AuthorHead, ReplyLink};
 use zimra_social::streams::StreamKey;
 
 use super::fetch::{commit_heads, fetch_posts, list_heads, read_local_posts};
-use super::{decrypt_cursor, notices, posts};
+use super::{notices, posts};
 use crate::Service;
-use crate::validation::check_limit;
+use crate::validation::{check_limit, decrypt_cursor};
 
 const MAX_SCAN_ROUNDS: u32 = 3;
 

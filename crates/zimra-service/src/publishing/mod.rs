@@ -26,7 +26,7 @@ use futures::future::AbortHandle;
 use rustc_hash::FxHashMap;
 use zimra_config::ClusterConfig;
 use zimra_protocol::api::{PostRequest, Request, Response};
-use zimra_protocol::{AccountKey, CellId, Cursor, CursorKind, Error, MonotonicTime};
+use zimra_protocol::{CellId, Error, MonotonicTime};
 use zimra_social::define_requests;
 use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
@@ -203,17 +203,6 @@ pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
 
 fn add_count(counter: &Cell<u64>, count: usize) {
     counter.update(|total| total + count as u64);
-}
-
-fn decrypt_cursor(
-    service: &Service,
-    kind: CursorKind,
-    owner: AccountKey,
-    cursor: Cursor,
-    field: &'static str,
-) -> Result<u64, Error> {
-    let position = service.shared.cipher.decrypt_cursor(kind, owner, cursor);
-    position.map_err(|code| Error::from(code).with_field(field))
 }
 
 /// Inserts `posts` into the cache, and makes sure that they will expire.

@@ -11,9 +11,9 @@ use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
 use zimra_social::accounts::WriteFingerprint;
 use zimra_social::publishing::{SetBlocked, SetFollowing, Topic};
 
-use super::{decrypt_cursor, feed, notices};
+use super::{feed, notices};
 use crate::Service;
-use crate::validation::{check_limit, create_field_error};
+use crate::validation::{check_limit, create_field_error, decrypt_cursor};
 
 /// How long a follow or unfollow waits for the author's follower count, which is allowed to lag.
 const FOLLOWER_COUNT_TIMEOUT: Duration = Duration::from_millis(400);

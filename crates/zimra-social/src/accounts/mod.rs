@@ -67,7 +67,7 @@ impl Accounts {
 
     /// Returns whether the account recently made `write`, or `IdempotencyConflict` if it used the
     /// key with other content. A write without a key is never a repeat.
-    pub fn is_repeated_write(
+    pub(crate) fn is_repeated_write(
         &self,
         index: u32,
         write: Option<WriteFingerprint>,

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
-use zimra_protocol::{Error, ErrorCode, IdempotencyKey, Timestamp, codec};
+use zimra_protocol::hash::hash_value;
+use zimra_protocol::{Error, ErrorCode, IdempotencyKey, Timestamp};
 
 /// The writes of an account that are remembered at any age.
 const MIN_ACCOUNT_WRITE_COUNT: usize = 64;
@@ -35,11 +35,6 @@ impl WriteFingerprint {
         }
         Ok(self == earlier)
     }
-}
-
-fn hash_value<const N: usize>(value: &impl Serialize) -> [u8; N] {
-    let digest = Sha256::digest(codec::encode(value));
-    std::array::from_fn(|index| digest[index])
 }
 
 /// The fingerprints of the last `CAPACITY` writes, oldest first.

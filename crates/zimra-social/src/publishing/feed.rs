@@ -125,7 +125,7 @@ impl Feed {
     }
 
     /// Returns the slot and state of `author`, if it is an active source.
-    pub fn find_active_source(&self, author: AccountKey) -> Option<(u16, Source)> {
+    pub(crate) fn find_active_source(&self, author: AccountKey) -> Option<(u16, Source)> {
         self.find_source(author).filter(|(_, source)| source.is_active)
     }
 

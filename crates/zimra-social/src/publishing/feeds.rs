@@ -11,7 +11,7 @@ use zimra_protocol::codec::{self, DecodeError};
 
 use super::follower_index::FollowerIndex;
 use super::{AuthorHead, Effect, Feed, Follower, Publishing};
-use crate::checkpoint::{Encoder, Section, decode_entry};
+use crate::checkpoint::{Encoder, Section};
 use crate::{DenseTable, Effects};
 
 /// A notice for more followers than this is expanded by separate commands.
@@ -133,9 +133,9 @@ impl Section for Feeds {
 
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
         if self.feeds.is_empty() {
-            self.followers = FollowerIndex::with_capacity(decode_entry(input)?);
+            self.followers = FollowerIndex::with_capacity(codec::decode_next(input)?);
         }
-        self.insert_feed(self.feeds.len(), decode_entry(input)?);
+        self.insert_feed(self.feeds.len(), codec::decode_next(input)?);
         Ok(())
     }
 }

@@ -5,6 +5,7 @@
 //! large unsorted buckets: an insertion is one append, and growth splits one bucket at a time.
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::hash::GOLDEN_RATIO_MULTIPLIER;
 use zimra_protocol::{AccountKey, CellId};
 
 const MEAN_BUCKET_LENGTH: usize = 96;
@@ -123,8 +124,7 @@ impl FollowerIndex {
 }
 
 fn select_bucket(author: AccountKey, bucket_count: usize) -> usize {
-    let key = u64::from(author.cell.0) << 32 | u64::from(author.index);
-    let product = u128::from(key) * 0x9e37_79b9_7f4a_7c15;
+    let product = u128::from(author.to_bits()) * u128::from(GOLDEN_RATIO_MULTIPLIER);
     let hash = (product >> 64 ^ product) as usize;
     let capacity = bucket_count.next_power_of_two();
     let index = hash & (capacity - 1);

@@ -23,7 +23,7 @@ impl AuthorHead {
     }
 
     /// Returns whether `deleted_sequences` contains `sequence`.
-    pub fn is_deleted(&self, sequence: u32) -> bool {
+    pub(crate) fn is_deleted(&self, sequence: u32) -> bool {
         self.deleted_sequences.binary_search(&sequence).is_ok()
     }
 

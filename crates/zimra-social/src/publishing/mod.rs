@@ -26,10 +26,8 @@ pub use follower_index::Follower;
 pub use follows::{FollowerCount, SetFollowing};
 pub use head::AuthorHead;
 pub(crate) use import::import_batch;
-pub use posts::{
-    AppendReplyLink, CreatePost, DeletePost, FinishReplyLink, PostContent, ReplyLink,
-    handle_display_name_changed,
-};
+pub(crate) use posts::handle_display_name_changed;
+pub use posts::{AppendReplyLink, CreatePost, DeletePost, FinishReplyLink, PostContent, ReplyLink};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::outbox::DeliveryClass;

@@ -121,7 +121,7 @@ pub(super) fn delete_post(state: &mut CellState, DeletePost(post): DeletePost) {
 }
 
 /// Invalidates the cached posts of the account `index`, which contain its display name.
-pub fn handle_display_name_changed(state: &mut CellState, index: u32) {
+pub(crate) fn handle_display_name_changed(state: &mut CellState, index: u32) {
     if state.publishing.get_head(index).sequence > 0 {
         update_author(state, index, |author| author.head.revision += 1);
     }

@@ -96,7 +96,7 @@ impl StreamId {
     }
 
     /// Returns the owners of the streams in `partition`.
-    pub fn list_owners(partition: u32) -> RangeInclusive<u32> {
+    pub(crate) fn list_owners(partition: u32) -> RangeInclusive<u32> {
         let last = (FIRST_PARTITION_ACCOUNTS - 1)
             .saturating_add(partition.saturating_mul(PARTITION_ACCOUNTS));
         last.saturating_sub(PARTITION_ACCOUNTS - 1)..=last

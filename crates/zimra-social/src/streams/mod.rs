@@ -155,7 +155,7 @@ impl Streams {
     }
 
     /// Appends those of `records`, numbered from `first_sequence`, that the stream does not have.
-    pub fn import_records(
+    pub(crate) fn import_records(
         &mut self,
         stream: StreamKey,
         first_sequence: u64,
@@ -178,7 +178,7 @@ impl Streams {
     ///
     /// The cell does not know an archived record's sender, or that the archive already holds its
     /// tombstone. So a handler reads the record before it proposes the deletion.
-    pub fn delete_record(&mut self, stream: StreamKey, sequence: u64) -> bool {
+    pub(crate) fn delete_record(&mut self, stream: StreamKey, sequence: u64) -> bool {
         let id = (self.resolve_key(stream), sequence);
         if (1..=self.get_archived_sequence(stream)).contains(&sequence) {
             return self.erasures.insert(id, ()).is_none();

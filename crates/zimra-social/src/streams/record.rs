@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
+use zimra_protocol::hash::hash_bytes;
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, Timestamp};
 
 /// One element of a stream. Deletion is the only change that it ever undergoes.
@@ -73,10 +73,7 @@ impl<Payload: AsRef<[u8]>> Record<Payload> {
 
     fn hash_payload(&self) -> [u8; 16] {
         match &self.body {
-            Body::Payload(payload) => {
-                let digest = Sha256::digest(payload);
-                std::array::from_fn(|index| digest[index])
-            }
+            Body::Payload(payload) => hash_bytes(payload.as_ref()),
             Body::Tombstone(hash) => *hash,
         }
     }

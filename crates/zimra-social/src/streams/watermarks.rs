@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use zimra_protocol::hash::hash_integer;
 
 use super::{Record, RecordRef, StreamId};
 
@@ -47,8 +48,7 @@ fn compute_watermark(stream: StreamId, record: &Record<impl AsRef<[u8]>>) -> Opt
     let Some(time_ms) = record.idempotency_key.as_ref()?.get_time_ms() else {
         return Some(UNORDERED_WATERMARK);
     };
-    let sender = u64::from(record.sender.cell.0) << 32 | u64::from(record.sender.index);
-    let sender_hash = sender.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    let sender_hash = hash_integer(record.sender.to_bits());
     let bucket = if stream.is_reply_list() { REPLY_BUCKET } else { 1 + sender_hash % BUCKET_MASK };
     Some(time_ms << BUCKET_BITS | bucket)
 }

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
 use super::{PAGE_CAPACITY, encode_pages};
-use crate::checkpoint::{Encoder, Section, decode_entry};
+use crate::checkpoint::{Encoder, Section};
 
 /// A copy-on-write vector, usually indexed by account index. Its checkpoint holds no keys.
 #[derive(Clone, Debug)]
@@ -85,7 +85,7 @@ where
     }
 
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
-        self.push(decode_entry(input)?);
+        self.push(codec::decode_next(input)?);
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
 use super::{PAGE_CAPACITY, encode_pages};
-use crate::checkpoint::{Encoder, Section, decode_entry};
+use crate::checkpoint::{Encoder, Section};
 use crate::{PrefetchBatch, prefetch_value, prefetch_values};
 
 /// A search within a page first selects a group of this many keys.
@@ -291,7 +291,7 @@ where
     }
 
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
-        let (key, value) = decode_entry(input)?;
+        let (key, value) = codec::decode_next(input)?;
         self.insert(key, value);
         Ok(())
     }

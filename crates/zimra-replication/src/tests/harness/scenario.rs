@@ -59,7 +59,7 @@ impl Cluster {
     }
 
     pub(crate) fn get_status(&self, node: usize) -> Option<GroupStatus> {
-        self.nodes[node].engine.as_ref()?.get_status(self.now, GROUP)
+        self.nodes[node].engine.as_ref()?.get_status(GROUP)
     }
 
     pub(crate) fn get_role(&self, node: usize) -> Option<Role> {
