@@ -2,6 +2,9 @@
 //!
 //! The signal is the time for which a request has waited, which needs no model of its cost. Only
 //! clients' requests are refused for it. Other calls finish work that was already admitted.
+//!
+//! `Overloaded` tells a client that this satellite works, so that it stays. The limits that a satellite
+//! also reaches when it is cut off therefore refuse with `Unavailable`.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -21,6 +24,9 @@ const MAX_BACKLOG: Duration = Duration::from_millis(100);
 const MAX_FORWARDED_REQUEST_COUNT: usize = 4096;
 /// Keeps a turn shorter than a heartbeat interval, also when a new lease releases all waiting calls.
 const MAX_HANDLER_STARTS_PER_TURN: usize = 1024;
+/// The turns for which a client's request may wait to start. Other calls may wait twice as many. A
+/// longer queue would run handlers whose callers have timed out.
+const MAX_DEFERRED_TURN_COUNT: usize = 8;
 /// Unused permits of cells are discarded at this number of cells.
 const MAX_FORWARDED_CELL_COUNT: usize = 64 * 1024;
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -75,6 +81,11 @@ impl Admission {
         self.handler_start_count.update(|count| count.saturating_sub(MAX_HANDLER_STARTS_PER_TURN));
     }
 
+    pub(crate) fn can_start_handler(&self, is_client_request: bool) -> bool {
+        let turn_limit = MAX_DEFERRED_TURN_COUNT * if is_client_request { 1 } else { 2 };
+        self.handler_start_count.get() < turn_limit * MAX_HANDLER_STARTS_PER_TURN
+    }
+
     /// Reserves the start of a handler, and returns the number of turns until then.
     pub(crate) fn reserve_handler_start(&self) -> usize {
         let count = self.handler_start_count.replace(self.handler_start_count.get() + 1);
@@ -108,7 +119,7 @@ impl Worker {
             return Ok(None);
         }
         let permit = self.admission.take_forwarding_permit(cell, is_write);
-        permit.map(Some).ok_or_else(|| self.refuse_work())
+        permit.map(Some).ok_or_else(|| self.refuse_work().with_code(ErrorCode::Unavailable))
     }
 
     /// Returns whether the disk and the log of `target`, which is served here, take a new write.
@@ -120,7 +131,10 @@ impl Worker {
 
     pub(crate) fn admit_task(&self, kind: TaskKind) -> Result<Permit, Error> {
         if self.admission.count_tasks(kind) >= kind.get_limit() {
-            return Err(self.refuse_work());
+            return Err(match kind {
+                TaskKind::ClientRequest => self.refuse_work().with_code(ErrorCode::Unavailable),
+                _ => self.refuse_work(),
+            });
         }
         Ok(self.admission.permits[kind as usize].clone())
     }
@@ -146,6 +160,18 @@ mod tests {
         for expected_turn_count in [2, 1, 0, 0] {
             admission.begin_turn();
             assert_eq!(admission.reserve_handler_start(), expected_turn_count);
+        }
+    }
+
+    #[test]
+    fn deferred_handlers_are_bounded_and_clients_are_refused_first() {
+        let admission = Admission::default();
+        for is_client_request in [true, false] {
+            for _ in 0..MAX_DEFERRED_TURN_COUNT * MAX_HANDLER_STARTS_PER_TURN {
+                assert!(admission.can_start_handler(is_client_request));
+                admission.reserve_handler_start();
+            }
+            assert!(!admission.can_start_handler(is_client_request));
         }
     }
 

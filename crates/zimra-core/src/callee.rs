@@ -69,7 +69,12 @@ impl Worker {
         if self.join_execution(caller, route) {
             return;
         }
-        let admit_task = || self.admit_task(TaskKind::PeerCall);
+        let admit_task = || {
+            if !self.admission.can_start_handler(route.is_client_request) {
+                return Err(self.refuse_work());
+            }
+            self.admit_task(TaskKind::PeerCall)
+        };
         let permit = if route.was_interrupted {
             admit_task().map_err(convert_after_interruption)
         } else if route.is_client_request {
@@ -198,6 +203,9 @@ impl Worker {
         target: Target,
         call: &HolderCall,
     ) -> Option<Result<Reply, Error>> {
+        if !self.admission.can_start_handler(matches!(call, HolderCall::Client { .. })) {
+            return Some(Err(self.refuse_work()));
+        }
         let turn_count = self.admission.reserve_handler_start();
         for _ in 0..turn_count {
             self.timers.sleep_until(self.get_time().monotonic).await;

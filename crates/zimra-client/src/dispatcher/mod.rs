@@ -221,10 +221,12 @@ impl<N: Network> Dispatcher<N> {
     pub(crate) fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
         let context = &mut self.context;
         context.pool.record_frame(satellite, &frame, context.now.monotonic);
+        if matches!(frame, ServerFrame::Response { .. }) && pool::is_proof_of_service(&frame) {
+            context.router.remove_suspect(satellite);
+        }
         match frame {
             ServerFrame::Response { id, result } => {
                 if result.is_ok() {
-                    context.router.remove_suspect(satellite);
                     context.retry_budget.record_success();
                 }
                 self.requests.handle_response(satellite, id, result, context);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zimra_protocol::api::{ClientFrame, ServerFrame};
-use zimra_protocol::{MonotonicTime, SatelliteId};
+use zimra_protocol::{ErrorCode, MonotonicTime, SatelliteId};
 
 use super::{NEVER, Network};
 use crate::status::SharedStatus;
@@ -148,8 +148,7 @@ impl<N: Network> Pool<N> {
         if let ServerFrame::Response { .. } = frame {
             connection.remove_outstanding();
         }
-        // A satellite that is cut off from the others still sends pongs and errors.
-        if let ServerFrame::Response { result: Ok(_), .. } | ServerFrame::Events { .. } = frame {
+        if is_proof_of_service(frame) {
             connection.succeeded_at = Some(now);
         }
     }
@@ -225,5 +224,17 @@ impl<N: Network> Pool<N> {
             self.connections.len() - 1
         });
         &mut self.connections[index]
+    }
+}
+
+/// Returns whether only a satellite that serves sends `frame`. One that is cut off from the others
+/// still sends pongs and other errors. Leaving an overloaded satellite would add the cost of
+/// forwarding to the same holder.
+pub(super) fn is_proof_of_service(frame: &ServerFrame) -> bool {
+    match frame {
+        ServerFrame::Response { result: Ok(_), .. } | ServerFrame::Events { .. } => true,
+        ServerFrame::Response { result: Err(error), .. }
+        | ServerFrame::StreamClosed { error, .. } => error.code == ErrorCode::Overloaded,
+        ServerFrame::Pong => false,
     }
 }

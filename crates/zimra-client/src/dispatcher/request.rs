@@ -171,15 +171,14 @@ impl PendingRequest {
         self.trace.signal_count += 1;
         self.trace.first_signal.get_or_insert((error.code, elapsed));
         let delay = backoff::compute_delay(&error, elapsed, &mut context.rng);
-        let may_retry = error.code != ErrorCode::Overloaded
+        let is_shed = error.code == ErrorCode::Overloaded
+            || (error.code == ErrorCode::Unavailable && error.retry_after_ms > 0);
+        let may_retry = !is_shed
             || (now + delay + OVERLOADED_RESPONSE_TIME < self.deadline
                 && context.retry_budget.take_retry(self.is_write));
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
-        // Another satellite would forward to the same overloaded holder. But a satellite that is
-        // cut off reports overload too, once its queues are full, so that cannot last.
-        let is_brief_overload = error.code == ErrorCode::Overloaded && elapsed < self.hedge_delay;
         match self.find_attempt(satellite) {
-            Some(index) if context.is_stalled(satellite) && !is_brief_overload => {
+            Some(index) if context.is_stalled(satellite) => {
                 self.attempts[index].state = AttemptState::Failed;
             }
             _ => self.remove_attempt(satellite),

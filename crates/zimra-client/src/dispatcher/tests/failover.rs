@@ -62,10 +62,25 @@ fn owner_failure_stalls_writes_for_under_1500_ms_and_client_returns() {
 }
 
 #[test]
-fn client_leaves_cut_off_owner_that_reports_overload() {
+fn client_stays_with_overloaded_owner() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;
     harness.get_network().set_behaviour(owner, Behaviour::Failing(ErrorCode::Overloaded.into()));
+    assert_eq!(harness.execute_write().0, Err(ErrorCode::Overloaded.into()));
+    assert_eq!(harness.get_network().connections, BTreeSet::from([owner]));
+}
+
+#[test]
+fn client_leaves_cut_off_owner_whose_queues_are_full() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(
+        owner,
+        Behaviour::Failing(zimra_protocol::Error {
+            retry_after_ms: 250,
+            ..ErrorCode::Unavailable.into()
+        }),
+    );
     assert!(harness.measure_worst_latency_ms(1, 1) < 1500);
     assert_eq!(harness.get_statistics().failover_count, 1);
 }

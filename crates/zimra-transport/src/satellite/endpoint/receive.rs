@@ -24,7 +24,7 @@ pub(super) struct ReadBudget {
 
 pub(super) const PEER_BUDGET: ReadBudget =
     ReadBudget { turn_bytes: 2 * 1024 * 1024, read_bytes: 256 * 1024 };
-const CLIENT_BUDGET: ReadBudget = ReadBudget { turn_bytes: 96 * 1024, read_bytes: 16 * 1024 };
+const CLIENT_BUDGET: ReadBudget = ReadBudget { turn_bytes: 32 * 1024, read_bytes: 16 * 1024 };
 /// What a read is charged beside its bytes, for its system call or its public-key operations.
 const READ_COST_BYTES: usize = 256;
 const HANDSHAKE_READ_COST_BYTES: usize = 4096;
