@@ -35,6 +35,11 @@ impl Worker {
             Event::Applied { group, proposal, output, stored_on } => {
                 self.handle_applied(group, proposal, output, stored_on)
             }
+            Event::AppliedAfterTransfer { group, output } => {
+                if let (GroupId::Cell { cell, .. }, GroupOutput::Cell(applied)) = (group, output) {
+                    self.get_service().handle_follower_effects(cell, applied.effects);
+                }
+            }
             Event::ProposalAbandoned { proposal, .. } => {
                 self.proposals.borrow_mut().abandon_proposal(proposal);
             }
@@ -94,8 +99,6 @@ impl Worker {
             (GroupId::Cell { cell, .. }, GroupOutput::Cell(applied)) => {
                 if self.get_served_group(cell).is_some() {
                     self.get_service().handle_effects(cell, applied.effects);
-                } else {
-                    self.get_service().handle_follower_effects(cell, applied.effects);
                 }
                 self.proposals.borrow_mut().complete_proposal(proposal, |lease_number| {
                     let holder = self.address.satellite;

@@ -103,6 +103,8 @@ pub enum Event<M: StateMachine> {
         output: M::Output,
         stored_on: SmallVec<[SatelliteId; 3]>,
     },
+    /// A later holder's command was applied, on a replica that has transferred the lease.
+    AppliedAfterTransfer { group: GroupId, output: M::Output },
     /// The outcome of `proposal` is unknown: its command may still be committed.
     ProposalAbandoned { group: GroupId, proposal: ProposalId },
     /// This satellite became the holder, and may propose.

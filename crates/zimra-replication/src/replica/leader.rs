@@ -346,7 +346,14 @@ impl<M: StateMachine> Replica<M> {
             if is_heartbeat_due {
                 progress.handle_heartbeat_timer(context);
             }
+            // A predecessor is kept as a learner only because its clients wait for these entries.
+            let is_draining = progress.is_predecessor()
+                && leader
+                    .placement
+                    .as_ref()
+                    .is_some_and(|it| it.learners.contains(&progress.satellite));
             if is_catch_up_due
+                || is_draining
                 || only_follower.is_none_or(|only| only == progress.satellite)
                 || progress.has_full_batch(&self.log)
             {

@@ -61,6 +61,8 @@ pub(crate) struct Replica<M> {
     boot_term: Option<Term>,
     /// The highest term whose leader is known to have resigned.
     resigned_term: Term,
+    /// Whether this replica has ever transferred the lease.
+    has_transferred: bool,
     role: RoleState,
     /// When a leader last sent entries, or the replica last changed its role.
     contacted_at: MonotonicTime,
@@ -95,6 +97,7 @@ impl<M: StateMachine> Replica<M> {
             term,
             boot_term: None,
             resigned_term: 0,
+            has_transferred: false,
             role: RoleState::Leaderless(Election::new(context.now)),
             contacted_at: context.now,
             log: Log::new(Position::default(), Membership::default()),
@@ -370,6 +373,8 @@ impl<M: StateMachine> Replica<M> {
                     if is_leader || proposal.is_some() {
                         let stored_on = self.stored_on.clone();
                         context.emit(Event::Applied { group, proposal, output, stored_on });
+                    } else if self.has_transferred {
+                        context.emit(Event::AppliedAfterTransfer { group, output });
                     }
                 }
                 Payload::Membership(membership) if !membership.is_joint() => {

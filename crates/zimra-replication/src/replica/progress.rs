@@ -104,6 +104,10 @@ impl Progress {
         self.awaited_commit_index = Some(self.sent_index);
     }
 
+    pub(super) fn is_predecessor(&self) -> bool {
+        self.transfer_promise_expires_at > MonotonicTime(0)
+    }
+
     pub(super) fn get_member(&self) -> Option<Member> {
         self.replica.map(|replica| Member { satellite: self.satellite, replica })
     }

@@ -43,6 +43,7 @@ impl<M: StateMachine> Replica<M> {
             };
             context.outbox.send_to_group(to, self.group, GroupMessage::Transfer(transfer));
             let expires_at = context.now + context.config.election_timeout;
+            self.has_transferred = true;
             self.set_role(context, RoleState::Transferring { successor: to, expires_at });
             self.raise_term(context, self.term + 1);
         }

@@ -31,6 +31,19 @@ fn rotations_under_load_need_no_election_and_abandon_nothing() {
 }
 
 #[test]
+fn predecessor_that_remains_a_learner_reports_new_commands_promptly() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(1, [1, 2, 3], &[0]));
+    cluster.run_for(from_ms(1000));
+    assert_eq!(cluster.get_role(0), Some(Role::Learner));
+    for _ in 0..10 {
+        let previous_count = cluster.statistics.applied_after_transfer_count;
+        cluster.run_under_load(from_ms(40), from_ms(1), 0);
+        assert!(cluster.statistics.applied_after_transfer_count > previous_count);
+    }
+}
+
+#[test]
 fn successor_reads_and_proposes_after_one_hop_without_a_sync() {
     let mut cluster = Cluster::start();
     cluster.nodes.iter_mut().for_each(|node| node.disk.latency = from_ms(40));

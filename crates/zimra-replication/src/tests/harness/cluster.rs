@@ -41,6 +41,7 @@ pub(crate) struct Node {
 #[derive(Default)]
 pub(crate) struct Statistics {
     pub(crate) applied_count: usize,
+    pub(crate) applied_after_transfer_count: usize,
     pub(crate) abandoned_count: usize,
     pub(crate) election_count: usize,
     pub(crate) transfer_count: usize,
@@ -323,6 +324,7 @@ impl Cluster {
                     self.end_proposal(node, proposal);
                 }
             }
+            Event::AppliedAfterTransfer { .. } => self.statistics.applied_after_transfer_count += 1,
             Event::ProposalAbandoned { proposal, .. } => {
                 self.statistics.abandoned_count += 1;
                 self.end_proposal(node, proposal);
