@@ -99,6 +99,9 @@ impl Worker {
             (GroupId::Cell { cell, .. }, GroupOutput::Cell(applied)) => {
                 if self.get_served_group(cell).is_some() {
                     self.get_service().handle_effects(cell, applied.effects);
+                } else {
+                    // A proposal that was in flight during the transfer.
+                    self.get_service().handle_follower_effects(cell, applied.effects);
                 }
                 self.proposals.borrow_mut().complete_proposal(proposal, |lease_number| {
                     let holder = self.address.satellite;
