@@ -83,9 +83,7 @@ impl Clients {
                 .transpose()
                 .map(|result| ServerFrame::Response { id, result }),
             ClientFrame::Subscribe { id, token, since } => self
-                .worker
-                .check_backlog(backlog)
-                .and_then(|()| self.start_stream(connection, streams, id, token, since))
+                .start_stream(connection, streams, id, token, since)
                 .err()
                 .map(|error| ServerFrame::StreamClosed { id, error }),
             ClientFrame::Unsubscribe { id } => {
@@ -134,6 +132,7 @@ impl Clients {
         Ok(None)
     }
 
+    /// A backlog refuses no stream: each handoff opens all of them again, and delivery must go on.
     fn start_stream(
         &self,
         connection: ConnectionId,

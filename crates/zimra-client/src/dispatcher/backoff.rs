@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use zimra_protocol::{Error, ErrorCode};
+use zimra_protocol::{Error, ErrorCode, MonotonicTime};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -11,12 +11,15 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const TOKENS_PER_RETRY: u32 = 10;
 /// Covers the queued writes of a terminal that reconnects.
 pub(super) const MAX_RETRY_BURST: u32 = 512;
+/// The time without a refusal after which an overload has ended, and the budget is full again.
+const BUDGET_RESET_DELAY: Duration = Duration::from_secs(3);
 
 /// Limits the retries of requests that were refused as overloaded. A delay alone only postpones the
 /// load: in a long overload, every refused request would still arrive several times.
 #[derive(Default)]
 pub(super) struct RetryBudget {
     spent_tokens: u32,
+    reset_at: MonotonicTime,
 }
 
 impl RetryBudget {
@@ -25,7 +28,10 @@ impl RetryBudget {
     }
 
     /// Returns whether a retry is allowed. Reads leave half of the budget to writes.
-    pub(super) fn take_retry(&mut self, is_write: bool) -> bool {
+    pub(super) fn take_retry(&mut self, now: MonotonicTime, is_write: bool) -> bool {
+        if std::mem::replace(&mut self.reset_at, now + BUDGET_RESET_DELAY) <= now {
+            self.spent_tokens = 0;
+        }
         let burst = if is_write { MAX_RETRY_BURST } else { MAX_RETRY_BURST / 2 };
         let is_allowed = self.spent_tokens + TOKENS_PER_RETRY <= burst * TOKENS_PER_RETRY;
         self.spent_tokens += TOKENS_PER_RETRY * u32::from(is_allowed);

@@ -175,7 +175,7 @@ impl PendingRequest {
             || (error.code == ErrorCode::Unavailable && error.retry_after_ms > 0);
         let may_retry = !is_shed
             || (now + delay + OVERLOADED_RESPONSE_TIME < self.deadline
-                && context.retry_budget.take_retry(self.is_write));
+                && context.retry_budget.take_retry(now, self.is_write));
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         match self.find_attempt(satellite) {
             Some(index) if context.is_stalled(satellite) => {

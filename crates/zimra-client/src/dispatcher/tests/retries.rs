@@ -93,4 +93,6 @@ fn long_overload_exhausts_retry_budget_and_successes_refill_it() {
     harness.measure_worst_latency_ms(20, 1);
     harness.get_network().default_behaviour = overload;
     assert_eq!(harness.execute_write().1.retry_count, 2);
+    harness.run_for(3000);
+    assert!(harness.execute_write().1.retry_count > 2);
 }
