@@ -87,8 +87,8 @@ fn locate_stream(state: &CellState, stream: StreamId) -> (PartitionId, u64) {
     (PartitionId { cell: state.cell, number }, version)
 }
 
-/// Returns the replies of `reply_count` holders. It asks the nearest ones first, and one more after
-/// each refusal or late reply.
+/// Returns the replies of `reply_count` holders. For one reply, it asks the nearest holder first,
+/// and one more after each refusal or late reply.
 async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     service: &Service,
     partition: PartitionId,
@@ -100,11 +100,13 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     };
     let mut holders = partition.list_holders(service);
     holders.sort_by_key(estimate_delay);
-    let hedge_delay = estimate_delay(&holders[reply_count - 1]) * 2 + HEDGE_MARGIN;
+    let hedge_delay = estimate_delay(&holders[0]) * 2 + HEDGE_MARGIN;
     let options = CallOptions { timeout: QUERY_TIMEOUT, ..CallOptions::default() };
     let mut unsent_calls =
         holders.into_iter().map(|holder| service.call_worker(holder, call.clone(), options));
-    let mut open_calls: FuturesUnordered<_> = unsent_calls.by_ref().take(reply_count).collect();
+    // Of two holders, either may be down, and waiting to hedge costs half of a write's timeout.
+    let call_count = if reply_count > 1 { holders.len() } else { 1 };
+    let mut open_calls: FuturesUnordered<_> = unsent_calls.by_ref().take(call_count).collect();
     service.archive.query_count.update(|count| count + 1);
     let mut replies = Vec::new();
     while replies.len() < reply_count {
