@@ -96,7 +96,10 @@ impl Checks {
             (operation, Some(Err(error))) if is_rate_limited(cluster, operation, error) => Ok(()),
             (_, Some(Err(error))) if self.may_be_unconfirmed_refusal(attempt, error) => {
                 let result = self.check_retry_signal(attempt.address.satellite, attempt.start);
-                if let Err(reason) = result {
+                let operation = &attempt.request.operation;
+                // A reused key is refused whatever the permissions are.
+                let is_conflict = self.is_expected_error(operation, ErrorCode::IdempotencyConflict);
+                if let (Err(reason), false) = (result, is_conflict) {
                     self.permissions.require_revocation(&self.cipher, attempt, &reason);
                 }
                 Ok(())
