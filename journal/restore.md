@@ -22,7 +22,7 @@ cluster answers 410 instead of 400 to every well-formed cursor that it cannot de
 writes past the old positions.
 
 A rolled-back cluster looks healthy from inside, so the operator must run `zimra mark-restored`. Hosts that disagree about the generation
-make `zimra status` unhealthy, but they do not refuse each other's connections.
+make `zimra status` unhealthy, and since the review (review.md) they refuse each other's connections.
 
 ## Found on the way
 

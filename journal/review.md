@@ -1,0 +1,76 @@
+# Closing review
+
+The reviewer is a model that wrote none of the code. It read the non-test source of the satellite, client, terminal and
+command line, and most of the simulator, history checker, orbit model and console. It did not read the load generator or
+the web pages, and read only the tests that it changed. A duplicate finder and searches for unused dependencies,
+needless `pub`, long functions and vocabulary covered every crate.
+
+## Bugs
+
+| Bug | Fix |
+|---|---|
+| After a forced recovery lost a post, every feed page that listed it returned 500 | The page omits it |
+| After a forced recovery lost a deletion, an event stream fetched one page without end and delivered nothing | A page read after the inbox's deletion count is accepted |
+| The retry of an archived reply searched the parent's archive too, and timed out without a fault | A notice that the outbox has settled is not delivered again |
+| That fix alone let an author miss a reply whose link was delivered but pending | A reply list first appends its reader's pending links |
+| A key lookup waited for a dead archive holder before it asked the third | It asks all three at once |
+| The retry of an archived write had no receipt | It has the receipt of its own commit, like any other retry |
+| A corrupt archive store whose directory was deleted could not be reset until a restart | The rename is skipped |
+| Satellites with different restore generations replicated to each other | The hello carries the generation |
+
+All but the key lookup have a test. The five service tests fail with their fixes reverted.
+
+Not fixed:
+
+- A list page that names an account or group lost in a forced recovery returns `not_found`.
+- Replay treats an undecodable checkpoint as damage. A format change that does not raise the directory's version would
+  therefore discard every replica. Only the compatibility test guards against that.
+- A repeated group creation takes a token of the new-conversation limit.
+
+## The simulator's narrowed checks
+
+| Exemption | Verdict |
+|---|---|
+| An archived reply's retry may time out | It hid the defect above, and covered every reply on the full constellation. Removed. |
+| `outcome_unknown` for a refusable write during a fault | The reason is sound, but every send is refusable, so failover time was never checked for sends. A send, reply or follow is now exempt only if the run revoked a permission that it needs, or it reuses a key. |
+| A rate-limited resend is `outcome_unknown` | Sound, since an earlier attempt may have run. But `rate_limited` was accepted for any request in any seed; now only for writes under the low limit. |
+| With duplicated frames, only a stream's refusals are final | Sound. The transport resends only frames that were incomplete. |
+| Password operations get 8 s | Sound. They queue for a hashing thread, and the limit is documented. |
+
+| Product, with the stricter checks | Failed seeds |
+|---|---|
+| Without the service fixes | 11 of 6,000 |
+| With all but the key lookup | 6 of 6,000 |
+| With all | 0 of 6,000 |
+
+Four of the 11 and one of the 6 were the reviewer's mistake: its first check forgot that a reused key is refused too.
+The last row is weaker evidence than it looks, because any change reshuffles a seed's run, and it includes other
+authors' commits. Of the other five failures in the second row, two had a dead archive holder and a text key, and a
+third had a text key. One was a title change that met two handoffs, each of which restarts it; nothing was changed for
+that. One was `cursor_expired` in a run with 482 posts, probably a correct answer that the simulator does not expect.
+Those two kinds can recur, and no exemption was added for them.
+
+## Documented limits
+
+| Limit | Verdict |
+|---|---|
+| Posts restored by a re-follow do not arrive through `since` | Kept. Inserting them again gives duplicates to a device that did not refresh in between. A reload shows them. |
+| One unavailable cell fails a list page and stops an event stream | Kept. A failover ends within the retries. A partial page would read backward, and skipping an event needs a cursor per conversation. |
+| A refused key stays refused for 10 minutes | Kept. A repeat returns the first result, and the error says to use a new key. |
+| Handshakes between satellites have no emulated delay | Kept, and now in the docs. |
+
+## Duplicates
+
+The finder reported 99 pairs. The 60 that it listed were nearly all struct or route declarations of equal shape. Reading
+found the real ones, each too short for it: truncated SHA-256 (6 copies), Fibonacci hashing (4), account key packing (3),
+prefix decoding (3), and two each of cursor decryption, bearer parsing, the descriptor limit and the conversion to
+`outcome_unknown`. Five dependency entries went with them.
+
+Left apart: the backoffs and pacers, whose rules differ and whose common part is one line. `parking_lot` would remove
+the handling of poisoned locks, but changes the hot mailbox and was not measured. Both the engine and the core move a
+directory shard's lease off a draining satellite.
+
+## Interface check
+
+A script made 187 checks of the specified commands, routes, fields, defaults and limits against `zimra up`, a second
+terminal and three loopback hosts. None failed. The receipt above was the one mismatch, and was found by reading.
