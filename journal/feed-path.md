@@ -47,7 +47,9 @@ Valkey and the bare socket; docs/performance.md has the final ratios.
 Batched: the kernel 26%, loading bodies and index entries about 24%, AES-GCM 10%, copies 6%, selecting
 entries 6%. That is within about 1.5 times the floor in [roofline.md](roofline.md).
 
-Unbatched, a page costs about 19 us more than the bare socket, although batched it costs under 6 us
+Unbatched, a page costs about 16 us more than the bare socket, although batched it costs under 6 us
 more. The profile is flat and half of it is in the kernel. My guess is that a turn reads up to 300
 sockets before it writes any, so each connection's kernel and TLS state is loaded twice, whereas the
-bare server writes right after it reads.
+bare server writes right after it reads. A test did not support the guess: with a turn's read budget
+cut from 96 to 12 KiB, a page cost 26.2, 25.2 and 30.4 us, against 17.2, 20.8 and 29.0 us. The gap is
+unexplained.

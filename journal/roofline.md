@@ -58,6 +58,6 @@ Three conclusions:
    Only sharing rounds helps there.
 2. A saturated satellite is bound by memory. Batched pages are within about 1.5 times their floor,
    and batched sends within about 3 times.
-3. Twice Valkey's rate for batched inline pages would be about 5.6 us a page, which is the floor of a
+3. Twice Valkey's rate for batched inline pages would be about 4.5 us a page, below the floor of a
    design that stores each post once. Passing it needs contiguous pages, that is, a copy for each
    reader.

@@ -1,7 +1,7 @@
 //! NATS JetStream: one file stream with three replicas, synced writes and deduplication.
 //!
-//! The settings are those under which it does the most per core: one stream, one scheduler thread
-//! in each server, and clients that connect to the stream's leader.
+//! Its CPU cost is lowest with one stream, one scheduler thread in each server, and clients
+//! that connect to the stream's leader.
 
 use std::io::Write;
 use std::time::Duration;
