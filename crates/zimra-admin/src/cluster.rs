@@ -182,7 +182,6 @@ fn list_fixed_keys(config: &ClusterConfig) -> FixedKeys {
     let entries = [
         ("cluster_id", config.cluster_id.clone()),
         ("hosts", format!("a list of {}", config.hosts.len())),
-        ("worker_count", config.worker_count.to_string()),
         ("directory_shard_count", config.directory_shard_count.to_string()),
         ("archive_shard_count", config.archive_shard_count.to_string()),
         ("constellation.plane_count", constellation.plane_count.to_string()),

@@ -21,7 +21,8 @@ pub struct Config {
     /// How much longer than a round trip a replica may take to acknowledge and count as caught up.
     pub max_replication_lag: Duration,
     /// How much longer than a round trip a commit may wait for the nearest follower, before the
-    /// others receive its entries ahead of their heartbeat. `None` sends to all followers at once.
+    /// others receive its entries ahead of their batch. `None` sends to all followers at once, which
+    /// avoids that wait but costs a third sync per commit; see journal/peak-batching.md.
     pub hedge_delay: Option<Duration>,
     /// The size of a group's uncommitted entries above which proposals are refused.
     pub max_uncommitted_bytes: u64,

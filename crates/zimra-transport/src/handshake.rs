@@ -54,7 +54,7 @@ pub(crate) struct Hello {
 /// What the connector claims to be.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Origin {
-    Satellite { id: SatelliteId, restore_generation: u64 },
+    Satellite { id: SatelliteId, restore_generation: u64, worker_count: u8 },
     Terminal(Location),
     Admin,
 }
@@ -80,4 +80,8 @@ pub enum Refusal {
     /// The satellite has this `restore_generation`, so it issues other ids than the connector.
     #[error("its `restore_generation` is {0}; use the newest cluster.toml on every host")]
     OtherRestoreGeneration(u64),
+    /// The satellite has this `worker_count`, so the connector would ask the wrong worker for a
+    /// replica, and mistake its answer for an empty disk.
+    #[error("its `worker_count` is {0}; use the same cluster.toml on every host")]
+    OtherWorkerCount(u8),
 }

@@ -35,6 +35,11 @@ pub(super) fn check_hello(
         {
             return Err(Refusal::OtherRestoreGeneration(network.cluster.restore_generation));
         }
+        (Role::Host, Origin::Satellite { worker_count, .. }, _)
+            if worker_count != network.cluster.worker_count =>
+        {
+            return Err(Refusal::OtherWorkerCount(network.cluster.worker_count));
+        }
         (Role::Host, Origin::Satellite { id, .. }, Service::Worker(_)) if network.is_peer(id) => {
             return Ok(None);
         }

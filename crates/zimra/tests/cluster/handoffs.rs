@@ -82,6 +82,24 @@ fn conversation_and_feed_survive_five_handoffs_a_plane_change_and_a_cluster_kill
 }
 
 #[test]
+fn worker_count_can_change_while_the_cluster_is_stopped() {
+    let environment = Environment::new();
+    let mut lagos = environment.start_cluster("");
+    let (mut ada, chidi) = (User::sign_up(&lagos, "ada"), User::sign_up(&lagos, "chidi"));
+    let mut conversation = Conversation::create(&ada, &chidi);
+    conversation.send_message(&chidi);
+    for counts in [[2, 3], [3, 1]] {
+        drop(lagos);
+        let [old_line, new_line] = counts.map(|count| format!("worker_count = {count}"));
+        environment.edit_file("zimra-data/cluster.toml", &old_line, &new_line);
+        lagos = environment.start_server("up");
+        ada.set_terminal(&lagos);
+        conversation.send_message(&ada);
+        conversation.check_history(&ada);
+    }
+}
+
+#[test]
 fn r28_cell_returns_to_its_scheduled_owner_after_a_stop_of_half_an_orbit() {
     let environment = Environment::new();
     let lagos = environment.start_cluster("");

@@ -81,6 +81,10 @@ fn used_or_mismatched_data_directory_is_refused() {
     environment.expect_error("up --no-terminal", "another `zimra up`");
     server.stop(Signal::TERM);
     environment.expect_error("up --profile full --no-terminal", "--profile does not match");
-    environment.edit_file("zimra-data/cluster.toml", "worker_count = 2", "worker_count = 3");
-    environment.expect_error("up --no-terminal", "`worker_count` is 3");
+    environment.edit_file(
+        "zimra-data/cluster.toml",
+        "archive_shard_count = 8",
+        "archive_shard_count = 9",
+    );
+    environment.expect_error("up --no-terminal", "`archive_shard_count` is 9");
 }

@@ -63,8 +63,11 @@ impl Endpoint {
     fn connect_peer(&mut self, satellite: SatelliteId) -> Result<ConnectionId, TransportError> {
         let socket = self.network.connect_socket(satellite)?;
         let mut stream = Stream::connect(socket, &self.network.tls, self.service)?;
-        let restore_generation = self.network.cluster.restore_generation;
-        let origin = Origin::Satellite { id: self.network.satellite, restore_generation };
+        let origin = Origin::Satellite {
+            id: self.network.satellite,
+            restore_generation: self.network.cluster.restore_generation,
+            worker_count: self.network.cluster.worker_count,
+        };
         let hello = Hello { satellite, service: self.service, origin };
         append_frame(&mut stream.output, &hello, MAX_HELLO_BYTES)?;
         self.add_connection(stream, State::Connecting(satellite))
