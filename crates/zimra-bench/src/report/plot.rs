@@ -151,7 +151,7 @@ impl Plot<'_> {
         Ok(legend
             .label_font(FONT)
             .background_style(WHITE.mix(0.8))
-            .position(SeriesLabelPosition::UpperRight)
+            .position(SeriesLabelPosition::UpperLeft)
             .draw()?)
     }
 
@@ -181,7 +181,11 @@ impl Plot<'_> {
             chart.draw_series(self.list_bars(handoff_counts, to_rate, HANDOFF_COLOR.into()))?;
         series.label("handoffs").legend(|position| create_legend_key(position, HANDOFF_COLOR));
         let mut legend = chart.configure_series_labels();
-        Ok(legend.label_font(FONT).background_style(WHITE.mix(0.8)).draw()?)
+        Ok(legend
+            .label_font(FONT)
+            .background_style(WHITE.mix(0.8))
+            .position(SeriesLabelPosition::UpperLeft)
+            .draw()?)
     }
 }
 
