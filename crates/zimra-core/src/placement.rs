@@ -46,7 +46,7 @@ impl Planner<'_> {
     fn compute_plan(&self, time: Timestamp, is_usable: impl Fn(SatelliteId) -> bool) -> Plan {
         let tenure_end = self.schedule.get_tenure(self.cell, time).end;
         let staging_start = tenure_end - self.staging_lead;
-        let warming_start = tenure_end - self.schedule.get_tenure_length() / 8;
+        let warming_start = tenure_end - self.schedule.get_tenure_length() / 3;
         let voters = self.schedule.select_voters(self.cell, time, &is_usable);
         let next_voters = self.schedule.select_voters(self.cell, tenure_end, &is_usable);
         // The previous holder's clock may be ahead of this one. Its transfer is not undone.
@@ -187,7 +187,7 @@ mod tests {
 
     use super::*;
 
-    const STAGING_LEAD: Duration = Duration::from_secs(20);
+    const STAGING_LEAD: Duration = Duration::from_secs(40);
 
     struct Fixture {
         schedule: Schedule,

@@ -58,6 +58,8 @@ pub(crate) struct WorkerState {
     fetches: RefCell<FxHashMap<PostVersion, SharedFetch>>,
     pending_follows: PendingFollows,
     handoffs: RefCell<Handoffs>,
+    /// Keeps one warming batch in flight, so that a sweep cannot overflow the queue of a slow link.
+    warming_lock: futures::lock::Mutex<()>,
     /// The tasks that complete the pending work of held cells.
     tasks: RefCell<FxHashMap<(CellId, Effect), AbortHandle>>,
     /// The earliest time of the next expansion step.
@@ -85,6 +87,7 @@ impl WorkerState {
             fetches: RefCell::default(),
             pending_follows: PendingFollows::default(),
             handoffs: RefCell::default(),
+            warming_lock: Default::default(),
             tasks: RefCell::default(),
             next_step_time: Cell::default(),
             counters: Counters::default(),

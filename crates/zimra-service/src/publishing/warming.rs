@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
@@ -22,7 +21,6 @@ use crate::{CallOptions, Service};
 
 const MAX_BATCH_READERS: usize = 128;
 const MAX_BATCH_BYTES: usize = 256 * 1024;
-const MAX_CONCURRENT_BATCHES: usize = 4;
 /// Bounds the table that a batch can make its receiver allocate, before that has the cell's state.
 const MAX_READER_INDEX: u32 = 1 << 22;
 /// Notices arrive at the previous holder for this long, because their senders and the relay buffer
@@ -87,18 +85,16 @@ struct Transfer {
 
 impl Transfer {
     async fn send_batches(&self, service: &Service) -> Result<(), Error> {
-        let batches = stream::try_unfold(0, async |sent_count| {
-            if sent_count == self.readers.len() {
-                return Ok(None);
-            }
+        let mut sent_count = 0;
+        while sent_count < self.readers.len() {
             let sent_fraction = sent_count as f64 / self.readers.len() as f64;
             service.host.sleep_until(self.start + self.duration.mul_f64(sent_fraction)).await;
+            let _guard = service.publishing.warming_lock.lock().await;
             let batch = self.build_batch(service, sent_count).ok_or(ErrorCode::NotHolder)?;
-            let sent_count = sent_count + batch.readers.len();
-            Ok(Some((batch, sent_count)))
-        });
-        let send = |batch| send_batch(service, self.successor, batch);
-        batches.boxed_local().try_for_each_concurrent(MAX_CONCURRENT_BATCHES, send).await
+            sent_count += batch.readers.len();
+            send_batch(service, self.successor, batch).await?;
+        }
+        Ok(())
     }
 
     /// Returns `None` if the handoff is over or has another successor.
