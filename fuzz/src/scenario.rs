@@ -29,7 +29,7 @@ fn execute_operation(
     let id = cluster.client_frames.len() as u64 + 1;
     let idempotency_key = Some(IdempotencyKey::Text(id.to_string().into()));
     let request = Request { token: token.into(), idempotency_key, operation: operation.into() };
-    match cluster.exchange_frame(ClientFrame::Request { id, request })? {
+    match cluster.exchange_frame(ClientFrame::Request { id, request, elapsed_ms: 0 })? {
         ServerFrame::Response { result, .. } => result.ok(),
         _ => None,
     }

@@ -78,8 +78,8 @@ impl Clients {
             return;
         };
         let immediate_answer = match frame {
-            ClientFrame::Request { id, request } => self
-                .start_request(connection, id, request, *terminal, backlog)
+            ClientFrame::Request { id, request, elapsed_ms } => self
+                .start_request(connection, id, request, *terminal, backlog, elapsed_ms)
                 .transpose()
                 .map(|result| ServerFrame::Response { id, result }),
             ClientFrame::Subscribe { id, token, since } => self
@@ -105,10 +105,12 @@ impl Clients {
         request: Request,
         terminal: u64,
         backlog: Duration,
+        elapsed_ms: u16,
     ) -> Result<Option<Response>, Error> {
         let worker = self.worker.clone();
         worker.counters.client_requests.increment();
         worker.check_backlog(backlog)?;
+        let elapsed = backlog + Duration::from_millis(elapsed_ms.into());
         if let Some(response) = worker.get_service().try_handle_request(&request) {
             return Ok(Some(response));
         }
@@ -120,7 +122,7 @@ impl Clients {
         self.worker.spawn_task(Box::pin(async move {
             let is_write = request.operation.is_write();
             let result =
-                worker.execute_request(request, terminal, backlog).await.map_err(|error| {
+                worker.execute_request(request, terminal, elapsed).await.map_err(|error| {
                     if error.code == ErrorCode::OutcomeUnknown {
                         worker.counters.request_timeouts.increment();
                     }
@@ -166,12 +168,12 @@ impl Worker {
         self: &Rc<Self>,
         request: Request,
         terminal: u64,
-        backlog: Duration,
+        elapsed: Duration,
     ) -> Result<Response, Error> {
         let timeout = if request.operation.hashes_password() {
             PASSWORD_REQUEST_TIMEOUT
         } else {
-            REQUEST_TIMEOUT.saturating_sub(backlog)
+            REQUEST_TIMEOUT.saturating_sub(elapsed)
         };
         let service = self.get_service();
         let Some(cell) = service.find_home_cell(&request)? else {

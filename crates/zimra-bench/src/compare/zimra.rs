@@ -129,7 +129,7 @@ impl Connection for Client {
         let requests = keys.iter().map(|&key| self.accounts.build_request(workload, key, random));
         let mut pending: Vec<_> = (0..).zip(requests).collect();
         for (id, request) in pending.clone() {
-            self.sender.send(&ClientFrame::Request { id, request })?;
+            self.sender.send(&ClientFrame::Request { id, request, elapsed_ms: 0 })?;
         }
         while !pending.is_empty() {
             let ServerFrame::Response { id, result } = self.receiver.receive().await? else {
@@ -139,7 +139,11 @@ impl Connection for Client {
             let (_, request) = pending.swap_remove(index.context("a response has an unknown id")?);
             match result {
                 Err(error) if error.code.is_retryable() => {
-                    self.sender.send(&ClientFrame::Request { id, request: request.clone() })?;
+                    self.sender.send(&ClientFrame::Request {
+                        id,
+                        request: request.clone(),
+                        elapsed_ms: 0,
+                    })?;
                     pending.push((id, request));
                 }
                 result => check_response(workload, keys[id as usize], request, result?)?,

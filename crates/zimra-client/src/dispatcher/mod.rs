@@ -265,7 +265,7 @@ impl<N: Network> Dispatcher<N> {
         let operation = Operation::Account(AccountRequest::GetProfile { account_id: None });
         let request = Request { token: Some(token), idempotency_key: None, operation };
         let id = self.context.allocate_frame_id();
-        if !self.context.try_send(owner, &ClientFrame::Request { id, request }) {
+        if !self.context.try_send(owner, &ClientFrame::Request { id, request, elapsed_ms: 0 }) {
             self.unsent_probe = Some((owner, token));
         }
     }

@@ -69,7 +69,7 @@ impl PendingRequest {
             } else {
                 HEDGE_DELAY
             },
-            frame: ClientFrame::Request { id, request },
+            frame: ClientFrame::Request { id, request, elapsed_ms: 0 },
             reply,
             started_at: now,
             deadline,
@@ -127,6 +127,13 @@ impl PendingRequest {
         satellite: SatelliteId,
         context: &mut Context<N>,
     ) {
+        // The first answer to a write is due 2 s after its start, whichever attempt brings it.
+        if let ClientFrame::Request { elapsed_ms, .. } = &mut self.frame {
+            let elapsed = context.now.monotonic - self.started_at;
+            let is_unanswered = self.is_write && self.trace.first_signal.is_none();
+            *elapsed_ms =
+                if is_unanswered { elapsed.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
+        }
         if let Some(index) = self.find_attempt(satellite)
             && self.attempts[index].state == AttemptState::AwaitingConnection
             && context.try_send(satellite, &self.frame)

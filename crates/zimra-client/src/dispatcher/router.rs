@@ -177,7 +177,10 @@ impl Router {
             schedule.get_ground_delay(*location, *satellite, now.wall + margin).is_some()
         });
         candidates.sort_by_key(|&satellite| {
-            (satellite != plan.tenure.owner, schedule.estimate_delay(satellite, plan.next_owner))
+            let owner = plan.tenure.owner;
+            // The owner's whole host may have failed.
+            let shares_host = schedule.get_host(satellite) == schedule.get_host(owner);
+            (satellite != owner, shares_host, schedule.estimate_delay(satellite, plan.next_owner))
         });
         self.candidates = candidates;
         self.candidates_expire_at = now.monotonic + margin / 4;

@@ -68,7 +68,7 @@ impl ResentCall {
         let (now, connection) = (Now::default(), ConnectionId(0));
         let token = Some(Token { session_id, secret: [0; 16] });
         let request = Request { token, idempotency_key: None, operation: operation.into() };
-        let frame = ClientFrame::Request { id: 0, request };
+        let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
         let mut core = NodeCore::new(config, Vec::new(), now);
         core.handle_input(Input::ClientConnected { connection, terminal: 0 });
         core.handle_input(Input::ClientFrame { connection, frame });

@@ -13,8 +13,9 @@ use crate::{Cursor, Error, IdempotencyKey, Token};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum ClientFrame {
-    /// Asks for one [`ServerFrame::Response`].
-    Request { id: u64, request: Request },
+    /// Asks for one [`ServerFrame::Response`]. The satellite subtracts `elapsed_ms`, the time for
+    /// which earlier attempts of a write have gone without any answer, from its timeout.
+    Request { id: u64, request: Request, elapsed_ms: u16 },
     /// Opens the event stream of the token's account after `since`, or at its current end.
     Subscribe { id: u64, token: Token, since: Option<Cursor> },
     /// Closes an event stream.

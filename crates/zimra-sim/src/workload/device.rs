@@ -169,7 +169,7 @@ async fn run_attempt(
 ) -> Option<Result<Response, Error>> {
     let hashes_password = request.operation.hashes_password();
     let timeout = if hashes_password { PASSWORD_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
-    let frame = ClientFrame::Request { id: 0, request: request.clone() };
+    let frame = ClientFrame::Request { id: 0, request: request.clone(), elapsed_ms: 0 };
     let mut connection = Connection::new(simulation, address, frame);
     let start = simulation.get_time();
     connection.attempt =

@@ -133,3 +133,18 @@ fn client_reconnects_at_bounded_rate_after_whole_cluster_stops() {
     harness.run_for(1000);
     assert!(harness.status.lock().is_connected);
 }
+
+#[test]
+fn attempts_carry_the_elapsed_time_until_the_first_signal() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    let network = harness.get_network();
+    network.set_behaviour(owner, Behaviour::Paused);
+    network.default_behaviour = Behaviour::Failing(ErrorCode::Unavailable.into());
+    assert!(harness.execute_write().0.is_err());
+
+    let network = harness.get_network();
+    let hedge_delay_ms = network.requests[1].time_ms - network.requests[0].time_ms;
+    assert!(hedge_delay_ms >= 500);
+    assert_eq!(network.elapsed_times_ms[..3], [0, hedge_delay_ms, 0]);
+}

@@ -48,6 +48,8 @@ pub(super) struct MockNetwork {
     pub(super) connections: BTreeSet<SatelliteId>,
     pub(super) connect_times_ms: Vec<u64>,
     pub(super) subscribe_times_ms: Vec<u64>,
+    /// The `elapsed_ms` of each of `requests`.
+    pub(super) elapsed_times_ms: Vec<u64>,
     pub(super) requests: Vec<ReceivedRequest>,
     /// The number of events sent, by satellite and frame id.
     pub(super) subscriptions: BTreeMap<(SatelliteId, u64), u64>,
@@ -147,7 +149,10 @@ impl Network for MockNetwork {
     fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame) {
         assert!(self.connections.contains(&satellite), "no connection to satellite {satellite}");
         match frame.clone() {
-            ClientFrame::Request { id, request } => self.answer_request(satellite, id, request),
+            ClientFrame::Request { id, request, elapsed_ms } => {
+                self.elapsed_times_ms.push(elapsed_ms.into());
+                self.answer_request(satellite, id, request);
+            }
             ClientFrame::Subscribe { id, since, .. } => {
                 self.subscribe_times_ms.push(self.now_ms);
                 let sent_count =
