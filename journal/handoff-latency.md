@@ -1,0 +1,74 @@
+# Handoff latency under load
+
+## Problem
+
+The transfer itself takes one hop. What surrounds it had never run under load: event streams, cache warming,
+staging and log deletion. Figures are single runs unless several are listed, on 8-core VMs or a shared 32-core
+machine. Paired runs used different VMs, whose speeds can differ.
+
+## Event streams of a large cell
+
+At a transfer, every stream on the old holder began to long-poll the new one. Now the old holder stays a
+learner for 4 s, and wakes only the streams whose inbox changes; the clients move the others. One cell with
+38,000 sessions and 30,000 accounts, a fifth of the peak rates, five handoffs:
+
+| Variant | Remote polls | Penalty: local send, feed load | Delivery p99 in handoffs |
+|---|---|---|---|
+| Wake all within 200 ms | 450,170 | 66, 11 ms | 249 ms |
+| Wake on change, first attempt | 3,473 | -6, 0 ms | **3,353 ms** |
+| With the engine reporting commands to the old holder | 96,116 | 15, 18 ms | 101 ms |
+
+The first attempt was on main for 25 minutes. Its unit test supplied the effects by hand, but the real engine
+emitted none on a follower. The third row still had a p99.9 of 3.3 s, because writes in flight during the
+transfer woke nobody; 4947094 wakes them. Three runs of each on that commit:
+
+| Variant | Local send penalty, ms | Feed load penalty, ms | Slowest delivery in handoffs, ms |
+|---|---|---|---|
+| Wake all within 200 ms | 451, 470, 450 | 91, 107, 421 | 761, 1,379, 749 |
+| Wake on change | 1, 0, 10 | 4, 12, 11 | 109, 167, 155 |
+
+## A throttled successor
+
+With the successor limited to 5 MB/s, the full sweep collapsed in both runs: one stopped, and the other showed
+416,424 errors and missed the time limits for writes, feeds and delivery. It had not recovered 13 s after the
+fault, on a saturated VM. I reproduced errors at a fifth of the size, with 1 MB/s:
+
+| Variant | Errors | Feed misses | Slowest local send |
+|---|---|---|---|
+| As it was | 243 | 1,281 | 1,042 ms |
+| Without the slow disk | 265 | 1,336 | 1,050 ms |
+| Transfer to a successor that lags 150 ms more | 286 | 1,414 | 612 ms |
+| Warm from a third of the lease ahead, not an eighth, with one batch in flight per worker | 0 | 5 | 268 ms |
+
+My first guess was that the slow disk delayed transfers, so that whole feed pages were forwarded over the slow
+link. That change removed no error and failed R1, and was dropped. The cause was a cold cache, whose fetches
+then filled the link's queue beyond their timeout. The two parts of the fix were not measured apart. Archive
+queries and resent calls still have no congestion control, so a link too slow for warming would collapse again.
+
+The full sweep without faults had no error, but my own builds ran beside its first 100 s, so its percentiles say
+little. That binary still had the dropped change.
+
+## Smaller changes
+
+| Change | Evidence |
+|---|---|
+| Forward the bodies of posts that reach the old holder after the transfer | Misses in 240,600 feed loads: 37 to 9. Feed penalty: 4.3 to 1.0 ms. |
+| Delete log segments on another thread | The log's thread stalled for up to 58 ms. No stall above 8 ms was logged in later runs, on other machines. |
+| Stage at 16 MiB/s until the receiver is needed | Not measured alone. By estimate, loading 64 MiB/s fills a worker. |
+| A client moves 32 streams at once (2740172) | No gain: without it, the large cell's penalties were -2 and -1 ms. Reverted. |
+
+## The largest cell is not solved
+
+One cell runs on one worker. At the peak rates, 38,000 sessions ask for 31,000 operations a second, and a VM's
+worker served 21,700 and refused the rest. With 500,000 accounts at 40% of the rates, the pauses were 6.2 and
+7.5 ms and the first handoff was invisible in the plot. But the worker was overloaded for about 15 s in
+mid-lease and again before the second handoff, with 78,692 errors. I did not find why; I had started three
+other benchmarks by then. In both runs the checker also reported writes that the final reads had not verified
+(14,076 and 2,081 violations), probably because those reads were refused too. It found none lost.
+
+## Mistakes in the scenarios
+
+- Importing 50 cells at once into one worker ended in timeouts. The preload now limits bytes per worker.
+- Starting 30,000 sessions within 10 s overloaded the cluster before the measurement began.
+- Cross-plane pauses differed by 34% between history sizes, but the outlier was the 10x region, which changed
+  from the last plane to the first. With equal routes they differ by 2.6%.
