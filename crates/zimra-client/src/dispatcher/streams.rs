@@ -20,8 +20,6 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const FAILOVER_SPREAD: Duration = Duration::from_millis(200);
 /// The interval at which a paused stream checks whether its reader has caught up.
 const READER_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// This many streams move at the same time, so that their frames share a packet.
-const MOVE_BATCH_SIZE: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SubscriptionState {
@@ -127,20 +125,20 @@ impl Stream {
         self.subscription.map(|subscription| subscription.satellite)
     }
 
-    /// Schedules a new subscription after at most `delay`.
-    fn schedule_move<N>(&mut self, delay: Duration, context: &Context<N>) {
-        self.subscribe_at = self.subscribe_at.min(context.now.monotonic + delay);
+    /// Schedules a new subscription at a random time within `spread`.
+    fn schedule_move<N>(&mut self, spread: Duration, context: &mut Context<N>) {
+        let time = context.now.monotonic + spread.mul_f64(context.rng.random());
+        self.subscribe_at = self.subscribe_at.min(time);
     }
 
-    /// Schedules a move after `fraction` of the allowed time, unless the stream is on the primary
-    /// satellite.
-    fn follow_route<N>(&mut self, fraction: f64, context: &Context<N>) {
+    /// Schedules a move if the stream is not on the primary satellite.
+    fn follow_route<N>(&mut self, context: &mut Context<N>) {
         let Some(Subscription { satellite, state, .. }) = self.subscription else { return };
         if context.router.is_suspected(satellite) {
-            self.schedule_move(FAILOVER_SPREAD.mul_f64(fraction), context);
+            self.schedule_move(FAILOVER_SPREAD, context);
         } else if state == SubscriptionState::Confirmed && satellite != context.router.get_primary()
         {
-            self.schedule_move(context.router.get_drain_time().mul_f64(fraction), context);
+            self.schedule_move(context.router.get_drain_time(), context);
         }
     }
 
@@ -155,7 +153,7 @@ impl Stream {
         for satellite in self.failed_satellites.drain(..) {
             context.suspect_if_stalled(satellite);
         }
-        self.follow_route(context.rng.random(), context);
+        self.follow_route(context);
     }
 
     /// Returns false, and keeps `batch`, if the reader's buffer is full.
@@ -275,17 +273,14 @@ impl Streams {
         for stream in self.streams.values_mut() {
             if stream.get_satellite() == Some(satellite) {
                 stream.take_subscription(&mut self.keys);
-                stream.schedule_move(FAILOVER_SPREAD.mul_f64(context.rng.random()), context);
+                stream.schedule_move(FAILOVER_SPREAD, context);
             }
         }
         self.scan_at = context.now.monotonic;
     }
 
     pub(super) fn handle_route_change<N>(&mut self, context: &mut Context<N>) {
-        for batch in Vec::from_iter(self.streams.values_mut()).chunks_mut(MOVE_BATCH_SIZE) {
-            let fraction = context.rng.random();
-            batch.iter_mut().for_each(|stream| stream.follow_route(fraction, context));
-        }
+        self.streams.values_mut().for_each(|stream| stream.follow_route(context));
         self.scan_at = context.now.monotonic;
     }
 
