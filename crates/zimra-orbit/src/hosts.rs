@@ -21,14 +21,17 @@ pub(crate) fn assign_hosts(
     succession: &Succession,
     host_count: u16,
 ) -> Vec<u16> {
-    let mut hosts = Vec::with_capacity(constellation.get_satellite_count());
+    let mut hosts = vec![None; constellation.get_satellite_count()];
     // The least recently used host is first, which keeps the hosts balanced.
     let mut queue: VecDeque<u16> = (0..host_count).collect();
-    for satellite in constellation.list_satellites() {
+    // One slot is at nearly the same latitude in every plane, and latitude decides who is busy.
+    let mut satellites: Vec<_> = constellation.list_satellites().collect();
+    satellites.sort_by_key(|satellite| constellation.get_slot(*satellite));
+    for satellite in satellites {
         let conflicts = list_conflicts(succession, satellite);
         let conflicts = conflicts.as_flattened();
         let get_penalty = |host: u16| -> u32 {
-            let is_on_host = |other: SatelliteId| hosts.get(usize::from(other.0)) == Some(&host);
+            let is_on_host = |other: SatelliteId| hosts[usize::from(other.0)] == Some(host);
             conflicts
                 .iter()
                 .filter(|(other, _)| is_on_host(*other))
@@ -39,10 +42,10 @@ pub(crate) fn assign_hosts(
         let candidate_count = queue.len().min(conflicts.len() + 1);
         let index = (0..candidate_count).min_by_key(|index| get_penalty(queue[*index]));
         let host = index.and_then(|index| queue.remove(index)).expect("host_count is positive");
-        hosts.push(host);
+        hosts[usize::from(satellite.0)] = Some(host);
         queue.push_back(host);
     }
-    hosts
+    hosts.into_iter().flatten().collect()
 }
 
 fn list_conflicts(
