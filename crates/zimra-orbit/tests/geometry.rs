@@ -195,6 +195,24 @@ fn copies_are_on_distinct_hosts_and_hosts_are_balanced() {
 }
 
 #[test]
+fn every_band_of_slots_is_spread_over_all_hosts() {
+    const BAND_SLOT_COUNT: u16 = 6;
+    for host_count in [8, 24, 32, 36, 48, 72] {
+        let schedule = build_schedule(host_count);
+        for band in 0..Constellation::FULL.slots_per_plane / BAND_SLOT_COUNT {
+            let mut satellite_counts = vec![0_usize; host_count];
+            for satellite in Constellation::FULL.list_satellites() {
+                satellite_counts[schedule.get_host(satellite)] +=
+                    usize::from(Constellation::FULL.get_slot(satellite) / BAND_SLOT_COUNT == band);
+            }
+            let mean = satellite_counts.iter().sum::<usize>() / host_count;
+            let is_balanced = satellite_counts.iter().all(|count| count.abs_diff(mean) <= 1);
+            assert!(is_balanced, "band {band}: {satellite_counts:?}");
+        }
+    }
+}
+
+#[test]
 fn ground_link_closes_at_the_set_time() {
     for schedule in build_both_schedules() {
         let visible = schedule.list_visible(Location::LAGOS, START);
