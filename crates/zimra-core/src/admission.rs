@@ -133,6 +133,10 @@ impl Worker {
         if self.admission.count_tasks(kind) >= kind.get_limit() {
             return Err(match kind {
                 TaskKind::ClientRequest => self.refuse_work().with_code(ErrorCode::Unavailable),
+                // A satellite that is cut off has no lease, and its tasks wait for their timeouts.
+                TaskKind::PasswordRequest if self.replicas.borrow().served.is_empty() => {
+                    self.refuse_work().with_code(ErrorCode::Unavailable)
+                }
                 _ => self.refuse_work(),
             });
         }

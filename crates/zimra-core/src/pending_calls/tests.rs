@@ -6,13 +6,16 @@ use bytes::Bytes;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Location;
 use zimra_protocol::admin::LeaseEvent;
-use zimra_protocol::api::{ClientFrame, PostRequest, Request, Response, ServerFrame};
+use zimra_protocol::api::{
+    AccountRequest, ClientFrame, Password, PostRequest, Request, Response, ServerFrame,
+};
 use zimra_protocol::{
     AccountId, AccountKey, Error, ErrorCode, IdCipher, LogOperation, Now, PostId, Priority,
     SatelliteId, SessionKey, Token, WorkerAddress, codec,
 };
 use zimra_service::MemoryStore;
 
+use crate::jobs::MAX_PASSWORD_HASH_COUNT;
 use crate::wire::{PeerMessage, Reply};
 use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState};
 
@@ -131,4 +134,21 @@ fn refused_write_with_a_lost_attempt_has_an_unknown_outcome() {
 fn refused_read_does_not_wait_for_other_attempts() {
     let result = Err(ErrorCode::NotFound);
     assert_eq!(ResentCall::new(READ).answer_attempt(result.clone()), Some(result));
+}
+
+/// `Overloaded` would keep the clients on a satellite that reaches no other.
+#[test]
+fn unanswered_sign_ins_at_their_limit_are_refused_as_unavailable() {
+    let ResentCall { mut core, now, mut outputs } = ResentCall::new(READ);
+    for id in 0..=MAX_PASSWORD_HASH_COUNT as u64 {
+        let sign_in = AccountRequest::SignIn {
+            handle: format!("user_{id}"),
+            password: Password("password".into()),
+        };
+        let request = Request { token: None, idempotency_key: None, operation: sign_in.into() };
+        let frame = ClientFrame::Request { id, request, elapsed_ms: 0 };
+        core.handle_input(Input::ClientFrame { connection: ConnectionId(0), frame });
+    }
+    core.advance(now, &mut outputs);
+    assert_eq!(outputs.result, Some(Err(ErrorCode::Unavailable)));
 }
