@@ -25,6 +25,8 @@ const TCP_KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
 /// Unsent data waits in the priority queues, where urgent frames can pass it, not in the kernel.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 128 * 1024;
+/// Bounds the number of connections when the process's own limit is higher.
+const MAX_DESCRIPTOR_COUNT: u64 = 1 << 20;
 
 /// A satellite's identity, credential, peer addresses and emulated links.
 pub struct Network {
@@ -53,7 +55,10 @@ impl Network {
             schedule,
             tls: credential.tls.clone(),
             resolver: Resolver::default(),
-            descriptor_limit: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
+            descriptor_limit: getrlimit(Resource::Nofile)
+                .current
+                .unwrap_or(u64::MAX)
+                .min(MAX_DESCRIPTOR_COUNT),
         }
     }
 
