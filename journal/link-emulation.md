@@ -7,7 +7,8 @@ machine. The emulator's CPU time counts against the product, and a timer wake-up
 
 ## Where to delay
 
-Only the chosen option was built.
+The sender held frames at first. The receiver holds them now; [peak-batching.md](peak-batching.md) says why.
+The rest of this entry describes the first version.
 
 | Option | Objection |
 |---|---|

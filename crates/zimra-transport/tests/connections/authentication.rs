@@ -133,9 +133,18 @@ fn malformed_and_silent_connections_are_closed() {
 
 #[test]
 fn satellite_of_another_restore_generation_is_refused() {
+    assert_peer_is_refused(|config| config.restore_generation += 1);
+}
+
+#[test]
+fn satellite_with_another_worker_count_is_refused() {
+    assert_peer_is_refused(|config| config.worker_count += 1);
+}
+
+fn assert_peer_is_refused(change_config: fn(&mut zimra_config::ClusterConfig)) {
     let mut cluster = TestCluster::without_emulation();
     let mut sender = cluster.start_worker(FIRST);
-    Arc::make_mut(&mut cluster.config).restore_generation += 1;
+    change_config(Arc::make_mut(&mut cluster.config));
     let mut receiver = cluster.start_worker(SECOND);
     sender.endpoint.send_to_peer(SECOND, Priority::Control, "frame".into());
     repeat_until(|| {
