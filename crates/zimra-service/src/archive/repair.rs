@@ -3,6 +3,8 @@
 //! It replays them in order through the ordinary write path, so its version is its progress. Repair
 //! therefore costs only what is missing, resumes after a restart, and outlasts the cell's leases.
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use zimra_protocol::WorkerAddress;
 
 use super::PartitionId;
@@ -22,35 +24,38 @@ pub(super) fn start_repair(service: &Service, partition: PartitionId) {
     }
 }
 
-/// Asks the peers in turn until neither has a further batch.
+/// Copies until neither peer has a further batch. Either peer may be down, so both are asked at
+/// once, and the first with a batch supplies the following ones.
 async fn repair_partition(service: &Service, partition: PartitionId) {
-    let mut has_progressed = true;
-    while std::mem::take(&mut has_progressed) {
-        for peer in partition.list_holders(service) {
-            if peer.satellite != service.address.satellite {
-                let batch_count = copy_batches(service, partition, peer).await.unwrap_or(0);
-                service.archive.repaired_batch_count.update(|count| count + batch_count);
-                has_progressed |= batch_count > 0;
-            }
-        }
+    let mut peers = partition.list_holders(service).to_vec();
+    peers.retain(|peer| peer.satellite != service.address.satellite);
+    while let Some(source) = copy_batches(service, partition, &peers).await {
+        while copy_batches(service, partition, &[source]).await.is_some() {}
     }
 }
 
-/// Copies one reply's batches from `peer`. Returns their number, or `None` after any failure.
+/// Copies the first reply of `peers` that has a batch, and returns its sender. Returns `None` if
+/// there is no such reply or the write fails.
 async fn copy_batches(
     service: &Service,
     partition: PartitionId,
-    peer: WorkerAddress,
-) -> Option<u64> {
+    peers: &[WorkerAddress],
+) -> Option<WorkerAddress> {
     let read_version = run_holder_job(service, partition, move |holder| {
         holder.read_partition(partition, 0, |stored| stored.get_version())
     });
     let version = read_version.await.ok()?.ok()?;
-    let call = ReadBatches { partition, version };
-    let batches = service.call_worker(peer, call, BACKGROUND_OPTIONS).await.ok()?;
+    let replies = FuturesUnordered::from_iter(peers.iter().map(async |&peer| {
+        let call = ReadBatches { partition, version };
+        let batches = service.call_worker(peer, call, BACKGROUND_OPTIONS).await.ok()?;
+        (!batches.is_empty()).then_some((peer, batches))
+    }));
+    let (source, batches) = replies.filter_map(std::future::ready).next().await?;
+    let batch_count = batches.len() as u64;
     let write_batches = run_holder_job(service, partition, move |holder| {
-        batches.iter().try_for_each(|batch| holder.write_batch(partition, batch))?;
-        Ok(batches.len() as u64)
+        batches.iter().try_for_each(|batch| holder.write_batch(partition, batch))
     });
-    write_batches.await.ok()?.ok()
+    write_batches.await.ok()?.ok()?;
+    service.archive.repaired_batch_count.update(|count| count + batch_count);
+    Some(source)
 }

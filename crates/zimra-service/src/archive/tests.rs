@@ -427,3 +427,20 @@ fn history_matches_a_model_under_random_faults() {
         assert!(chat.read_history() == Ok(texts.join(" ")), "seed {seed}");
     }
 }
+
+#[test]
+fn r27_repair_does_not_wait_for_an_unreachable_holder() {
+    for source_index in [1, 2] {
+        let cluster = create_cluster();
+        let chat = Chat::new(&cluster);
+        let idempotency_key = Some("retry 1".parse().unwrap());
+        let request = Request { idempotency_key, ..chat.build_send("first") };
+        let original = chat.send_request(&request).unwrap();
+        chat.archive_texts(&[]);
+        chat.edit_store(0, Entries::clear);
+        chat.set_reachable_holders(&[0, source_index]);
+        // A key lookup needs two current copies. The first lookup starts the repair.
+        assert_eq!(chat.send_request(&request), Err(ErrorCode::Unavailable));
+        assert_eq!(chat.send_request(&request), Ok(original));
+    }
+}
