@@ -71,6 +71,8 @@ pub(crate) fn simulate_with_overrides(
     };
     // Dropping the tasks records the requests that are still unanswered.
     drop(tasks);
+    simulation.workload.drop_sessions();
+    let simulation = Rc::into_inner(simulation).expect("no reference cycle leaks the simulation");
     simulation.build_report(seed, result)
 }
 

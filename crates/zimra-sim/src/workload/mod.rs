@@ -37,6 +37,11 @@ pub(crate) struct Workload {
 }
 
 impl Workload {
+    /// Breaks the reference cycle between the sessions and their simulation.
+    pub(crate) fn drop_sessions(&self) {
+        self.sessions.take();
+    }
+
     fn allocate_number(&self) -> u32 {
         self.last_number.update(|number| number + 1);
         self.last_number.get()
