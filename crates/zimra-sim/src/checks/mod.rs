@@ -6,6 +6,7 @@
 //! - `convergence` checks the state that the cluster reaches after the faults.
 
 mod convergence;
+mod cursors;
 mod invariants;
 mod permissions;
 mod responses;
@@ -18,6 +19,7 @@ use zimra_protocol::{IdCipher, SatelliteId, Timestamp};
 pub(crate) use self::convergence::{
     Subject, check_archive_copies, check_redundancy, list_unconverged,
 };
+use self::cursors::ExpiredCursors;
 use self::invariants::Invariants;
 pub(crate) use self::invariants::format_write_tag;
 use self::permissions::Permissions;
@@ -42,6 +44,7 @@ pub(crate) struct Checks {
     cipher: IdCipher,
     invariants: Invariants,
     handles: Handles,
+    expired_cursors: ExpiredCursors,
     permissions: Permissions,
     violations: Vec<String>,
 }
@@ -58,6 +61,7 @@ impl Checks {
             cipher,
             invariants: Invariants::default(),
             handles: Handles::default(),
+            expired_cursors: ExpiredCursors::default(),
             permissions: Permissions::default(),
             violations: Vec::new(),
         }

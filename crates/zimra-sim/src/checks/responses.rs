@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use zimra_history::{Call, Record, Reply};
 use zimra_protocol::api::{
-    AccountRequest, ConversationRequest, Operation, PostRequest, Request, Response,
+    AccountRequest, ConversationRequest, Operation, PostRequest, Request, Response, SyncPosition,
 };
 use zimra_protocol::{
     AccountId, ConversationKey, Error, ErrorCode, SatelliteId, Timestamp, WorkerAddress,
@@ -62,6 +62,9 @@ impl Checks {
                 call,
                 reply,
             }));
+            let result =
+                self.expired_cursors.check_attempt(&self.cipher, session.account, attempt, end);
+            self.record_result(end, result);
         }
         self.permissions.record_attempt(&self.cipher, attempt);
         let result = self.check_attempt(cluster, attempt);
@@ -151,6 +154,10 @@ impl Checks {
                 | PostRequest::GetPost { .. }
                 | PostRequest::ListReplies { .. } => matches!(code, NotFound | Blocked),
                 PostRequest::SetFollowing { .. } | PostRequest::ListPosts { .. } => code == Blocked,
+                // `ExpiredCursors` checks the cause.
+                PostRequest::GetFeed { position, .. } => {
+                    code == ErrorCode::CursorExpired && *position != SyncPosition::Newest
+                }
                 _ => false,
             },
             Operation::Conversation(request) => self.is_expected_conversation_error(request, code),

@@ -1,0 +1,63 @@
+//! [`ExpiredCursors`]: a feed cursor may expire only once a full feed of entries follows it.
+//!
+//! The reader's next load of the newest page shows how many do. The final reads include one.
+
+use zimra_protocol::api::{Operation, PostRequest, Response, SyncPosition};
+use zimra_protocol::limits::MAX_FEED_ENTRIES;
+use zimra_protocol::{AccountKey, CursorKind, ErrorCode, IdCipher, Timestamp};
+
+use super::Attempt;
+
+struct Expiry {
+    reader: AccountKey,
+    time: Timestamp,
+    /// The lowest position of the feed's newest entry that explains the expiry.
+    required_position: u64,
+}
+
+#[derive(Default)]
+pub(super) struct ExpiredCursors(Vec<Expiry>);
+
+impl ExpiredCursors {
+    /// Records an expiry, or checks those that ended before `attempt` started.
+    pub(super) fn check_attempt(
+        &mut self,
+        cipher: &IdCipher,
+        reader: AccountKey,
+        attempt: &Attempt,
+        end: Timestamp,
+    ) -> Result<(), String> {
+        use SyncPosition::{Before, Newest, Since};
+        let Operation::Post(PostRequest::GetFeed { position, .. }) = attempt.request.operation
+        else {
+            return Ok(());
+        };
+        let decrypt_cursor = |cursor| {
+            (cipher.decrypt_cursor(CursorKind::Feed, reader, cursor))
+                .map_err(|code| format!("an issued feed cursor gives {code:?}"))
+        };
+        match (position, &attempt.result) {
+            (Before(cursor) | Since(cursor), Some(Err(error)))
+                if error.code == ErrorCode::CursorExpired =>
+            {
+                let first_position = decrypt_cursor(cursor)? + u64::from(position == Since(cursor));
+                let required_position = first_position + MAX_FEED_ENTRIES as u64;
+                self.0.push(Expiry { reader, time: end, required_position });
+            }
+            (Newest, Some(Ok(Response::Feed(page)))) => {
+                let newest_position = decrypt_cursor(page.since_cursor)?;
+                let is_earlier = |it: &mut Expiry| it.reader == reader && it.time <= attempt.start;
+                for Expiry { required_position, .. } in self.0.extract_if(.., is_earlier) {
+                    if newest_position < required_position {
+                        return Err(format!(
+                            "a cursor of {reader:?} expired in a feed of {newest_position} \
+                             entries, expected at least {required_position}"
+                        ));
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
