@@ -132,6 +132,7 @@ impl Cluster {
             schedule: SETTINGS.1.clone(),
             shared: SharedState::new(IdCipher::new([1; 16]), Arc::new(MemoryStore::default())),
             seed,
+            replication: Default::default(),
         };
         NodeCore::new(config, records, self.get_time())
     }

@@ -38,6 +38,8 @@ pub struct CoreConfig {
     pub shared: SharedState,
     /// The source of incarnation ids, salts and tokens. It must be secret and new at every start.
     pub seed: [u8; 32],
+    /// The timeouts and bounds of replication.
+    pub replication: zimra_replication::Config,
 }
 
 /// One worker of one satellite.

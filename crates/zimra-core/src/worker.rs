@@ -77,7 +77,7 @@ impl Worker {
         spawner: LocalSpawner,
     ) -> Self {
         let mut random = ChaCha12Rng::from_seed(config.seed);
-        let replication = zimra_replication::Config::default();
+        let replication = config.replication.clone();
         let timers = Timers::default();
         timers.set_time(now);
         Self {

@@ -52,6 +52,7 @@ pub(crate) fn run_worker(
         schedule: satellite.schedule.clone(),
         shared: satellite.shared.clone(),
         seed: rand::random(),
+        replication: Default::default(),
     };
     let mut worker = Worker {
         core: NodeCore::new(config, records, satellite.clock.read_time()),

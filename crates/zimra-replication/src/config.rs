@@ -37,6 +37,8 @@ pub struct Config {
     /// The rate of one checkpoint whose receiver is not yet needed as a voter. Loading costs several
     /// times as much as sending, and the receiver is serving other groups.
     pub early_staging_bytes_per_second: u64,
+    /// The size at which a turn encodes no further part of a checkpoint.
+    pub checkpoint_turn_bytes: u64,
     /// The number of tombstones above which the oldest is discarded.
     pub max_tombstone_count: usize,
 }
@@ -57,6 +59,7 @@ impl Default for Config {
             checkpoint_interval_bytes: 8 << 20,
             staging_bytes_per_second: 64 << 20,
             early_staging_bytes_per_second: 16 << 20,
+            checkpoint_turn_bytes: 192 << 10,
             max_tombstone_count: 32_768,
         }
     }

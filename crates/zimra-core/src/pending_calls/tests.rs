@@ -67,6 +67,7 @@ impl ResentCall {
             cluster,
             shared: SharedState::new(cipher, Arc::new(MemoryStore::default())),
             seed: [0; 32],
+            replication: Default::default(),
         };
         let (now, connection) = (Now::default(), ConnectionId(0));
         let token = Some(Token { session_id, secret: [0; 16] });

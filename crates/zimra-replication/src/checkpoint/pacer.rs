@@ -4,24 +4,25 @@ use std::time::Duration;
 
 use zimra_protocol::MonotonicTime;
 
-const MAX_TURN_BYTES: u64 = 192 << 10;
-
 /// How much unused time may accumulate. It absorbs timers that fire late.
 const MAX_BURST: Duration = Duration::from_millis(4);
 
 /// The least cost of a part, which bounds the number of tiny checkpoints per turn.
 const MIN_COST_BYTES: u64 = 512;
 
+#[derive(Clone)]
 pub(super) struct Pacer {
     bytes_per_second: u64,
+    max_turn_bytes: u64,
     ready_at: MonotonicTime,
     turn_bytes: u64,
 }
 
 impl Pacer {
-    pub(super) fn new(bytes_per_second: u64) -> Self {
+    pub(super) fn new(bytes_per_second: u64, max_turn_bytes: u64) -> Self {
         Self {
             bytes_per_second: bytes_per_second.max(1),
+            max_turn_bytes: max_turn_bytes.max(1),
             ready_at: MonotonicTime(0),
             turn_bytes: 0,
         }
@@ -37,7 +38,7 @@ impl Pacer {
     }
 
     pub(super) fn is_ready(&self, now: MonotonicTime) -> bool {
-        self.ready_at <= now && self.turn_bytes < MAX_TURN_BYTES
+        self.ready_at <= now && self.turn_bytes < self.max_turn_bytes
     }
 
     pub(super) fn consume(&mut self, now: MonotonicTime, size_bytes: u64) {

@@ -118,7 +118,8 @@ pub(crate) struct CheckpointSender {
     /// In round-robin order.
     streams: Vec<Stream>,
     pacer: Pacer,
-    early_bytes_per_second: u64,
+    /// The initial value of `Stream::early_pacer`.
+    early_pacer: Pacer,
     timeout: Duration,
 }
 
@@ -127,8 +128,11 @@ impl CheckpointSender {
         Self {
             queues: BTreeMap::new(),
             streams: Vec::new(),
-            pacer: Pacer::new(config.staging_bytes_per_second),
-            early_bytes_per_second: config.early_staging_bytes_per_second,
+            pacer: Pacer::new(config.staging_bytes_per_second, config.checkpoint_turn_bytes),
+            early_pacer: Pacer::new(
+                config.early_staging_bytes_per_second,
+                config.checkpoint_turn_bytes,
+            ),
             timeout: config.orphan_timeout,
         }
     }
@@ -176,7 +180,7 @@ impl CheckpointSender {
             round: 0,
             responded_at: now,
             query_at: now + QUERY_INTERVAL,
-            early_pacer: Pacer::new(self.early_bytes_per_second),
+            early_pacer: self.early_pacer.clone(),
         });
     }
 

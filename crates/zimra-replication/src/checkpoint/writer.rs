@@ -22,7 +22,7 @@ pub(crate) struct CheckpointWriter {
 
 impl CheckpointWriter {
     pub(crate) fn new(config: &Config) -> Self {
-        let pacer = Pacer::new(config.staging_bytes_per_second);
+        let pacer = Pacer::new(config.staging_bytes_per_second, config.checkpoint_turn_bytes);
         Self { queue: VecDeque::new(), pacer, last_batch_number: 0 }
     }
 

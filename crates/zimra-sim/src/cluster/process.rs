@@ -127,12 +127,18 @@ impl Cluster {
             && let Some(process) = &mut satellite.process
             && !process.workers.contains_key(&address.worker)
         {
+            let mut replication = zimra_replication::Config::default();
+            if self.random.draw_bool(0.5) {
+                // With one part per turn, a small checkpoint takes several turns, as a large one does.
+                replication.checkpoint_turn_bytes = 1;
+            }
             let config = CoreConfig {
                 address,
                 cluster: self.config.clone(),
                 schedule: self.schedule.clone(),
                 shared: process.shared.clone(),
                 seed: self.random.draw_bytes(),
+                replication,
             };
             let core = NodeCore::new(config, records, now);
             let worker = Worker { core, next_turn: None, is_draining: false, is_disk_full: false };
