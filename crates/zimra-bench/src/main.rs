@@ -61,6 +61,9 @@ enum Command {
         /// The history, or all parts of it
         #[arg(required = true)]
         history: Vec<PathBuf>,
+        /// Raise it to find the violations that late delivery does not explain
+        #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+        lag_limit_s: u32,
     },
     /// Measure the CPU cost of sends and feed pages beside Valkey and NATS
     Compare(compare::Arguments),
@@ -77,7 +80,10 @@ fn main() -> ExitCode {
     let options = CheckOptions { clock_allowance, ..CheckOptions::default() };
     let result = match command {
         Command::Run(arguments) => arguments.run_scenario(options),
-        Command::Check { history } => check_history(&history, options),
+        Command::Check { history, lag_limit_s } => {
+            let lag_limit = Duration::from_secs(lag_limit_s.into());
+            check_history(&history, CheckOptions { lag_limit, ..options })
+        }
         Command::Compare(arguments) => arguments.compare_systems().map(|()| Outcome::Passed),
         Command::Routes(arguments) => arguments.measure_routes().map(|()| Outcome::Passed),
         Command::Generate => generator::serve_coordinator().map(|()| Outcome::Passed),
