@@ -1,0 +1,101 @@
+# Many machines
+
+The goal was the whole peak on a cluster of virtual machines, with real faults. It was not reached.
+Every figure is from one run. The machines were AMD EPYC virtual machines whose speed differed by up
+to 2.5 times, some with 2-4 of their 8 cores stolen. Their network is a user-space tunnel with a 2 ms
+round trip. Run names below are only labels.
+
+## Checking on several machines
+
+The checker needs all writes to judge one account's reads. At the whole peak that is 270 million
+writes, an estimated 70 GB of indexes.
+
+| Option | Estimated cost | Result |
+|---|---|---|
+| Check a sample of the accounts | small | Rejected: rare violations are the ones that matter. |
+| Send all writes to every machine, which keeps what it needs | 30 GB into each machine | Rejected: quadratic in machines. |
+| Partition by account; each partition requests the streams that it needs from their owners | three all-to-all exchanges | Built. |
+
+Every checker test also runs with its two accounts in different partitions, and an integration test
+compares a two-part run's totals with those of a single checker. 60.9 million operations took 13 s to
+partition on 8 machines. One thing is weaker than in a single checker: two unacknowledged writes that
+only different partitions saw are not checked for real-time order.
+
+The preload is partitioned likewise. It took 38, 33 and 35 s for 0.8, 1.6 and 3.2 million accounts on
+8, 16 and 32 hosts. 40 million were never tried.
+
+## Runs
+
+| Run | Hosts x cores | Scale | Build | Result |
+|---|---|---|---|---|
+| a1 | 8 x 4 | 0.01 | before batching | Collapsed in the warm-up, before any fault, and did not recover in 2 minutes. |
+| a2 | 8 x 4 | 0.002 | same | Six host faults. Stalls up to 1,840 ms. **One write unanswered for 2.34 s.** |
+| b8 | 8 x 8 | 0.02 | batching | 75 unanswered writes; the examples fell while one host had 4 cores stolen. |
+| b16, b32 | 16, 32 x 8 | 0.04, 0.08 | same | 44 and 34,449 unanswered writes; one generator machine of each was saturated. |
+| a3 | 8 x 4 | 0.002 | timeout fix | The same six faults, a slow disk and a lost host. P1-P5 kept; stalls up to 1,549 ms. |
+| e8, e16 | 8, 16 x 8 | 0.02, 0.04 | same | P1-P5 kept. Local send p99 107 and 105 ms. |
+| e32 | 32 x 8 | 0.08 | same | 279,440 errors and 30,745 violations; see below. |
+| c1 | 48 x 8 | 0.1 | same | Collapsed in the warm-up, with half of the hosts idle. Stopped. |
+| d1 | 198 x 1 | 0.003 | same | P1-P5 kept, no error and no election. |
+| f8, f16 | 8, 16 x 8 | 0.02, 0.04 | new placement | P1-P5 kept. Local send p99 107 and 151 ms. |
+| f32 | 32 x 8 | 0.08 | same | Worse than e32: 2,275,626 errors and 111,429 violations, with the slow generator machine replaced by three others. |
+| c2 | 48 x 8 | 0.08 | same | After a 160 s warm-up, part 0 saw no error for 80 s. Then it collapsed, before the post. Stopped, unchecked. |
+| c3 | 48 x 8 | 0.04 | same | Stopped at its start, for lack of time. |
+| a4 | 8 x 4 | 0.002 | same | A host destroyed and replaced: stalls up to 1,468 ms, then healthy. Then all hosts lost power: nothing lost, 1,133 violations; see below. |
+
+From e8 on, each generator machine ran 8 processes instead of 3-6, so the e runs do not isolate the
+timeout fix. That lowered the generators' p99 lag at 32 hosts from 195 to 2.9 ms.
+
+a3 ended with six directory shards on two voters. That was my mistake: the replacement host got a
+newer binary with another assignment of satellites to hosts. Nothing refuses such a mixture.
+
+## A hedge restarted the clock
+
+In a2 a host was paused. A client hedges after 500 ms, and a satellite answers within 1,800 ms of
+*its* receipt of the request, so the first answer can take 2.3 s. One failed satellite rarely shows
+this, because the hedge succeeds after one election. A failed host can take out several cells of one
+send. A request now carries the time that it has waited unanswered, which the satellite subtracts from
+its timeout. Hedges also try other hosts first. A lower fixed timeout would not cover a second hedge.
+A retry signal made up by the client would have made the check unable to fail.
+
+## Placement followed latitude
+
+Satellites were dealt to hosts plane by plane. With 72 slots and 48 hosts, a host got three slots of
+every plane, and one slot is at the same latitude in all planes. Only northbound satellites over
+populated latitudes are busy. Early in c1, user CPU per host ranged from 0.1 to 3.6 cores, in runs of
+neighbouring hosts. The tests had checked only the number of satellites per host. Satellites are now
+dealt slot by slot. A host count that is a multiple of the 22 planes may still give a host few planes;
+that is not measured.
+
+The change evens out the satellites of each latitude, but **it showed no gain in capacity**. In c2, user
+CPU per host still ranged from 0.1 to 2.5 cores, and in f32 from 0.3 to 3.6: single satellites take up to 2.4
+cores, and which of them share a host is chance. One run each cannot separate that from the machines'
+noise. An assignment weighted by population is untried.
+
+My wrong guess after b32 was that only the generators were at fault. Its hosts already ranged from 0.6
+to 2.7 user cores.
+
+## Late posts look like backward reads
+
+Of e32's violations, 23,731 were unanswered writes, 5,275 late or missing feed entries or deliveries, and 1,739 were P3
+violations, whose six examples were all feed pages. All 8,643,949 acknowledged writes were read back.
+The checker infers how far back a 20-post page reaches from its posts' deadlines, so a post that
+arrives late and pushes another off the page also looks like a P3 violation. Every example is a full
+page, and one of the two readers also has late posts. f32 had 3,612 such violations.
+
+a4 had 15, and its history was kept. A single checker found the same 1,133 violations as the partitioned
+one. With `check --lag-limit-s 20`, which covers the outage, the 93 late entries and all 15 backward
+reads disappear; 1,025 unanswered writes remain. That supports the explanation. The histories of e32 and
+f32 were not kept, so **for them it is not proven**.
+
+## Open problems
+
+- Overload of whole hosts sustains itself (a1, c1, c2, f32, and e32 for minutes). It mostly starts while sessions
+  connect at about ten times their steady rate to cold caches. Clients then fail over and reconnect, at up
+  to 1,300 connections a second per generator machine, and hosts spend their time on forwarded calls.
+  Admission control protects a worker, but not a host's shared cores or packet path.
+- A write is answered in 2 s only while the path to some satellite works.
+- Packets limit these machines. A generator machine exchanges 2.8 packets a request. Hosts began to
+  retransmit heavily at 80,000-100,000 packets a second; on the one that was profiled, the tunnel
+  process used 98% of a core. The whole peak would be 7 million client packets a second (extrapolated).
+- The peak with more sessions per connection was not run, for lack of time.
