@@ -48,6 +48,11 @@ queries and resent calls still have no congestion control, so a link too slow fo
 The full sweep without faults had no error, but my own builds ran beside its first 100 s, so its percentiles say
 little. That binary still had the dropped change.
 
+With the warming fix, the full sweep with faults no longer collapsed: no error in 5.5 million operations, and
+every write read back. It still failed the latency criteria, with penalties of 81, 63 and 27 ms and a slowest
+local send of 5.8 s. Both full runs had over 30,000 overload refusals, and a p99 far above the target outside
+handoffs too. I did not separate the shared machine's noise from long turns of the workers.
+
 ## Smaller changes
 
 | Change | Evidence |
