@@ -45,7 +45,7 @@ killed the whole cluster twice; the time until `ready` does not count as feed la
 | 5, the same build | 60 s | 20,905 | 20,013 | 8 | 40 | none | none |
 
 No run lost, duplicated or reordered a record. All runs and the fuzzing precede the change to encoded stream
-tails and the later performance work, so the audit must be repeated on the final code.
+tails and the later performance work. The [closing audit](#closing-audit) repeats the run, but not the fuzzing.
 
 ## Findings
 
@@ -72,7 +72,6 @@ Left as limits:
 | Whoever knows a handle can throttle its new sign-ins | Exempting the owner needs a second factor or a device secret. | security.md |
 | An interrupted sign-up leaves an unreachable account | Nobody can observe it, and sign-ups are throttled. | security.md |
 | Deleted text stays in files until compaction | Secure erasure is not promised. | security.md, archive.md |
-| A retry of an archived write has no receipt | No lease stores anything for that retry. | archive.md |
 | Response times suggest how far away a home cell is | Hiding that means padding every request to the longest route. | security.md |
 | Following again restores posts at their old positions, maybe behind a `since` cursor | New positions would deliver the posts already seen twice. | api.md |
 | Finding 4's fix covers messages and replies, not follows or group changes | Those can be undone, and a delivered message cannot. | here |
@@ -101,3 +100,53 @@ each, at most one contended core each, with overflow checks:
 | `peer_traffic` | 4,747 | 0 | 16,779 | 19,962 | 0 |
 | `log` | 39,756 | 2, both finding 8 | 136,305 | 12,647 | 0 |
 | `checkpoint` | 2,197,574 | 0 | 6,680,087 | 4,547 | 0 |
+
+## Closing audit
+
+A second model, which wrote neither the system nor the audit, ran `tests/audit/run --duration 240` once, on
+commit dbcf58b. It used a debug build on the same machine, at a load average of 25 to 35. **The run passed**,
+with exit code 0.
+
+| Requests | Events | Aimed faults | Leases with writes | Retry signals | Safety violations | Timing violations |
+|---|---|---|---|---|---|---|
+| 76,747 | 75,212 | 33 | 110 | 148 `unavailable`, 19 `outcome_unknown` | 0 | 0 |
+
+Eight users reach neither overload control nor the handoff path of cells with 10,000 accounts. The failed load
+scenarios in `docs/performance.md` are unaffected by this result.
+
+### Findings
+
+The auditor wrote these fixes before the run, and nobody else has reviewed them.
+
+| Finding | Action |
+|---|---|
+| Since 038fde4, `Overloaded` keeps a client on its satellite. A cut-off satellite still gave it once 64 sign-ins were waiting, which could suppress that client's hedges. | A worker without a lease answers `Unavailable`. The test failed before the fix. |
+| Only the descriptor limit bounded connections. | That limit counts as at most 2^20. No test reaches it. |
+| After a forced recovery, a new account can get a lost account's id, and so its conversations in other cells. | Not fixed; documented in guarantees.md. |
+| The outbox backlog has no fixed bound. | Not fixed; documented in overload.md. |
+| guarantees.md said that a follower's failure has no effect, and promised P5 at any load. | Corrected from the measured runs. |
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| 60042e5, 0c8bff2: the simulator's exemptions for retry signals | Stricter than before, also with the exemption for a reused key. Account and group changes may still get `OutcomeUnknown` during any fault, which P5 permits. |
+| 5e1e61c: expired feed cursors | Sound. Its threshold is exactly the documented 200 entries, checked at the reader's next load. |
+| 3610ea6: no second disk fault while a cell is being created | Matches the fault model. |
+| 038fde4: the client's test for a cut-off owner | Same limit of 1.5 s, but it assumed that such an owner never answers `Overloaded`. See the first finding. |
+| d130ce4, 17d7363: the history checker | The first is stricter. The second removes no check, and runs the checker's tests both whole and partitioned. |
+| 17dfa50: `measure_engine` | **Weaker:** exactly 4 frames became at most 8. It now requires exactly the 6 that batching sends. |
+| 17dfa50: the model check's setup, the idle group, the checkpoint size | Sound. The first keeps its lost write, the second waits for one batch, and the third allows only the third voter 500 bytes for one. |
+| Scenario criteria | None was removed or relaxed, and seven were added to existing scenarios. |
+| Scenario workloads | Harder: `overload` has one cell. Fairer: `deep_history` has equal routes. **Lighter, and not restored:** `all_faults` has half the load (with 20% more faults), `largest_cell` preloads one message a conversation, it and `handoff_sweep` warm up for 100 s, and the fan-out's followers poll half as often. `peak` sets one worker, which is not the profile's default. |
+
+### Protocol changes since the baseline
+
+These were reviewed by reading, which found no safety defect.
+
+| Change | Why it is safe |
+|---|---|
+| The third voter receives entries in batches, and fewer heartbeats | Commits still count only synced copies, and read leases only answered heartbeats. An entry has just two copies for about 400 ms. |
+| Commands wait for a round | The queue keeps their order, nothing is acknowledged before its commit, and a lost lease refuses them. |
+| The previous holder sees applied commands | They wake event streams, which then read from the holder. |
+| `worker_count` can change | The log is keyed by group and redistributed at replay. Satellites with different counts refuse each other, which is a partition. |
