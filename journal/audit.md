@@ -137,6 +137,7 @@ The auditor wrote these fixes before the run, and nobody else has reviewed them.
 | d130ce4, 17d7363: the history checker | The first is stricter. The second removes no check, and runs the checker's tests both whole and partitioned. |
 | 17dfa50: `measure_engine` | **Weaker:** exactly 4 frames became at most 8. It now requires exactly the 6 that batching sends. |
 | 17dfa50: the model check's setup, the idle group, the checkpoint size | Sound. The first keeps its lost write, the second waits for one batch, and the third allows only the third voter 500 bytes for one. |
+| 501fddb: `zimra-bench check --lag-limit-s` | The default and all runs keep 10 s. A higher limit is a diagnosis, not a pass. This audit did not examine the 3,612 and 15 feed pages that two runs on many machines reported under P3. |
 | Scenario criteria | None was removed or relaxed, and seven were added to existing scenarios. |
 | Scenario workloads | Harder: `overload` has one cell. Fairer: `deep_history` has equal routes. **Lighter, and not restored:** `all_faults` has half the load (with 20% more faults), `largest_cell` preloads one message a conversation, it and `handoff_sweep` warm up for 100 s, and the fan-out's followers poll half as often. `peak` sets one worker, which is not the profile's default. |
 
