@@ -69,3 +69,44 @@ No seed found a lost, duplicated or reordered acknowledged write, a stale read, 
 - With ordinary seeds, catching "accept an old lease" took up to 382 seeds. Restricting the fault kinds was not
   enough: "vote from an old disk" still took 446. Both need a lagging follower. With 10% loss, short faults and
   more writes, all six defects are caught within 8 seeds, in 1.8 s together.
+
+## Sweeps of 100,000 seeds
+
+| Build | Seeds run | Failed |
+|---|--:|--:|
+| 753dd00 | about 12,000, then the process died | 9 |
+| With key lookups at all three archive holders | 30,100 | 7 |
+| With the four changes below, before rebasing | 94,000 | 5 |
+| b661e7f: the same, rebased onto a new host assignment and request timeout | 100,000 | 15 |
+
+No sweep found a safety violation. The requirement that all 100,000 seeds pass is **not met**.
+
+### Changed
+
+- **Archive repair waited for a dead peer** (seed 11360 of the first sweep). It asked the peers in turn, with a
+  5 s timeout. Key lookups need two current copies, so writes with text keys failed meanwhile. Repair now asks
+  both and continues with the first that has a batch. The regression test fails without the change.
+- **The simulator leaked every run**, through a reference cycle between it and its sessions. The first guess for
+  the dead sweep was one seed with unbounded memory, but no process of 20 seeds exceeded 2 GB, while one long
+  process grew steadily to 6 GB. The kernel had counted one out-of-memory kill.
+- **`cursor_expired` counted as unexpected** (6 of the first 16 failures), although it is documented and the two
+  seeds examined had over 500 acknowledgements of posts. It is now accepted only if the reader's next newest
+  page shows 200 entries after the cursor.
+- **`Copying` was hit 4 times in 200 seeds**, because a small checkpoint fits one frame. A lower staging rate
+  would have delayed handoffs too. Half of the simulated workers now send one part per turn: 108 hits in 200.
+
+### Open
+
+- **Two voters on one host.** In seed 20886 the voters went from 10, 11, 23 through 10, 16, 23 to 16, 23, 26, and
+  the loss of 10's host also silenced 16. The schedule puts each *planned* set on three hosts, but the engine's
+  intermediate sets ignore hosts, and a transfer needs both owners as voters. The window was about 150 ms.
+  Seed 94660 lost two voters in the same way, and 53493 has the same fault and step.
+- **Far requests.** With 1,584 satellites and records archived after 0-3 s, a successful reply list or message
+  page takes up to 1.0-1.4 s. A handoff restarts it, or a dead archive holder adds a hedge delay, and 1.8 s
+  pass. This is inferred from the timing; the calls were not traced. The check was not relaxed.
+- **A retired replica remains.** In seed 62529 of the third sweep it restarted, and then followed a holder that
+  had left the cell but still sent it heartbeats for a directory shard. A delayed append is the likely cause.
+  Seed 50451 has the same symptom. A fix touches the lease promises, and there was no time to verify one.
+- **The injector's "one fault at a time"** accepts a joint configuration whose outgoing set still has the
+  restarted voter's old replica. The holder's `waiting_for` shows that, and the injector should wait for it.
+- Seeds 22151 and 29215 are not diagnosed.
