@@ -9,21 +9,23 @@ half of them are shorter than the intended 80-150 ms.
 
 ## Runs
 
-All have 5 million follower records, 300 follower cells and 1,584 processes with one worker each.
+All have 5 million follower records, 300 follower cells and 1,584 processes, with one worker each in runs 1-5.
 
 | Run | Machine and background | Last polling follower, three posts | Send p99 during a post |
 |---|---|---|---|
 | 1 | 32 shared cores at load 290; real populations | collapsed; stopped | |
 | 2 | 8 cores, 80% busy before the post; real populations | collapsed until the load ended | |
 | 3 | 8 cores; 25 cities | 1,743, 1,789, 2,212 ms | +362% |
-| 4 | 32 shared cores at load 60-100; 25 cities; with the changes below | 1,509, 1,507, 1,910 ms | +34% |
+| 4 | 32 shared cores at load 60-100; 25 cities; with the changes below | 1,509, 1,507, 1,910 ms | +34% (230 to 308 ms) |
 | 5 | as 3, with the changes below and the batching of wake-ups | 4,309, 2,839, 2,714 ms; 20 violations | +517% |
+| 6 | 32 idle cores; the unmodified scenario at 983122b | 1,711, 1,509, 1,346 ms | +2.1% |
 
 A post is 15 million feed appends, counting replicas. In orbit they are spread over a hundred
 computers; here they share one machine with 3,000 replies and the polling followers. Eight cores cannot
-measure this, and run 4 had noisy neighbours. **The 10% target is not met**, and I do not know how much
-of the 34% belongs to the machine. Runs 1 and 2 show that a machine with no idle CPU does not recover
-while the load lasts.
+measure this, and run 4 had noisy neighbours. Only run 6 meets the 10% target, and its local sends alone
+rose by about 20%. It failed two other criteria: with real populations the median route is 71 ms, and the
+first load p99 was 450 ms. Runs 1 and 2 show that a machine with no idle CPU does not recover while the
+load lasts.
 
 ## Changes
 
@@ -35,7 +37,7 @@ while the load lasts.
   another benchmark at 40% of its twin's speed.
 - **A feed grows in place** instead of being copied at each append. Not measured alone.
 - **Not tried:** merging a celebrity's posts on read. It would remove the 15 million appends, and is the
-  next thing to build for the 10% target.
+  next thing to build for local sends.
 
 ## Group messages
 

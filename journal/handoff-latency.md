@@ -53,6 +53,18 @@ every write read back. It still failed the latency criteria, with penalties of 8
 local send of 5.8 s. Both full runs had over 30,000 overload refusals, and a p99 far above the target outside
 handoffs too. I did not separate the shared machine's noise from long turns of the workers.
 
+A last run of the unmodified scenario, at 983122b on an idle 32-core VM, suggests that most of it was noise,
+though the code had changed too. It still failed four latency criteria; see
+[performance.md](../docs/performance.md#sweep).
+
+| Run | p99 in handoffs / outside: local send, far send, feed load; ms | Write pause p99 | Bytes per account |
+|---|---|---|---|
+| Shared machine, 170 s, no faults | 143 / 257, 187 / 274, 46 / 122 | 17 ms (median 5.3) | 910 |
+| Shared machine, 220 s, faults | Penalties as above | 34 ms | |
+| Idle machine, 336 s, faults | 74 / 66, 194 / 188, 38 / 25 | 8.2 ms (median 5.1) | 943 |
+
+The first had 16 archive shards, the rest of the world at scale 0.0002, and 25,000 operations a second.
+
 ## Smaller changes
 
 | Change | Evidence |
