@@ -44,6 +44,30 @@ duplicated, reordered or read stale, and all groups ended with three voters. But
 
 The next longest stall was 1,335 ms. I did not change the limits.
 
+## Two more 30-minute runs, after the 2.3 s fix
+
+Both used commit 0fba7a3 with the fix that counts a hedged write's timeout from its first attempt, and the
+same scenario file and seed. They ran at the same time.
+
+| | One shared 32-core machine | Three 8-core hosts |
+|---|---|---|
+| Faults; handoffs | 393; 6,693 | 389; 6,723 |
+| Writes unanswered for 2 s | 0 | 0 |
+| Owner stall: median, p99, maximum | 813, 1,334, **2,456** ms (a cutoff) | 854, 1,399, 1,414 ms |
+| Successor stall, maximum | 1,120 ms | **1,579** ms |
+| Checker | P1-P5 kept | **53 `StaleLeaseWrite` (P4)**, and nothing else |
+
+Neither long stall is diagnosed.
+
+The P4 check compares a generator's send time with the time at which a satellite reported a newer lease,
+so across hosts it compares two clocks. I set the clocks once before the run and left
+`--clock-allowance-ms` at 1, which was a mistake: 32 minutes later one host was 27 ms ahead of the
+generators' host and the other 41 ms behind. The three printed examples are 5, 7 and 14 ms wide, and in
+each the old holder ran on the generators' host, so the new one normally ran on another. That fits clock
+drift, and a real second holder should also have shown as a lost or reordered write. But the history was
+not kept, so the other 50 cannot be examined and **the explanation is not proven**. A long run on several
+hosts needs `--history`, and either disciplined clocks or a generator that measures each host's offset.
+
 ## "Losing a follower stalls nothing" is not quite true
 
 The median is 58 ms, which is ordinary latency. But a cell's three voters are neighbours in a plane, and
