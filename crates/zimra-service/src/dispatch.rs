@@ -163,6 +163,7 @@ impl Service {
 
     /// Starts the background work of `cell` at the first readable moment of a lease.
     pub fn handle_lease_acquired(&self, cell: CellId) {
+        messaging::handle_lease_acquired(self, cell);
         publishing::handle_lease_acquired(self, cell);
         outbox::handle_lease_acquired(self, cell);
         archive::handle_lease_acquired(self, cell);

@@ -23,7 +23,7 @@ pub(crate) struct StoredRecord {
     pub(crate) receipt: Option<Receipt>,
 }
 
-enum KeyLookup {
+pub(crate) enum KeyLookup {
     Found(u64, Record),
     /// No record up to this sequence number has the key.
     AbsentThrough(u64),
@@ -58,8 +58,9 @@ impl Service {
                 // Boxing the rare path keeps the future of every send small.
                 AppendOutcome::NeedsArchiveCheck => {
                     match Box::pin(self.look_up_key(stream, &record)).await? {
-                        KeyLookup::Found(sequence, record) => {
-                            return Ok(StoredRecord { sequence, record, receipt });
+                        KeyLookup::Found(sequence, original) => {
+                            original.check_retry(&record)?;
+                            return Ok(StoredRecord { sequence, record: original, receipt });
                         }
                         KeyLookup::AbsentThrough(sequence) => checked_sequence = sequence,
                     }
@@ -70,22 +71,31 @@ impl Service {
 
     /// Searches the whole stream for the sender and key of `retry`. Including the tail means that
     /// trimming during the lookup does not invalidate it, so a hot stream cannot starve an append.
-    async fn look_up_key(&self, stream: StreamKey, retry: &Record) -> Result<KeyLookup, Error> {
+    pub(crate) async fn look_up_key(
+        &self,
+        stream: StreamKey,
+        retry: &Record,
+    ) -> Result<KeyLookup, Error> {
         let (last_sequence, tail_match, lookup) = {
             let state = self.host.read_cell(stream.get_home_cell())?;
-            let lookup = archive::find_key(self, &state, stream.to_id(), retry);
+            let lookup = state
+                .streams
+                .may_have_archived_key(stream, retry)
+                .then(|| archive::find_key(self, &state, stream.to_id(), retry));
             (
                 state.streams.get_last_sequence(stream),
                 state.streams.find_tail_key(stream, retry),
                 lookup,
             )
         };
-        let candidate = if tail_match.is_some() { tail_match } else { lookup.await? };
+        let candidate = match (tail_match, lookup) {
+            (None, Some(lookup)) => lookup.await?,
+            _ => tail_match,
+        };
         if let Some(sequence) = candidate
             && let Some(record) = self.read_record(stream, sequence).await?
             && record.has_same_key(retry)
         {
-            record.check_retry(retry)?;
             return Ok(KeyLookup::Found(sequence, record));
         }
         Ok(KeyLookup::AbsentThrough(last_sequence))

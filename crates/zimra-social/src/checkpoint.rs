@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use zimra_protocol::codec::{self, DecodeError};
 
-/// Changes with the list of sections and with the encoding of any entry.
+/// Changes with the number of an existing section and with the encoding of any entry.
 const FORMAT_VERSION: u8 = 1;
 const CHUNK_BYTES: usize = 64 * 1024;
 

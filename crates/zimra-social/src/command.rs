@@ -19,12 +19,12 @@ pub enum Command {
     Import(ImportBatch),
 }
 
-/// What one of the two commands of a send accesses.
+/// What a command of a send accesses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SendTarget {
     /// The conversation of an `AppendMessage`.
     Conversation(ConversationKey),
-    /// The account index of a `MergeView`.
+    /// The account index of a `CloseIntent`.
     Inbox(u32),
 }
 
@@ -36,7 +36,7 @@ impl SendTarget {
                 streams::StreamKey::Conversation(key) => Some(Self::Conversation(key)),
                 _ => None,
             },
-            [1, 5] => codec::decode_next(&mut encoding).ok().map(Self::Inbox),
+            [1, 8] => codec::decode_next(&mut encoding).ok().map(Self::Inbox),
             _ => None,
         }
     }
@@ -107,17 +107,10 @@ mod tests {
         let record =
             streams::Record { sender, idempotency_key: None, created_at: Timestamp(0), body };
         let append = streams::Append { stream: conversation.into(), record, checked_sequence: 0 };
-        let state = crate::CellState::from_cell(sender.cell);
-        let view = messaging::get_view(&state, conversation, sender).unwrap();
-        let merge = messaging::MergeView {
-            index: 2,
-            conversation,
-            view,
-            is_sender: true,
-            now: Timestamp(0),
-        };
+        let id = messaging::IntentId { index: 2, nonce: 7 };
+        let close = messaging::CloseIntent { id, merge: None };
         let commands =
-            [messaging::AppendMessage(append).into(), merge.into(), ImportBatch::default().into()];
+            [messaging::AppendMessage(append).into(), close.into(), ImportBatch::default().into()];
         let targets = commands.map(|it: Command| SendTarget::from_command(&codec::encode(&it)));
         assert_eq!(
             targets,

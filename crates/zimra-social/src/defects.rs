@@ -9,6 +9,8 @@ pub enum Defect {
     DropIdempotencyKeys,
     /// The outbox drops the entry of every third version, so other cells never learn of it.
     DropOutboxEntry,
+    /// No intent is recorded, so a read can miss the account's own send to another cell.
+    DropSendIntent,
 }
 
 thread_local! {

@@ -7,7 +7,7 @@ use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 use crate::accounts::{self, Accounts};
 use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
-use crate::messaging::{self, Messaging};
+use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
 use crate::streams::Streams;
@@ -27,9 +27,12 @@ pub struct CellState {
     pub streams: Streams,
     /// The changes that other cells have yet to learn.
     pub outbox: Outbox,
+    /// The sends to other cells that the inboxes may not reflect yet.
+    pub send_intents: SendIntents,
 }
 
-checkpoint_fields!(CellState { accounts, messaging, publishing, streams, outbox });
+// Sections are numbered in this order, so a new one must come last.
+checkpoint_fields!(CellState { accounts, messaging, publishing, streams, outbox, send_intents });
 
 impl CellState {
     /// Returns the empty state of `cell`.
@@ -41,6 +44,7 @@ impl CellState {
             publishing: Publishing::default(),
             streams: Streams::new(cell),
             outbox: Outbox::default(),
+            send_intents: SendIntents::default(),
         }
     }
 

@@ -58,6 +58,9 @@ impl<'a> Knowledge<'a> {
         match (operation.call, &operation.reply) {
             (Call::Append { stream, is_reply: false, .. }, Reply::Appended { entry, .. }) => {
                 self.raise_last_sequence(stream, entry.sequence, operation);
+                if let StreamKey::Conversation(conversation) = stream {
+                    self.raise_read_position(conversation, entry.sequence, operation);
+                }
             }
             (Call::Delete { stream, sequence }, Reply::Done) => {
                 self.deletions.insert((stream, sequence), operation);

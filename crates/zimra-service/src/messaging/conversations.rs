@@ -16,6 +16,7 @@ use zimra_social::messaging::{
 
 use super::Membership;
 use super::groups::normalize_title;
+use super::intents::resolve_own_sends;
 use super::messages::build_message;
 use super::pages::{Page, PageQuery, read_page, read_pages};
 use crate::Service;
@@ -76,6 +77,7 @@ fn normalize_members(
 
 pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
+    resolve_own_sends(service, caller, Some(conversation)).await?;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
     let (accounts, roles): (Vec<_>, Vec<_>) = page.members.take().into_iter().flatten().unzip();
@@ -100,6 +102,7 @@ pub(super) async fn list_conversations(
     position: SyncPosition,
     limit: u32,
 ) -> Result<Response, Error> {
+    resolve_own_sends(service, caller, None).await?;
     let SyncPage { items: rows, next_cursor, since_cursor, has_more } =
         select_rows(service, caller, position, check_limit(limit)?)?;
     let queries = Vec::from_iter(rows.iter().map(|(conversation, row)| {

@@ -12,6 +12,7 @@ use zimra_social::streams::Record;
 
 use super::Membership;
 use super::conversations::encrypt_cursor;
+use super::intents::resolve_own_sends;
 use super::messages::build_message;
 use super::pages::{Page, PageQuery, read_pages};
 use super::record_cache::RecordCache;
@@ -46,6 +47,10 @@ pub(super) async fn read_batch(
     service: &Service,
     subscription: &Subscription,
 ) -> Result<EventBatch, Error> {
+    if subscription.position.is_none() {
+        // The end of the log comes after every send that the account has had acknowledged.
+        Box::pin(resolve_own_sends(service, subscription.session.account, None)).await?;
+    }
     let mut fetched = FetchedPages::new();
     loop {
         let (batch, missing) = build_batch(service, subscription, &fetched)?;

@@ -47,7 +47,7 @@ pub(super) async fn change_group(
     let now = service.host.get_time().wall;
     let command = ChangeGroup { conversation, actor: caller, change, is_blocked, write, now };
     let view = service.call_cell(conversation.get_home_cell(), command).await?;
-    commit_view(membership, &view, false).await?;
+    commit_view(membership, &view).await?;
     Ok(Response::Done)
 }
 

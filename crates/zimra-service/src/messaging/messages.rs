@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response};
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp};
 use zimra_social::messaging::{
-    AppendMessage, Content, EraseMessage, View, decode_content, encode_text, get_view,
+    AppendMessage, Content, EraseMessage, SendIntent, View, decode_content, encode_text, get_view,
 };
 use zimra_social::streams::{Body, Record};
 
+use super::intents::PendingSend;
 use super::pages::{PageQuery, read_page};
 use super::{Membership, commit_view};
 use crate::Service;
@@ -72,8 +73,11 @@ async fn send_to_other_cell(
     message: StoreMessage,
 ) -> Result<StoredRecord, Error> {
     let Membership { service, conversation, .. } = membership;
+    let send = PendingSend::new(membership);
+    let intent_commit = send.open_intent(SendIntent { conversation, key: message.key.clone() });
+    let reply = service.call_cell(conversation.get_home_cell(), message.clone()).await;
     let StoredMessage { view, created_at, tombstone, receipt } =
-        service.call_cell(conversation.get_home_cell(), message.clone()).await?;
+        reply.inspect_err(|_| send.abandon_send())?;
     let mut record = message.into_record(created_at);
     if let Some(tombstone) = tombstone {
         record.body = tombstone;
@@ -82,7 +86,7 @@ async fn send_to_other_cell(
     // The sender's own event streams need the record as soon as the view commits.
     let cache = &service.messaging.record_cache;
     cache.borrow_mut().insert_record(conversation, sequence, record.clone(), deletion_count);
-    commit_view(membership, &view, true).await?;
+    send.finish_send(view, intent_commit.await.is_ok()).await?;
     Ok(StoredRecord { sequence, record, receipt })
 }
 
@@ -135,7 +139,7 @@ pub(super) async fn delete_message(
     let Membership { service, caller, conversation } = membership;
     let call = DeleteMessage { conversation, caller, sequence };
     let view = service.call_cell(conversation.get_home_cell(), call).await?;
-    commit_view(membership, &view, false).await?;
+    commit_view(membership, &view).await?;
     Ok(Response::Done)
 }
 

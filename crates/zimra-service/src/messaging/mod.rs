@@ -2,13 +2,14 @@
 //!
 //! A request runs in the caller's home cell, which calls the conversation's home cell if that is
 //! another. Before the caller learns a newer sequence number or a deletion from there, its own cell
-//! commits it ([`commit_view`]). So a user reads their own writes and never reads backward, on any
-//! device and across any handoff, without a consistency token.
+//! commits it ([`commit_view`]), or for a send an [intent](intents). So a user reads their own
+//! writes and never reads backward, on any device and across any handoff, without a consistency token.
 
 mod conversations;
 mod event_batch;
 mod events;
 mod groups;
+mod intents;
 mod messages;
 mod pages;
 mod record_cache;
@@ -23,10 +24,11 @@ use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::define_requests;
 use zimra_social::messaging::{
-    ChangeGroup, Effect, GroupChange, MergeView, View, create_not_found_error,
+    ChangeGroup, CloseIntent, Effect, GroupChange, MergeView, View, create_not_found_error,
 };
 
 pub(crate) use events::stream_events;
+pub(crate) use intents::handle_lease_acquired;
 pub(crate) use record_cache::{Attachment, accept_attachment, build_envelopes};
 
 use crate::Service;
@@ -34,15 +36,18 @@ use crate::accounts::{RateLimiter, admit_request};
 use crate::validation::require_key;
 use event_batch::EventBatch;
 use events::PollEvents;
+use intents::FindMessage;
 use messages::{DeleteMessage, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
     waiters: waiters::Waiters,
+    intents: intents::WorkerState,
     record_cache: RefCell<record_cache::RecordCache>,
     new_conversations: RateLimiter<AccountKey>,
     send_count: Cell<u64>,
+    intent_lookup_count: Cell<u64>,
     event_count: Cell<u64>,
     event_fetch_count: Cell<u64>,
     remote_poll_count: Cell<u64>,
@@ -52,6 +57,8 @@ define_requests! {
     Messaging: CellCall -> CellReply {
         StoreMessage -> StoredMessage,
         MergeView -> (),
+        CloseIntent -> (),
+        FindMessage -> Option<View>,
         DeleteMessage -> View,
         ChangeGroup -> View,
         ReadPages -> Vec<Page>,
@@ -71,6 +78,12 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::MergeView(command) => {
             service.propose_command(cell, command.clone()).await.map(CellReply::MergeView)
+        }
+        CellCall::CloseIntent(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::CloseIntent)
+        }
+        CellCall::FindMessage(call) => {
+            Box::pin(intents::find_message(service, call)).await.map(CellReply::FindMessage)
         }
         CellCall::DeleteMessage(call) => {
             Box::pin(messages::erase_message(service, call)).await.map(CellReply::DeleteMessage)
@@ -160,17 +173,12 @@ impl<'a> Membership<'a> {
 ///
 /// If the home cell was handed off during the call that returned `view`, only this step goes to the
 /// next holder. Running the whole request again would repeat a round trip to a far cell.
-async fn commit_view(
-    membership: Membership<'_>,
-    view: &View,
-    is_sender: bool,
-) -> Result<(), Error> {
+async fn commit_view(membership: Membership<'_>, view: &View) -> Result<(), Error> {
     let Membership { service, caller, conversation } = membership;
     // A row only rises, so a stale replica that covers the view proves that the cell does.
     let is_covered = service.host.peek_cell(caller.cell).is_some_and(|state| {
         state.messaging.inboxes.get_row(caller, conversation).is_some_and(|row| {
-            let sequence = if is_sender { row.read_sequence } else { row.progress.last_sequence };
-            sequence >= view.progress.last_sequence
+            row.progress.last_sequence >= view.progress.last_sequence
                 && row.progress.deletion_count >= view.progress.deletion_count
         })
     });
@@ -178,13 +186,15 @@ async fn commit_view(
         return Ok(());
     }
     let (view, now) = (view.clone(), service.host.get_time().wall);
-    let command = MergeView { index: caller.index, conversation, view, is_sender, now };
+    let command = MergeView { index: caller.index, conversation, view, is_sender: false, now };
     service.call_cell(caller.cell, command).await
 }
 
 pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
-    let Effect::InboxChanged(index) = effect;
-    wake_streams(service, AccountKey { cell, index });
+    match effect {
+        Effect::InboxChanged(index) => wake_streams(service, AccountKey { cell, index }),
+        Effect::IntentOpened => intents::watch_cell(service, cell),
+    }
 }
 
 pub(crate) fn wake_streams(service: &Service, account: AccountKey) {
@@ -199,6 +209,7 @@ pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
     let state = &service.messaging;
     vec![
         ("message_sends_total", state.send_count.get()),
+        ("send_intent_lookups_total", state.intent_lookup_count.get()),
         ("events_sent_total", state.event_count.get()),
         ("event_fetches_total", state.event_fetch_count.get()),
         ("event_remote_polls_total", state.remote_poll_count.get()),

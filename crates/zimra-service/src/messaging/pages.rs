@@ -60,7 +60,7 @@ pub(super) async fn read_pages(
         page.view.progress.last_sequence = page.records.last().map_or(0, |(sequence, _)| *sequence);
     }
     try_join_all(queries.iter().zip(&pages).map(|(&PageQuery { conversation, .. }, page)| {
-        commit_view(Membership { service, caller, conversation }, &page.view, false)
+        commit_view(Membership { service, caller, conversation }, &page.view)
     }))
     .await?;
     Ok(pages)
@@ -71,7 +71,7 @@ pub(super) async fn read_page(membership: Membership<'_>, query: PageQuery) -> R
     let call = ReadPages { reader: membership.caller, queries: vec![query] };
     let mut pages = membership.service.call_cell(query.conversation.get_home_cell(), call).await?;
     let page = pages.pop().ok_or(ErrorCode::Internal)?;
-    commit_view(membership, &page.view, false).await?;
+    commit_view(membership, &page.view).await?;
     Ok(page)
 }
 

@@ -17,7 +17,7 @@ use zimra_protocol::{
 };
 use zimra_social::{CellState, Command, Outcome};
 
-use super::world::{COMMIT_DELAY, Proposal, World};
+use super::world::{COMMIT_DELAY, World};
 use crate::{CallOptions, CellCall, CellReply, Host, JobOutput, WorkerCall, WorkerReply};
 
 /// The time after which an unanswered cell call is sent again, beyond its `handler_time`.
@@ -97,10 +97,15 @@ impl Host for TestHost {
         self.read_cell(cell).ok()
     }
 
-    fn propose(&self, cell: CellId, command: &Command, _: Priority) -> Pending<(Outcome, Receipt)> {
+    fn propose(
+        &self,
+        cell: CellId,
+        command: &Command,
+        priority: Priority,
+    ) -> Pending<(Outcome, Receipt)> {
         let (proposer, result) = oneshot::channel();
         if self.read_cell(cell).is_ok() {
-            self.world.queue_proposal(cell, Proposal { command: codec::encode(command), proposer });
+            self.world.queue_proposal(cell, codec::encode(command), priority, proposer);
         }
         result.map_err(|_| ErrorCode::NotHolder.into()).boxed_local()
     }

@@ -19,7 +19,7 @@ use zimra_protocol::api::{Request, Response};
 use zimra_protocol::{CellId, Error, Now, SatelliteId, WorkerAddress};
 use zimra_social::CellState;
 
-pub(crate) use world::NetworkFaults;
+pub(crate) use world::{COMMIT_DELAY, LINK_DELAY, NetworkFaults};
 
 use crate::{MemoryStore, Service};
 use world::World;
@@ -129,6 +129,11 @@ impl TestCluster {
 
     pub(crate) fn set_network_faults(&self, faults: NetworkFaults) {
         self.world.faults.set(faults);
+    }
+
+    /// Delays the commands that no request waits for, as the node core does.
+    pub(crate) fn set_background_delay(&self, delay: Duration) {
+        self.world.background_delay.set(delay);
     }
 
     pub(crate) fn set_seed(&self, seed: u64) {

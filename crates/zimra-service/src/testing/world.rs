@@ -20,8 +20,8 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, IdCipher, LeaseNumber, MonotonicTime, Now, SatelliteId,
-    StateMachine, Timestamp, WorkerAddress, codec,
+    AccountKey, CellId, Error, ErrorCode, IdCipher, LeaseNumber, MonotonicTime, Now, Priority,
+    SatelliteId, StateMachine, Timestamp, WorkerAddress, codec,
 };
 use zimra_social::{CellState, Outcome};
 
@@ -29,8 +29,8 @@ use super::host::TestHost;
 use crate::{MemoryStore, Service, SharedState};
 
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
-const LINK_DELAY: Duration = Duration::from_millis(30);
-pub(super) const COMMIT_DELAY: Duration = Duration::from_millis(5);
+pub(crate) const LINK_DELAY: Duration = Duration::from_millis(30);
+pub(crate) const COMMIT_DELAY: Duration = Duration::from_millis(5);
 
 /// What happens to each call and each reply between two satellites.
 #[derive(Clone, Copy, Default)]
@@ -41,9 +41,13 @@ pub(crate) struct NetworkFaults {
     pub(crate) jitter: Duration,
 }
 
-pub(super) struct Proposal {
-    pub(super) command: Bytes,
-    pub(super) proposer: oneshot::Sender<(Outcome, Receipt)>,
+type Proposer = oneshot::Sender<(Outcome, Receipt)>;
+
+struct Proposal {
+    command: Bytes,
+    proposer: Proposer,
+    /// Rises with each proposal.
+    number: u64,
 }
 
 pub(super) struct TestCell {
@@ -65,6 +69,8 @@ pub(super) struct World {
     pub(super) cells: RefCell<BTreeMap<CellId, TestCell>>,
     pub(super) handles: RefCell<BTreeMap<String, AccountKey>>,
     pub(super) faults: Cell<NetworkFaults>,
+    /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
+    pub(super) background_delay: Cell<Duration>,
     pub(super) random: RefCell<ChaCha8Rng>,
     config: Arc<ClusterConfig>,
     schedule: Arc<Schedule>,
@@ -82,6 +88,7 @@ impl World {
             cells: RefCell::default(),
             handles: RefCell::default(),
             faults: Cell::default(),
+            background_delay: Cell::default(),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),
             schedule: Arc::new(config.build_schedule().unwrap()),
             config: Arc::new(config),
@@ -171,16 +178,32 @@ impl World {
         self.get_service(holder).handle_lease_acquired(cell);
     }
 
-    pub(super) fn queue_proposal(self: &Rc<Self>, cell: CellId, proposal: Proposal) {
+    pub(super) fn queue_proposal(
+        self: &Rc<Self>,
+        cell: CellId,
+        command: Bytes,
+        priority: Priority,
+        proposer: Proposer,
+    ) {
+        let (world, number) = (self.clone(), self.event_count.get());
+        let proposal = Proposal { command, proposer, number };
         self.cells.borrow()[&cell].proposals.borrow_mut().push_back(proposal);
-        let world = self.clone();
-        self.schedule_event(COMMIT_DELAY, move || world.apply_proposal(cell));
+        let delay = self.background_delay.get() * u32::from(priority == Priority::Bulk);
+        self.schedule_event(
+            delay + COMMIT_DELAY,
+            move || while world.apply_proposal(cell, number) {},
+        );
     }
 
-    fn apply_proposal(self: &Rc<Self>, cell: CellId) {
+    /// Applies the oldest proposal of `cell` up to `last_number`. Returns whether there was one.
+    fn apply_proposal(self: &Rc<Self>, cell: CellId, last_number: u64) -> bool {
         let mut cells = self.cells.borrow_mut();
         let TestCell { state, holder, proposals, lease_number } = cells.get_mut(&cell).unwrap();
-        let Some(Proposal { command, proposer }) = proposals.get_mut().pop_front() else { return };
+        let proposals = proposals.get_mut();
+        if proposals.front().is_none_or(|proposal| proposal.number > last_number) {
+            return false;
+        }
+        let Proposal { command, proposer, .. } = proposals.pop_front().unwrap();
         let (applied, holder) = (state.apply_command(&command), *holder);
         let stored_on = [holder.satellite, SatelliteId(0)].into_iter().collect();
         let receipt =
@@ -188,6 +211,7 @@ impl World {
         drop(cells);
         self.get_service(holder).handle_effects(cell, applied.effects);
         let _ = proposer.send((applied.outcome, receipt));
+        true
     }
 
     pub(super) fn move_lease(

@@ -128,6 +128,9 @@ fn check_group(cluster: &Cluster, group: GroupId, replicas: &Replicas) -> Result
             return Err("the outbox is not empty".into());
         }
     }
+    if state.send_intents.list_ids().next().is_some() {
+        return Err("a send intent is open".into());
+    }
     for (satellite, (replica, _)) in replicas {
         let replica_state = replica.get_cell_state(group);
         if replica_state.is_none_or(|other| other.take_checkpoint().ne(state.take_checkpoint())) {

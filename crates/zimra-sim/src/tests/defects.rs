@@ -74,3 +74,9 @@ fn dropping_outbox_entry_is_caught() {
     zimra_social::defects::set_defect(Some(SocialDefect::DropOutboxEntry));
     assert_caught(&[FaultKind::Kill], &["DeliveryGap", "MissingFeedEntry"]);
 }
+
+#[test]
+fn dropping_send_intent_is_caught() {
+    zimra_social::defects::set_defect(Some(SocialDefect::DropSendIntent));
+    assert_caught(&[FaultKind::Kill], &["UnreadOwnWrite"]);
+}

@@ -108,7 +108,14 @@ impl Session {
         let Ok(response) = self.device.send_request(&request, max_retry_count).await else {
             return Ok(());
         };
+        let is_message = matches!(response, Response::Message(..));
         self.record_response(&request, response)?;
+        if is_message && random.draw_bool(0.2) {
+            // The sender's inbox row may not be committed yet.
+            let (position, limit) = (SyncPosition::Newest, self.choose_limit());
+            let list = ConversationRequest::ListConversations { position, limit };
+            _ = self.device.send_request(&self.device.build_request(list), 0).await;
+        }
         if let Operation::Post(PostRequest::CreatePost { text, .. })
         | Operation::Conversation(ConversationRequest::SendMessage { text, .. }) =
             &mut request.operation

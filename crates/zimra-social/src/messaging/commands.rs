@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
-use super::View;
+use super::{IntentId, SendIntent, View};
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
 use crate::streams::{Append, AppendOutcome};
@@ -107,6 +107,28 @@ pub struct MarkRead {
     pub write: Option<WriteFingerprint>,
 }
 
+/// Records in a sender's home cell that a message is on its way to another cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenIntent {
+    /// The execution of the send.
+    pub id: IntentId,
+    /// The message.
+    pub intent: SendIntent,
+}
+
+/// Removes an intent, and updates the sender's inbox in the same step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseIntent {
+    /// The intent, which need not be open.
+    pub id: IntentId,
+    /// The update, if the message is known to be stored.
+    pub merge: Option<MergeView>,
+}
+
+/// Changes nothing. It is applied after the commands that its proposer has queued before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Barrier;
+
 define_requests! {
     Messaging: Command -> Outcome {
         AppendMessage -> AppendOutcome,
@@ -116,5 +138,8 @@ define_requests! {
         ChangeGroup -> (),
         MergeView -> (),
         MarkRead -> (),
+        OpenIntent -> (),
+        CloseIntent -> (),
+        Barrier -> (),
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A conversation's home cell orders its records and decides who may read them ([`Conversations`]).
 //! Each member's home cell holds only numbers ([`Inboxes`]), which it learns from a [`Notice`] or,
-//! if the member asks first, from a [`View`].
+//! if the member asks first, from a [`View`]. [`SendIntents`] name the member's own sends that
+//! those numbers may still lack.
 
 mod change_log;
 mod commands;
@@ -11,6 +12,7 @@ mod conversations;
 mod delivery;
 mod groups;
 mod inbox;
+mod intents;
 mod view;
 
 use smallvec::smallvec;
@@ -19,8 +21,8 @@ use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
 
 pub use change_log::ChangeKind;
 pub use commands::{
-    AppendMessage, ChangeGroup, Command, CreateGroup, EraseMessage, GroupChange, MarkRead,
-    MergeView, OpenDirect, Outcome,
+    AppendMessage, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup, EraseMessage,
+    GroupChange, MarkRead, MergeView, OpenDirect, OpenIntent, Outcome,
 };
 pub use content::{Content, decode_content, encode_text};
 pub use conversations::Conversations;
@@ -28,6 +30,7 @@ pub use delivery::{Notice, Topic, build_notices};
 pub(crate) use delivery::{apply_notice, prefetch_notices};
 pub use groups::check_member_count;
 pub use inbox::{Change, Inboxes, Row, RowRange};
+pub use intents::{IntentId, SendIntent, SendIntents};
 pub use view::{Progress, View};
 
 use crate::checkpoint::checkpoint_fields;
@@ -49,11 +52,13 @@ pub struct Messaging {
 
 checkpoint_fields!(Messaging { conversations, inboxes });
 
-/// A change to an inbox on which the holder acts.
+/// A change on which the holder acts.
 #[derive(Debug)]
 pub enum Effect {
     /// The account with this index has new events.
     InboxChanged(u32),
+    /// The cell has a new open intent.
+    IntentOpened,
 }
 
 impl From<ConversationKey> for StreamKey {
@@ -115,6 +120,19 @@ pub(crate) fn apply_command(
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
             state.messaging.inboxes.mark_read(owner, &command).map(Outcome::MarkRead)
         }
+        Command::OpenIntent(OpenIntent { id, intent }) => {
+            state.send_intents.open_intent(id, intent);
+            effects.push(crate::Effect::Messaging(Effect::IntentOpened));
+            Ok(Outcome::OpenIntent(()))
+        }
+        Command::CloseIntent(CloseIntent { id, merge }) => {
+            state.send_intents.close_intent(id);
+            if let Some(command) = merge {
+                merge_view(state, command, effects);
+            }
+            Ok(Outcome::CloseIntent(()))
+        }
+        Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
     }
 }
 

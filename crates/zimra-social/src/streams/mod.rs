@@ -109,6 +109,11 @@ impl Streams {
         self.get_tail(stream)?.find_original(retry).map(|(sequence, _)| sequence)
     }
 
+    /// Returns `false` only if no archived record has the sender and key of `retry`.
+    pub fn may_have_archived_key(&self, stream: StreamKey, retry: &Record) -> bool {
+        self.get_tail(stream).is_some_and(|tail| tail.may_have_archived_key(retry))
+    }
+
     /// Returns whether a record is deleted although the archive may still return its payload.
     pub fn is_erasure_pending(&self, stream: StreamKey, sequence: u64) -> bool {
         self.erasures.contains_key(&(self.resolve_key(stream), sequence))

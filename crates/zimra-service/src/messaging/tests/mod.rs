@@ -2,6 +2,7 @@
 
 mod events;
 mod groups;
+mod intents;
 mod lists;
 mod model;
 mod sending;
@@ -20,12 +21,14 @@ use crate::testing::user::{DHAKA, LAGOS, TestUser};
 /// Long enough for every notice and event to arrive.
 const DELIVERY_TIME: Duration = Duration::from_secs(1);
 
-/// Returns a cluster without limits on the rate of writes.
+/// Returns a cluster without limits on the rate of writes, whose background commits are slow.
 fn create_cluster() -> TestCluster {
-    TestCluster::with_config(|config| {
+    let cluster = TestCluster::with_config(|config| {
         config.limits.account_writes.burst = u32::MAX;
         config.limits.account_new_conversations.burst = u32::MAX;
-    })
+    });
+    cluster.set_background_delay(Duration::from_millis(100));
+    cluster
 }
 
 /// Returns two users in different cells, and their conversation, whose home is the first one's cell.

@@ -214,11 +214,14 @@ impl<'a> Subscriber<'a> {
     }
 }
 
-async fn send_with_retries(cluster: &TestCluster, request: &Request) -> Result<(), ErrorCode> {
+async fn send_with_retries(
+    cluster: &TestCluster,
+    request: &Request,
+) -> Result<Response, ErrorCode> {
     loop {
         match cluster.send_request(request).await {
             Err(error) if error.code.is_retryable() => {}
-            result => return result.map(drop).map_err(|error| error.code),
+            result => return result.map_err(|error| error.code),
         }
     }
 }
@@ -236,17 +239,31 @@ fn run_step(users: &[TestUser], conversation: &mut ModelConversation, random: &m
         }
     };
     let (result, ()) = cluster.block_on(join(send_with_retries(cluster, &request), inject_fault));
+    let result = result.map(drop);
     assert_eq!(result, expected, "{:?}", request.operation);
-    if conversation.records.len() > record_count {
-        let key = cluster.get_access_service().shared.cipher.decrypt_conversation(conversation.id);
-        let state = cluster.get_state(users[actor].key.cell);
-        let row = state.messaging.inboxes.get_row(users[actor].key, key.unwrap()).unwrap();
-        assert_eq!(row.progress.last_sequence, conversation.records.len() as u64);
+    // Some writes are not read back, so that later steps meet their open intents.
+    if conversation.records.len() > record_count && random.random_bool(0.7) {
+        if random.random_bool(0.3) {
+            cluster.move_lease(users[actor].key.cell);
+        }
+        check_own_write(users[actor], actor, conversation);
     }
     if result.is_err() {
         // A refusal is not remembered, so a copy in flight could succeed after the next step.
         cluster.advance_time(DELIVERY_TIME);
     }
+}
+
+/// Checks the list of the account that has just added a record to `conversation`.
+fn check_own_write(user: TestUser, actor: usize, conversation: &ModelConversation) {
+    let list = ConversationRequest::ListConversations { position: SyncPosition::Newest, limit: 20 };
+    let result = user.cluster.block_on(send_with_retries(user.cluster, &user.build_request(list)));
+    let Ok(Response::Conversations(page)) = result else { panic!("the list is {result:?}") };
+    let row = page.items.iter().find(|row| row.conversation_id == conversation.id).unwrap();
+    assert_eq!(
+        (row.read_sequence, row.last_sequence),
+        (conversation.read_sequences[&actor], conversation.records.len() as u64)
+    );
 }
 
 fn check_final_state(subscriber: &Subscriber, reader: usize, conversation: &ModelConversation) {
@@ -307,6 +324,8 @@ fn random_requests_under_faults_match_the_model() {
             subscribers.iter_mut().for_each(Subscriber::receive_events);
         }
         for (reader, subscriber) in subscribers.iter().enumerate() {
+            let home_cell = subscriber.user.key.cell;
+            assert_eq!(cluster.get_state(home_cell).send_intents.list_ids().count(), 0);
             for conversation in &conversations {
                 check_final_state(subscriber, reader, conversation);
             }

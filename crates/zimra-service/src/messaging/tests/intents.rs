@@ -1,0 +1,129 @@
+//! Sends to another cell, which are acknowledged before the sender's inbox row is committed.
+
+use std::pin::pin;
+
+use futures::future::{Either, select};
+
+use super::*;
+use crate::testing::{COMMIT_DELAY, LINK_DELAY};
+
+/// Longer than two passes of the collector.
+const COLLECTION_TIME: Duration = Duration::from_secs(5);
+
+fn count_open_intents(user: TestUser) -> usize {
+    user.cluster.get_state(user.key.cell).send_intents.list_ids().count()
+}
+
+fn get_numbers(conversation: &Conversation) -> (u64, u64) {
+    (conversation.last_sequence, conversation.read_sequence)
+}
+
+/// Runs the cluster for `duration`, during which `request` must not be answered.
+fn poll_unanswered(cluster: &TestCluster, request: impl Future + Unpin, duration: Duration) {
+    let timer = cluster.get_access_service().sleep_for(duration);
+    assert!(matches!(cluster.block_on(select(request, timer)), Either::Right(_)));
+}
+
+#[test]
+fn send_to_another_cell_waits_for_one_commit_and_the_next_list_needs_no_lookup() {
+    let cluster = create_cluster();
+    let (_, far, conversation_id) = create_far_pair(&cluster);
+    let start = cluster.get_time().monotonic;
+    far.send_text(conversation_id, "hello").unwrap();
+    assert_eq!(cluster.get_time().monotonic - start, 2 * LINK_DELAY + COMMIT_DELAY);
+    assert_eq!(count_open_intents(far), 1);
+    assert_eq!(get_numbers(&far.list_conversations(SyncPosition::Newest, 1).items[0]), (1, 1));
+    assert_eq!(cluster.get_holder(far.key.cell).messaging.intent_lookup_count.get(), 0);
+}
+
+#[test]
+fn every_read_on_a_new_holder_reflects_an_acknowledged_send() {
+    let cluster = create_cluster();
+    let (_, far, conversation_id) = create_far_pair(&cluster);
+    let mut inherited_counts = [0; 4];
+    for sequence in 1..=40 {
+        let cursor = far.list_conversations(SyncPosition::Newest, 1).since_cursor;
+        far.send_text(conversation_id, "hello").unwrap();
+        cluster.move_lease(far.key.cell);
+        let read_index = sequence as usize % inherited_counts.len();
+        inherited_counts[read_index] += count_open_intents(far);
+        let conversation = match read_index {
+            0 => far.list_conversations(SyncPosition::Newest, 1).items.remove(0),
+            1 => far.list_conversations(SyncPosition::Since(cursor), 1).items.remove(0),
+            2 => far.get_conversation(conversation_id).unwrap(),
+            _ => {
+                let stream = far.subscribe(None);
+                cluster.advance_time(COLLECTION_TIME);
+                assert_eq!(stream.take_events(), []);
+                continue;
+            }
+        };
+        assert_eq!(get_numbers(&conversation), (sequence, sequence));
+    }
+    assert!(!inherited_counts.contains(&0), "{inherited_counts:?}");
+}
+
+#[test]
+fn read_that_precedes_the_append_leaves_the_intent_open() {
+    let cluster = create_cluster();
+    let (_, far, conversation_id) = create_far_pair(&cluster);
+    let previous_holder = cluster.get_holder(far.key.cell).address.satellite;
+    cluster.set_reachable(previous_holder, false);
+    let request = far.build_send(conversation_id, "hello");
+    let mut send = pin!(cluster.send_request(&request));
+    poll_unanswered(&cluster, &mut send, 2 * COMMIT_DELAY);
+    cluster.move_lease(far.key.cell);
+    assert_eq!(get_numbers(&far.list_conversations(SyncPosition::Newest, 1).items[0]), (0, 0));
+    cluster.set_reachable(previous_holder, true);
+    cluster.block_on(send).unwrap();
+    cluster.set_reachable(previous_holder, false);
+    assert_eq!(get_numbers(&far.list_conversations(SyncPosition::Newest, 1).items[0]), (1, 1));
+}
+
+#[test]
+fn send_that_outlasts_its_intent_commits_the_row_before_its_acknowledgement() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let satellite = cluster.get_holder(near.key.cell).address.satellite;
+    let cursor = far.list_conversations(SyncPosition::Newest, 1).since_cursor;
+    cluster.set_reachable(satellite, false);
+    let request = far.build_send(conversation_id, "hello");
+    let mut send = pin!(cluster.send_request(&request));
+    poll_unanswered(&cluster, &mut send, Duration::from_millis(1100));
+    // A read does not wait for the cell of an unanswered send.
+    assert_eq!(far.list_conversations(SyncPosition::Since(cursor), 1).items, []);
+    cluster.set_reachable(satellite, true);
+    cluster.block_on(send).unwrap();
+    let state = cluster.get_state(far.key.cell);
+    let conversation = ConversationKey::from_pair(near.key, far.key);
+    assert_eq!(state.messaging.inboxes.get_row(far.key, conversation).unwrap().read_sequence, 1);
+}
+
+#[test]
+fn collector_closes_the_intents_of_cancelled_sends_whether_or_not_they_were_stored() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let satellite = cluster.get_holder(near.key.cell).address.satellite;
+    for is_stored in [true, false] {
+        cluster.set_reachable(satellite, is_stored);
+        let request = far.build_send(conversation_id, "hello");
+        poll_unanswered(&cluster, pin!(cluster.send_request(&request)), 2 * COMMIT_DELAY);
+        cluster.advance_time(COLLECTION_TIME);
+        assert_eq!(count_open_intents(far), usize::from(!is_stored));
+        cluster.set_reachable(satellite, true);
+        cluster.move_lease(far.key.cell);
+        cluster.advance_time(COLLECTION_TIME);
+        assert_eq!(count_open_intents(far), 0);
+        assert_eq!(get_numbers(&far.get_conversation(conversation_id).unwrap()), (1, 1));
+    }
+}
+
+#[test]
+fn refused_send_closes_its_intent() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    near.set_blocked(far, true);
+    assert_eq!(far.send_text(conversation_id, "hello"), Err(ErrorCode::Blocked));
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(count_open_intents(far), 0);
+}
