@@ -7,6 +7,9 @@ use zimra_protocol::{AccountKey, PostKey, Timestamp};
 use super::{AccountHistory, END_OF_TIME, Relations, Streams};
 use crate::{Operation, Relation, Reply, StreamKey, ViolationKind};
 
+/// The `due_at` of a post that was in the feed before the first operation.
+pub(super) const IMPORT_TIME: Timestamp = Timestamp(0);
+
 /// A post that the reader saw in the feed, or that had to reach it.
 pub(super) struct FeedPost<'a> {
     pub(super) key: PostKey,
@@ -14,10 +17,10 @@ pub(super) struct FeedPost<'a> {
     pub(super) sent_at: Timestamp,
     /// A load that starts after this time finds the post in the feed.
     pub(super) due_at: Timestamp,
-    /// The violation that such a load shows if it lacks the post.
-    pub(super) absence_kind: ViolationKind,
-    /// A view that began before this time may have passed the post while an unfollow hid it.
-    pub(super) visible_from: Timestamp,
+    /// A time by which the post had arrived. Unlike `due_at`, it does not assume the lag limit.
+    pub(super) arrived_by: Timestamp,
+    /// The violation that a load after `arrived_by` shows if it lacks the post.
+    pub(super) regression_kind: ViolationKind,
     /// The time from which a deletion, unfollow or block may hide the post.
     pub(super) visible_until: Timestamp,
     /// Whether the post is never hidden or inserted again, so that it keeps its position.
@@ -26,6 +29,17 @@ pub(super) struct FeedPost<'a> {
     pub(super) is_fanned_out: bool,
     /// The earliest load to return the post.
     pub(super) first_load: Option<&'a Operation>,
+}
+
+impl FeedPost<'_> {
+    /// Returns the violation that `load`, which started after `due_at`, shows by lacking the post.
+    pub(super) fn classify_absence(&self, load: &Operation) -> ViolationKind {
+        match self.first_load {
+            Some(_) if self.arrived_by >= load.start => ViolationKind::LateFeedEntry,
+            None if self.arrived_by >= load.start => ViolationKind::MissingFeedEntry,
+            _ => self.regression_kind,
+        }
+    }
 }
 
 pub(super) struct FeedExpectations<'a> {
@@ -82,6 +96,15 @@ impl<'a> FeedExpectations<'a> {
                 || is_certain(Relation::Block, true, false))
     }
 
+    /// Returns whether a new follow of `author` may have inserted its posts again between two loads.
+    pub(super) fn may_follow_again(&self, author: AccountKey, loads: [&Operation; 2]) -> bool {
+        let AccountHistory { account, own_timing, .. } = *self.history;
+        let follows = self.relations.get_timeline(account, Relation::Follow, author);
+        !std::ptr::eq(loads[0], loads[1])
+            && !self.is_stable_author(author)
+            && follows.may_change_within(true, loads[0].start, loads[1].end, own_timing)
+    }
+
     fn is_imported_follow(&self, author: AccountKey) -> bool {
         self.history.imported_following.contains(&author)
     }
@@ -129,23 +152,17 @@ impl<'a> FeedExpectations<'a> {
             .and_then(|entry| entry.acknowledged_at);
 
         let own_allowance = own_timing.0.clock_allowance;
-        let lag_kind = match first_load {
-            Some(_) => ViolationKind::LateFeedEntry,
-            None => ViolationKind::MissingFeedEntry,
-        };
-        let promised = match acknowledged_at {
-            Some(time) if key.author == account => {
-                (time + own_allowance, ViolationKind::UnreadOwnWrite)
-            }
-            Some(time) => (global_timing.get_deadline(time), lag_kind),
-            // Only the import can have put such a post into the feed.
-            None if is_imported && is_stable_author && follow_end.is_some() => {
-                (Timestamp(0), lag_kind)
-            }
-            None => (END_OF_TIME, lag_kind),
-        };
         let seen_at = first_load.map_or(END_OF_TIME, |load| load.end + own_allowance);
-        let (due_at, absence_kind) = promised.min((seen_at, ViolationKind::BackwardRead));
+        let own_write = (acknowledged_at.filter(|_| key.author == account))
+            .map(|time| (time + own_allowance, ViolationKind::UnreadOwnWrite));
+        let (arrived_by, regression_kind) =
+            own_write.into_iter().fold((seen_at, ViolationKind::BackwardRead), Ord::min);
+        let deadline = match acknowledged_at {
+            Some(time) => global_timing.get_deadline(time),
+            // Only the import can have put such a post into the feed.
+            None if is_imported && is_stable_author && follow_end.is_some() => IMPORT_TIME,
+            None => END_OF_TIME,
+        };
 
         let follow_end = match follow_end {
             _ if is_stable_author => END_OF_TIME,
@@ -156,18 +173,12 @@ impl<'a> FeedExpectations<'a> {
         };
         let block_time = self.relations.find_first_block([account, key.author]);
         let hiding_times = [deletion_time, block_time].into_iter().flatten();
-        let follows = self.relations.get_timeline(account, Relation::Follow, key.author);
-        // A post that is due by the lag limit is required only until the unfollow anyway.
-        let visible_from = first_load
-            .filter(|_| absence_kind == ViolationKind::BackwardRead)
-            .filter(|load| follows.may_change_within(false, sent_at, load.start, global_timing))
-            .map_or(Timestamp(0), |load| load.start);
         FeedPost {
             key,
             sent_at,
-            due_at,
-            absence_kind,
-            visible_from,
+            due_at: deadline.min(arrived_by),
+            arrived_by,
+            regression_kind,
             visible_until: hiding_times.fold(follow_end, Timestamp::min),
             is_stable: is_stable_author && deletion_time.is_none(),
             is_fanned_out: acknowledged_at.is_some() && key.author != account,

@@ -4,33 +4,38 @@
 //! their cursors form a *view*: a contiguous part of the feed. Cursors stay opaque, and three
 //! facts replace positions:
 //!
-//! - No post is in a view twice.
+//! - No post is in a view twice, unless a new follow of its author came in between.
 //! - Among stable posts, the next newer one is the same in every view.
 //! - If a post of a view had arrived by some time, every post sent after that time is newer. A view
 //!   that reaches the newest end must contain each such post once it is due. Older posts are not
 //!   required, which allows for the feed's capacity.
+//!
+//! The last fact also applies to a post's deadline. But a post that misses its deadline can push
+//! later ones off a page, so an absence that rests on a deadline shows only a late post.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use zimra_protocol::{PostKey, Timestamp};
 
-use super::feed_expectations::{FeedExpectations, FeedPost};
+use super::feed_expectations::{FeedExpectations, FeedPost, IMPORT_TIME};
 use super::{AccountHistory, Relations, Streams, Timing};
 use crate::display::format_post;
 use crate::{
-    Call, FeedLag, FeedPosition, Findings, Fingerprint, Operation, Reply, ViolationKind, Violations,
+    Call, FeedLag, FeedPosition, Findings, Fingerprint, Operation, Promise, Reply, ViolationKind,
+    Violations,
 };
 
 /// Consecutive pages of one device. Posts are indexes into [`FeedExpectations::posts`].
 #[derive(Default)]
-struct View {
-    posts: FxHashSet<usize>,
-    /// The start of the first load.
-    began_at: Timestamp,
+struct View<'a> {
+    /// Each post, with the last load that returned it.
+    posts: FxHashMap<usize, &'a Operation>,
     /// The oldest and newest stable posts.
     stable_ends: Option<(usize, usize)>,
     since_cursor: Option<Fingerprint>,
     next_cursor: Option<Fingerprint>,
     /// Every post that was sent after this time is newer than the view's older end.
+    certain_after: Timestamp,
+    /// The same, provided that no post of the view was late.
     complete_after: Timestamp,
     /// The number of posts, in order of due time, whose presence has been checked.
     checked_count: usize,
@@ -67,7 +72,7 @@ pub(super) fn check_feed(
         current_loads: Vec::new(),
         violations: &mut findings.violations,
     };
-    let mut views = FxHashMap::<u32, View>::default();
+    let mut views = FxHashMap::<u32, View<'_>>::default();
     for load in &history.operations {
         if let Call::GetFeed(position) = load.call {
             check.check_load(views.entry(load.device).or_default(), position, load);
@@ -77,7 +82,7 @@ pub(super) fn check_feed(
 }
 
 impl<'a> FeedCheck<'a> {
-    fn check_load(&mut self, view: &mut View, position: FeedPosition, load: &'a Operation) {
+    fn check_load(&mut self, view: &mut View<'a>, position: FeedPosition, load: &'a Operation) {
         let Reply::Feed { ref posts, next_cursor, since_cursor, has_more } = load.reply else {
             return;
         };
@@ -89,8 +94,12 @@ impl<'a> FeedCheck<'a> {
         if !extends_view {
             let mut posts = std::mem::take(&mut view.posts);
             posts.clear();
-            *view =
-                View { posts, began_at: load.start, complete_after: load.end, ..View::default() };
+            *view = View {
+                posts,
+                certain_after: load.end,
+                complete_after: load.end,
+                ..View::default()
+            };
         }
         let keys = posts.iter().map(|(key, _)| *key);
         if let FeedPosition::Since(_) = position {
@@ -105,7 +114,7 @@ impl<'a> FeedCheck<'a> {
             FeedPosition::Since(_) => self.check_due_posts(view, load),
             FeedPosition::Newest => {
                 if !has_more && self.expectations.is_below_capacity(posts.len()) {
-                    view.complete_after = Timestamp(0);
+                    (view.certain_after, view.complete_after) = (Timestamp(0), Timestamp(0));
                 }
                 self.check_due_posts(view, load);
             }
@@ -113,10 +122,12 @@ impl<'a> FeedCheck<'a> {
         view.since_cursor = Some(since_cursor);
     }
 
-    fn add_post(&mut self, view: &mut View, key: PostKey, end: ViewEnd, load: &'a Operation) {
+    fn add_post(&mut self, view: &mut View<'a>, key: PostKey, end: ViewEnd, load: &'a Operation) {
         let index = self.expectations.indexes[&key];
         let name = format_post(key);
-        if !view.posts.insert(index) {
+        if let Some(earlier_load) = view.posts.insert(index, load)
+            && !self.expectations.may_follow_again(key.author, [earlier_load, load])
+        {
             let description = format_args!("consecutive feed pages have {name} twice");
             return self.violations.push(ViolationKind::DuplicateFeedEntry, &[load], description);
         }
@@ -128,6 +139,8 @@ impl<'a> FeedCheck<'a> {
         if !post.is_stable {
             return;
         }
+        let arrived_by = if post.due_at == IMPORT_TIME { IMPORT_TIME } else { post.arrived_by };
+        view.certain_after = view.certain_after.min(arrived_by);
         view.complete_after = view.complete_after.min(post.due_at);
         view.stable_ends = Some(match (view.stable_ends, end) {
             (None, _) => (index, index),
@@ -154,25 +167,34 @@ impl<'a> FeedCheck<'a> {
     }
 
     /// Checks a view that `load` extended to the newest end of the feed.
-    fn check_due_posts(&mut self, view: &mut View, load: &'a Operation) {
+    fn check_due_posts(&mut self, view: &mut View<'a>, load: &'a Operation) {
         self.current_loads.push((load, view.complete_after));
         let posts = &self.expectations.posts;
         let first_index = posts.partition_point(|post| post.due_at < view.complete_after);
         let due_count = posts.partition_point(|post| post.due_at < load.start);
-        let mut required = (first_index.max(view.checked_count)..due_count)
-            .filter(|&index| posts[index].visible_from <= view.began_at)
-            .filter(|&index| self.is_in_range(&posts[index], load, view.complete_after));
+        let absent = (first_index.max(view.checked_count)..due_count)
+            .filter(|&index| self.is_in_range(&posts[index], load, view.complete_after))
+            .map(|index| (index, self.timing.is_before(view.certain_after, posts[index].sent_at)));
         view.checked_count = due_count;
         // A known successor is newer than the view even if the time at which it was sent is not.
         let successor = view.stable_ends.and_then(|(_, newest)| self.successors[newest]);
-        let absent = required.find(|index| !view.posts.contains(index)).or(successor
-            .map(|(index, _)| index)
-            .filter(|index| *index < due_count && !view.posts.contains(index)));
-        if let Some(post) = absent.map(|index| &posts[index]) {
+        let absence = (successor.map(|(index, _)| (index, true)).into_iter().chain(absent))
+            .filter(|(index, _)| *index < due_count && !view.posts.contains_key(index))
+            .map(|(index, is_certain)| match posts[index].classify_absence(load) {
+                kind if is_certain || kind.get_promise() == Promise::P5 => (kind, false, index),
+                _ => (ViolationKind::LateFeedEntry, true, index),
+            })
+            .min();
+        if let Some((kind, is_displaced, index)) = absence {
+            let post = &posts[index];
             let operations: Vec<_> = post.first_load.into_iter().chain([load]).collect();
             let (name, overdue) = (format_post(post.key), load.start - post.due_at);
-            let description = format_args!("a feed lacks {name}, {overdue:?} after it was due");
-            self.violations.push(post.absence_kind, &operations, description);
+            let description = if is_displaced {
+                format_args!("a feed has a post above {name} that was due before that was sent")
+            } else {
+                format_args!("a feed lacks {name}, {overdue:?} after it was due")
+            };
+            self.violations.push(kind, &operations, description);
         }
     }
 

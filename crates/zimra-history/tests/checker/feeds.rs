@@ -158,7 +158,7 @@ fn post_of_an_unfollowed_or_blocked_author_is_foreign() {
 }
 
 #[test]
-fn post_restored_by_a_second_follow_is_required_only_in_later_views() {
+fn post_restored_by_a_second_follow_must_reach_every_view() {
     let mut history = History::default();
     history.publish_post(1);
     history.set_relation(Relation::Follow, true);
@@ -167,7 +167,56 @@ fn post_restored_by_a_second_follow_is_required_only_in_later_views() {
     history.set_relation(Relation::Follow, true);
     history.load_feed(&[1]).device = 1;
     history.refresh_feed(0, &[]);
+    history.assert_violations(&[BackwardRead]);
+}
+
+#[test]
+fn each_follow_may_deliver_a_post_once() {
+    let mut history = create_history(1);
+    history.load_feed(&[1]);
+    let mut without_unfollow = history.clone();
+    history.set_relation(Relation::Follow, false);
+    for history in [&mut history, &mut without_unfollow] {
+        history.set_relation(Relation::Follow, true);
+        history.refresh_feed(1, &[1]);
+    }
+    without_unfollow.assert_violations(&[DuplicateFeedEntry]);
     history.assert_violations(&[]);
+    history.refresh_feed(1, &[1]);
+    history.assert_violations(&[DuplicateFeedEntry]);
+}
+
+/// A post is on Bob's first page when an earlier one, 10 s overdue, pushes it off.
+#[test]
+fn late_post_that_displaces_another_breaks_only_the_lag_limit() {
+    for author in [ALICE, BOB] {
+        let mut history = create_history(1);
+        history.advance_ms(20_000);
+        history.append_text(author, StreamKey::Posts(author), 2, 2);
+        let load = history.load_page(FeedPosition::Newest, &[2], true);
+        let Reply::Feed { posts, .. } = &mut load.reply else { unreachable!() };
+        posts[0].0.author = author;
+        history.load_page(FeedPosition::Newest, &[1], true);
+        history.assert_violations(&[LateFeedEntry]);
+    }
+}
+
+#[test]
+fn page_that_returns_to_a_post_seen_earlier_is_a_backward_read() {
+    let mut history = create_history(1);
+    history.load_page(FeedPosition::Newest, &[1], true);
+    history.advance_ms(20_000);
+    history.publish_post(2);
+    history.load_page(FeedPosition::Newest, &[2], true);
+    history.load_page(FeedPosition::Newest, &[1], true);
+    history.assert_violations(&[BackwardRead]);
+}
+
+#[test]
+fn post_that_disappears_is_a_backward_read_even_if_it_was_first_seen_after_its_deadline() {
+    let mut history = create_history(1);
+    history.advance_ms(20_000);
+    history.load_feed(&[1]);
     history.load_feed(&[]);
     history.assert_violations(&[BackwardRead]);
 }
