@@ -43,6 +43,16 @@ pub(crate) fn merge_histories(paths: &[PathBuf], mut output: HistoryFile) -> Res
     Ok(output.finish().map(drop)?)
 }
 
+/// Moves the histories at `paths`, which are below `parent`, to a new directory there.
+pub(crate) fn keep_histories(paths: &[PathBuf], parent: &Path) -> Result<PathBuf> {
+    let directory = tempfile::Builder::new().prefix("zimra-history-").tempdir_in(parent)?.keep();
+    for (index, path) in paths.iter().enumerate() {
+        std::fs::rename(path, directory.join(format!("{index}.history")))
+            .with_context(|| format!("cannot keep {}", path.display()))?;
+    }
+    Ok(directory)
+}
+
 /// Checks the union of the histories at `paths`.
 pub(crate) fn check_histories(paths: &[PathBuf], options: CheckOptions) -> Result<Findings> {
     let progress = progress::start_stage("checking the history", paths.len() as u64);
@@ -54,4 +64,32 @@ pub(crate) fn check_histories(paths: &[PathBuf], options: CheckOptions) -> Resul
         })?;
     }
     Ok(checker.finish())
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_history::ViolationKind;
+    use zimra_protocol::{CellId, SatelliteId, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn kept_histories_outlive_their_run_and_show_its_violation() {
+        let parent = tempfile::tempdir().unwrap();
+        let run_directory = tempfile::tempdir_in(&parent).unwrap();
+        let paths = [1, 2].map(|number| {
+            let path = run_directory.path().join(number.to_string());
+            let (cell, holder, time) = (CellId(1), SatelliteId(number), Timestamp(0));
+            let mut history = create_history(&path).unwrap();
+            let record = Record::LeaseAcquired { cell, lease_number: 1, holder, time };
+            history.write_record(&record).unwrap();
+            history.finish().unwrap();
+            path
+        });
+        let directory = keep_histories(&paths, parent.path()).unwrap();
+        drop(run_directory);
+        let paths = Vec::from_iter(directory.read_dir().unwrap().map(|it| it.unwrap().path()));
+        let findings = check_histories(&paths, CheckOptions::default()).unwrap();
+        assert_eq!(findings.violations.counts[&ViolationKind::TwoHolders], 1);
+    }
 }

@@ -21,6 +21,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A shorter interval between two polls would exaggerate a peak rate.
 const MIN_RATE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_POLLS: usize = 16;
+/// The largest relative difference between the rates of two machines' monotonic clocks.
+const MAX_CLOCK_DRIFT: f64 = 0.001;
 
 /// The space that one satellite used at one poll.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -35,7 +37,11 @@ pub(crate) struct Footprint {
 /// What one satellite reported, over all of its processes.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SatelliteLog {
+    /// On the clock of the satellite's host.
     pub(crate) lease_events: Vec<(Timestamp, LeaseEvent)>,
+    /// The same events, each with a time on this machine's clock by which it had happened.
+    #[serde(skip)]
+    pub(crate) bounded_lease_events: Vec<(Timestamp, LeaseEvent)>,
     /// The increase of each counter.
     pub(crate) totals: BTreeMap<String, u64>,
     /// The highest value of each gauge, and the highest increase a second of each counter.
@@ -50,12 +56,14 @@ pub(crate) type SatelliteLogs = BTreeMap<SatelliteId, SatelliteLog>;
 
 pub(crate) struct Monitor {
     admin: AdminClient,
+    /// Whether the satellites run on this machine.
+    has_shared_clock: bool,
     logs: RefCell<SatelliteLogs>,
 }
 
 impl Monitor {
-    pub(crate) fn new(admin: &AdminClient) -> Self {
-        Self { admin: admin.clone(), logs: RefCell::default() }
+    pub(crate) fn new(admin: &AdminClient, has_shared_clock: bool) -> Self {
+        Self { admin: admin.clone(), has_shared_clock, logs: RefCell::default() }
     }
 
     /// Polls at both ends of `measurement`, and regularly in between.
@@ -72,17 +80,18 @@ impl Monitor {
     /// A satellite that does not answer reports its increments at a later poll.
     pub(crate) async fn poll_satellite(&self, satellite: SatelliteId) {
         let since = self.logs.borrow_mut().entry(satellite).or_default().get_last_event_time();
-        let send_request = |request| self.admin.send_request(satellite, request, POLL_TIMEOUT);
+        let request = AdminRequest::GetStatus(ReplicaFilter::None);
         let (status, events) = tokio::join!(
-            send_request(AdminRequest::GetStatus(ReplicaFilter::None)),
-            send_request(AdminRequest::ListLeaseEvents { since }),
+            async { (self.send_request(satellite, request).await, clock::get_time()) },
+            self.fetch_lease_events(satellite, since),
         );
         let mut logs = self.logs.borrow_mut();
         let log = logs.entry(satellite).or_default();
-        if let Ok(AdminResponse::Status(status)) = status {
-            log.add_status(clock::get_time(), status);
+        if let (Some(AdminResponse::Status(status)), time) = status {
+            log.add_status(time, status);
         }
-        if let Ok(AdminResponse::LeaseEvents(mut events)) = events {
+        if let Some([mut events, bounded_events]) = events {
+            log.bounded_lease_events.extend(bounded_events);
             // A concurrent poll may have stored some of them.
             events.retain(|(time, _)| *time > log.get_last_event_time());
             events.sort_by_key(|(time, _)| *time);
@@ -90,9 +99,36 @@ impl Monitor {
         }
     }
 
+    /// Returns the events after `since`, with the host's times and with bounds on this clock.
+    async fn fetch_lease_events(
+        &self,
+        satellite: SatelliteId,
+        since: Timestamp,
+    ) -> Option<[Vec<(Timestamp, LeaseEvent)>; 2]> {
+        let response = self.send_request(satellite, AdminRequest::ListLeaseEvents { since });
+        let AdminResponse::LeaseEvents(events) = response.await? else { return None };
+        if self.has_shared_clock || events.is_empty() {
+            return Some([events.clone(), events]);
+        }
+        let response = self.send_request(satellite, AdminRequest::ListLeaseEventAges { since });
+        let AdminResponse::LeaseEventAges(ages) = response.await? else { return None };
+        let now = clock::get_time();
+        let bounds = ages.into_iter().map(|(age, event)| (bound_event_time(now, age), event));
+        Some([events, bounds.collect()])
+    }
+
+    async fn send_request(&self, to: SatelliteId, request: AdminRequest) -> Option<AdminResponse> {
+        self.admin.send_request(to, request, POLL_TIMEOUT).await.ok()
+    }
+
     pub(crate) fn into_logs(self) -> SatelliteLogs {
         self.logs.into_inner()
     }
+}
+
+/// Returns the latest time of an event whose `age` another machine measured before `received_at`.
+fn bound_event_time(received_at: Timestamp, age: Duration) -> Timestamp {
+    received_at - age.mul_f64(1.0 - MAX_CLOCK_DRIFT)
 }
 
 impl Footprint {

@@ -42,7 +42,7 @@ pub(crate) struct Arguments {
     /// Plot latency and handoffs over time as SVG, for the first region if there is one
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
-    /// Keep the history, for `zimra-bench check`
+    /// Keep the history, for `zimra-bench check` [default: in --temp-dir, if a promise is broken]
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
     /// The measured time
@@ -126,6 +126,11 @@ impl Arguments {
         history_file.map(|file| history_files::merge_histories(&paths, file)).transpose()?;
         let check = check_histories(parts, &paths, options, initial_offset);
         let findings = runtime.block_on(cancel_on_signal(check))?;
+        let is_broken = runtime.block_on(parts.broadcast_value(!findings.violations.is_empty()))?;
+        if is_broken && self.history.is_none() {
+            let path = history_files::keep_histories(&paths, &self.temp_dir)?;
+            eprintln!("a promise is broken, so the history is kept in {}", path.display());
+        }
         // A fault's tagged encoding needs a self-describing format.
         let (satellites, faults) = runtime
             .block_on(parts.broadcast_value((satellites, serde_json::to_string(&faults)?)))?;
@@ -250,7 +255,7 @@ async fn run_cluster(
     }
     let measurement = plan.get_measurement();
     let faults = faults::plan_faults(&plan.scenario, &measurement, population, &cluster.schedule)?;
-    let monitor = Monitor::new(&admin);
+    let monitor = Monitor::new(&admin, is_new);
     let (_, faults, _) = tokio::try_join!(
         generator::run_generators(plan),
         async { Ok(faults::inject_faults(faults, &admin, &monitor).await) },
@@ -337,7 +342,7 @@ fn list_histories(plan: &RunPlan, satellites: &SatelliteLogs) -> Result<Vec<Path
 fn write_lease_history(path: &Path, satellites: &SatelliteLogs) -> Result<()> {
     let mut history = history_files::create_history(path)?;
     for (&holder, log) in satellites {
-        for &(time, event) in &log.lease_events {
+        for &(time, event) in &log.bounded_lease_events {
             if let LeaseEvent::Acquired { cell, lease_number, .. } = event {
                 history.write_record(&Record::LeaseAcquired {
                     cell,

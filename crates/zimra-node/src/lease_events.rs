@@ -2,35 +2,49 @@
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use zimra_protocol::Timestamp;
 use zimra_protocol::admin::LeaseEvent;
 
 const MAX_EVENT_COUNT: usize = 64 * 1024;
 
+struct Entry {
+    time: Timestamp,
+    instant: Instant,
+    event: LeaseEvent,
+}
+
 #[derive(Default)]
-pub(crate) struct LeaseEvents(Mutex<VecDeque<(Timestamp, LeaseEvent)>>);
+pub(crate) struct LeaseEvents(Mutex<VecDeque<Entry>>);
 
 impl LeaseEvents {
     /// Stamps `event` with the host's time. Stamps strictly rise, so that a reader can resume after
     /// the last one that it saw.
     pub(crate) fn record_event(&self, event: LeaseEvent) {
         let mut events = self.lock_events();
-        let previous = events.back().map(|(time, _)| *time).unwrap_or_default();
+        let previous = events.back().map(|entry| entry.time).unwrap_or_default();
         let time = Timestamp::from(SystemTime::now()).max(previous + Duration::from_micros(1));
         if events.len() == MAX_EVENT_COUNT {
             events.pop_front();
         }
-        events.push_back((time, event));
+        events.push_back(Entry { time, instant: Instant::now(), event });
     }
 
     pub(crate) fn list_events(&self, since: Timestamp) -> Vec<(Timestamp, LeaseEvent)> {
-        let events = self.lock_events();
-        events.range(events.partition_point(|(time, _)| *time <= since)..).copied().collect()
+        self.map_entries(since, |entry| (entry.time, entry.event))
     }
 
-    fn lock_events(&self) -> MutexGuard<'_, VecDeque<(Timestamp, LeaseEvent)>> {
+    pub(crate) fn list_ages(&self, since: Timestamp) -> Vec<(Duration, LeaseEvent)> {
+        self.map_entries(since, |entry| (entry.instant.elapsed(), entry.event))
+    }
+
+    fn map_entries<T>(&self, since: Timestamp, convert_entry: impl Fn(&Entry) -> T) -> Vec<T> {
+        let events = self.lock_events();
+        events.range(events.partition_point(|it| it.time <= since)..).map(convert_entry).collect()
+    }
+
+    fn lock_events(&self) -> MutexGuard<'_, VecDeque<Entry>> {
         self.0.lock().expect("no thread panics while it holds the lock")
     }
 }

@@ -1,6 +1,7 @@
 //! The protocol between an operator and a satellite. It requires the admin credential.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,8 @@ pub enum AdminRequest {
     Core(CoreRequest),
     /// Relays a message to the control socket of the host's launcher. Returns `LauncherReply`.
     ControlLauncher(Vec<u8>),
+    /// Like `ListLeaseEvents`, for a reader on another clock. Returns `LeaseEventAges`.
+    ListLeaseEventAges { since: Timestamp },
 }
 
 /// An operator's request to a node core. Each returns `Done`.
@@ -109,6 +112,8 @@ pub enum AdminResponse {
     LeaseEvents(Vec<(Timestamp, LeaseEvent)>),
     /// The message with which the host's launcher answered.
     LauncherReply(Vec<u8>),
+    /// Lease events, each with its age on the host's monotonic clock.
+    LeaseEventAges(Vec<(Duration, LeaseEvent)>),
 }
 
 /// The status of one satellite.

@@ -19,6 +19,8 @@ use crate::samples::{Sample, SampleKind};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than the promised lag, so that the history shows a late post.
 const POLL_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const WHOLE_FEED: PostRequest =
+    PostRequest::GetFeed { position: SyncPosition::Newest, limit: MAX_PAGE_ITEMS };
 
 /// One scheduled post.
 #[derive(Clone, Copy)]
@@ -107,9 +109,8 @@ pub(super) fn create_follower_device(
 }
 
 /// Returns the posts in the feed of `follower`.
-pub(super) async fn load_whole_feed(follower: &Device) -> Vec<PostId> {
-    let request = PostRequest::GetFeed { position: SyncPosition::Newest, limit: MAX_PAGE_ITEMS };
-    match follower.execute_operation(None, Operation::Post(request)).await {
+async fn load_whole_feed(follower: &Device) -> Vec<PostId> {
+    match follower.execute_operation(None, Operation::Post(WHOLE_FEED)).await {
         Ok(Response::Feed(page)) => {
             page.items.decode().iter().flatten().map(|post| post.post_id).collect()
         }

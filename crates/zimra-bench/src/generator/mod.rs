@@ -67,6 +67,7 @@ struct Generator {
     last_account: Cell<Option<AccountKey>>,
     progress: Cell<Progress>,
     write_log: RefCell<WriteLog>,
+    final_read_answered_at: Cell<Timestamp>,
     /// A fatal error replaces the outputs, which ends the generator.
     outputs: RefCell<Result<Outputs>>,
 }
@@ -116,6 +117,7 @@ impl Generator {
             last_account: Cell::default(),
             progress: Cell::default(),
             write_log: RefCell::default(),
+            final_read_answered_at: Cell::default(),
             outputs: RefCell::new(Ok(Outputs {
                 history: create_history(&files.history)?,
                 samples: create_file(&files.samples)?,

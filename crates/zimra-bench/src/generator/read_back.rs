@@ -1,9 +1,12 @@
 //! The final reads: every acknowledged message and post, by its writer, and the feed of every
 //! follower of a celebrity. The checker judges the results, and notices a write that was not read.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
+use anyhow::anyhow;
 use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use zimra_history::{Call, CheckOptions, Reply, StreamKey};
@@ -11,7 +14,7 @@ use zimra_protocol::api::{
     ConversationRequest, MessageRange, Operation, PageQuery, PostRequest, Response,
 };
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, ConversationKey};
+use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
 
 use super::device::Device;
 use super::terminal::Workload;
@@ -22,8 +25,9 @@ use crate::clock;
 const MAX_CONCURRENT_WRITERS: usize = 2048;
 const MAX_CONCURRENT_PRELOAD_READERS: usize = 256;
 const MAX_CONCURRENT_FOLLOWERS_PER_CELL: usize = 16;
-/// After this many failed reads, each of which may wait for its timeout, the rest are skipped.
-const MAX_ERRORS: u64 = 100;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The final reads end once none of them has been answered for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The sequence numbers of each account's acknowledged appends.
 #[derive(Default)]
@@ -39,9 +43,8 @@ impl WriteLog {
 
 pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Terminal>]) {
     let concurrency = MAX_CONCURRENT_WRITERS.div_ceil(generator.plan.list_generators().count());
-    let error_limit = generator.progress.get().error_count + MAX_ERRORS;
+    generator.final_read_answered_at.set(clock::get_time());
     stream::iter(generator.write_log.take().0.into_values())
-        .take_while(|_| std::future::ready(generator.progress.get().error_count < error_limit))
         .map(|(device, streams)| generator.tasks.spawn_local(read_streams(device, streams)))
         .buffer_unordered(concurrency)
         .count()
@@ -55,6 +58,29 @@ pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Term
     }
     terminals.iter().for_each(|it| drop(generator.tasks.spawn_local(read_feeds(it.clone()))));
     generator.tasks.wait().await;
+}
+
+/// Repeats a read after every retry signal, because a refusal under overload proves no loss.
+async fn read_until_answered(device: &Device, operation: Operation) -> Option<Response> {
+    let answered_at = &device.get_generator().final_read_answered_at;
+    retry_while_progressing(answered_at, || device.execute_operation(None, operation.clone())).await
+}
+
+/// `answered_at` is the time of the last answer to any read.
+async fn retry_while_progressing<T>(
+    answered_at: &Cell<Timestamp>,
+    read: impl AsyncFn() -> Result<T, Error>,
+) -> Option<T> {
+    while clock::get_time() < answered_at.get() + STALL_TIMEOUT {
+        match read().await {
+            Err(error) if error.code.is_retryable() => tokio::time::sleep(RETRY_DELAY).await,
+            result => {
+                answered_at.set(clock::get_time());
+                return result.ok();
+            }
+        }
+    }
+    None
 }
 
 /// Returns a device for each ordinary account of this generator's share of the cells.
@@ -102,7 +128,7 @@ async fn read_messages(device: &Device, conversation: ConversationKey, mut seque
         let range = MessageRange::After(first.saturating_sub(1));
         let limit = (sequences[count - 1] - first + 1) as u32;
         let request = ConversationRequest::ListMessages { conversation_id, range, limit };
-        if device.execute_operation(None, Operation::Conversation(request)).await.is_err() {
+        if read_until_answered(device, request.into()).await.is_none() {
             return;
         }
         sequences = &sequences[count..];
@@ -115,7 +141,7 @@ async fn read_posts(device: &Device, first_sequence: u64) {
     let mut page = PageQuery { cursor: None, limit: MAX_PAGE_ITEMS };
     loop {
         let operation = Operation::Post(PostRequest::ListPosts { account_id: None, page });
-        let Ok(Response::Posts(posts)) = device.execute_operation(None, operation).await else {
+        let Some(Response::Posts(posts)) = read_until_answered(device, operation).await else {
             return;
         };
         let oldest =
@@ -135,9 +161,32 @@ async fn read_feeds(terminal: Rc<Terminal>) {
     clock::sleep_until(clock::get_time() + CheckOptions::default().lag_limit).await;
     let load_feed = async |follower| {
         let device = celebrities::create_follower_device(&terminal, number, follower);
-        celebrities::load_whole_feed(&device).await;
+        if read_until_answered(&device, celebrities::WHOLE_FEED.into()).await.is_none() {
+            // The checker judges only the feeds that were loaded.
+            let error = anyhow!("the final read of a follower's feed failed");
+            *terminal.generator.outputs.borrow_mut() = Err(error);
+        }
     };
     stream::iter(block.list_accounts())
         .for_each_concurrent(MAX_CONCURRENT_FOLLOWERS_PER_CELL, load_feed)
         .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::ErrorCode;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn refused_read_is_repeated_until_all_reads_have_stalled() {
+        let (answered_at, attempt_count) = (Cell::new(clock::get_time()), Cell::new(0));
+        let read = async || match attempt_count.replace(attempt_count.get() + 1) {
+            0 => Err(ErrorCode::Overloaded.into()),
+            index => Ok(index),
+        };
+        assert_eq!(retry_while_progressing(&answered_at, read).await, Some(1));
+        answered_at.set(clock::get_time() - STALL_TIMEOUT);
+        assert_eq!(retry_while_progressing(&answered_at, read).await, None);
+    }
 }
