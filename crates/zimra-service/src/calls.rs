@@ -14,6 +14,7 @@ pub enum CellCall {
     Publishing(publishing::CellCall),
     Outbox(outbox::CellCall),
     Import(ImportBatch),
+    Archive(archive::CellCall),
 }
 
 /// The reply to a [`CellCall`].
@@ -24,6 +25,7 @@ pub enum CellReply {
     Publishing(publishing::CellReply),
     Outbox(outbox::CellReply),
     Imported,
+    Archive(archive::CellReply),
 }
 
 /// A call to one worker of one satellite.

@@ -106,6 +106,9 @@ impl Service {
             CellCall::Outbox(call) => {
                 outbox::handle_cell_call(self, cell, call).await.map(CellReply::Outbox)
             }
+            CellCall::Archive(call) => {
+                archive::handle_cell_call(self, cell, call).map(CellReply::Archive)
+            }
             CellCall::Import(batch) => {
                 self.propose_command(cell, batch.clone()).await.map(|()| CellReply::Imported)
             }

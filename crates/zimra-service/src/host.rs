@@ -26,6 +26,9 @@ pub trait Host {
 
     /// Returns committed state under a valid read lease, or `NotHolder`, which may be brief. The
     /// `Ref` may be held while calling any method of the host, but not across an `await`.
+    ///
+    /// `NotHolder` restarts the whole request on the next holder. After waiting for a distant
+    /// satellite, a handler therefore reaches its own cell through [`Self::call_cell`].
     fn read_cell(&self, cell: CellId) -> Result<Ref<'_, CellState>, Error>;
 
     /// Returns the committed state of any local replica, which may be stale.

@@ -1,8 +1,9 @@
 //! Appending to and reading from streams, whether their records are in the cell or in the archive.
 //!
-//! These functions run on the holder of the stream's home cell.
+//! These functions start on the holder of the stream's home cell. A read finishes even if the lease
+//! moves while it waits for the archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use zimra_protocol::api::Receipt;
@@ -133,11 +134,10 @@ impl Service {
                 return Ok(parts.into_iter().map(|part| part.tail_records).collect());
             }
             let archived_records = Box::pin(read.fetch_records(self)).await?;
-            let state = self.host.read_cell(cell)?;
-            if !read.may_miss_erasures(&state) {
+            if let Some(erasures) = Box::pin(self.call_cell(cell, read)).await? {
                 return parts
                     .into_iter()
-                    .map(|part| part.join_records(&state, &archived_records))
+                    .map(|part| part.join_records(&erasures, &archived_records))
                     .collect();
             }
         }
@@ -146,7 +146,6 @@ impl Service {
 
 /// One requested range, divided at the archive boundary of the moment at which the read began.
 struct DividedRange {
-    stream: StreamKey,
     archived: RecordRange,
     tail_records: Vec<(u64, Record)>,
 }
@@ -165,7 +164,7 @@ fn plan_read(
         read.add_range(state, archived);
         let tail_records = state.streams.list_tail_records(stream, sequences);
         let tail_records = tail_records.map(|(sequence, record)| (sequence, record.into_owned()));
-        DividedRange { stream, archived, tail_records: tail_records.collect() }
+        DividedRange { archived, tail_records: tail_records.collect() }
     });
     let parts = parts.collect();
     (read, parts)
@@ -174,14 +173,14 @@ fn plan_read(
 impl DividedRange {
     fn join_records(
         self,
-        state: &CellState,
+        erasures: &BTreeSet<RecordId>,
         archived_records: &BTreeMap<RecordId, Record>,
     ) -> Result<Vec<(u64, Record)>, Error> {
         let archived_records = self.archived.list_ids().map(|id @ (_, sequence)| {
             let mut record = archived_records.get(&id).cloned().ok_or_else(|| {
                 Error::new(ErrorCode::Internal, format!("the archive omitted record {sequence}"))
             })?;
-            if state.streams.is_erasure_pending(self.stream, sequence) {
+            if erasures.contains(&id) {
                 record.erase_payload();
             }
             Ok((sequence, record))

@@ -30,7 +30,7 @@ pub(crate) use calls::{WorkerCall, WorkerReply};
 pub(crate) use holder::Holder;
 pub use memory_store::MemoryStore;
 pub use placement::select_first_archive_shard;
-pub(crate) use reader::{ArchiveRead, find_key};
+pub(crate) use reader::{ArchiveRead, CellCall, CellReply, find_key, handle_cell_call};
 
 use crate::Service;
 use archiver::Archiver;

@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{Error, ErrorCode, WorkerAddress};
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{CellId, Error, ErrorCode, WorkerAddress};
 use zimra_social::streams::{Record, RecordId, RecordRange, StreamId};
-use zimra_social::{CellState, TypedRequest};
+use zimra_social::{CellState, TypedRequest, define_requests};
 
 use super::PartitionId;
 use super::calls::{FindKey, ReadRecords};
@@ -19,12 +20,15 @@ use crate::{CallOptions, Service, WorkerCall, WorkerReply};
 const MAX_RECORDS_PER_CALL: usize = 256;
 /// The next holder is asked once a reply is this much later than the round trip.
 const HEDGE_MARGIN: Duration = Duration::from_millis(100);
+/// The second holder is asked early enough to reply within this time, the target for a history page.
+const HEDGED_READ_DURATION: Duration = Duration::from_millis(400);
 /// Even the third holder's call ends before the request does, so the user learns the cause.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
 
-/// The archived records that one read needs.
-#[derive(Default)]
-pub(crate) struct ArchiveRead {
+/// The archived records that one read needs. As a call, it asks their cell for
+/// [`Self::list_pending_erasures`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ArchiveRead {
     /// The version of each partition when the read began, and the ids within it.
     partitions: BTreeMap<PartitionId, (u64, BTreeSet<RecordId>)>,
 }
@@ -57,13 +61,31 @@ impl ArchiveRead {
         Ok(self.partitions.values().flat_map(|(_, ids)| ids).copied().zip(records).collect())
     }
 
-    /// Returns whether the cell has trimmed an erasure that the fetched records may predate.
-    pub(crate) fn may_miss_erasures(&self, state: &CellState) -> bool {
-        self.partitions.iter().any(|(id, (version, _))| {
+    /// Returns the records of this read whose erasure the archive has yet to receive, or `None` if
+    /// the cell has trimmed an erasure that the fetched records may predate.
+    pub(crate) fn list_pending_erasures(&self, state: &CellState) -> Option<BTreeSet<RecordId>> {
+        let may_miss_erasures = self.partitions.iter().any(|(id, (version, _))| {
             let partition = state.streams.get_partition(id.number);
             partition.is_some_and(|partition| partition.erasure_version > *version)
-        })
+        });
+        let ids = self.partitions.values().flat_map(|(_, ids)| ids).copied();
+        (!may_miss_erasures)
+            .then(|| ids.filter(|id| state.streams.is_erasure_pending(*id)).collect())
     }
+}
+
+define_requests! {
+    Archive: CellCall -> CellReply {
+        ArchiveRead -> Option<BTreeSet<RecordId>>,
+    }
+}
+
+pub(crate) fn handle_cell_call(
+    service: &Service,
+    cell: CellId,
+    CellCall::ArchiveRead(read): &CellCall,
+) -> Result<CellReply, Error> {
+    Ok(CellReply::ArchiveRead(read.list_pending_erasures(&*service.host.read_cell(cell)?)))
 }
 
 /// Returns the sequence number of the archived record with the sender and key of `retry`.
@@ -100,7 +122,9 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     };
     let mut holders = partition.list_holders(service);
     holders.sort_by_key(estimate_delay);
-    let hedge_delay = estimate_delay(&holders[0]) * 2 + HEDGE_MARGIN;
+    let [first_round_trip, second_round_trip, _] = holders.map(|it| 2 * estimate_delay(&it));
+    let mut hedge_delay = (first_round_trip + HEDGE_MARGIN)
+        .min(HEDGED_READ_DURATION.saturating_sub(second_round_trip));
     let options = CallOptions { timeout: QUERY_TIMEOUT, ..CallOptions::default() };
     let mut unsent_calls =
         holders.into_iter().map(|holder| service.call_worker(holder, call.clone(), options));
@@ -113,7 +137,8 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
         match select(open_calls.next(), service.sleep_for(hedge_delay)).await {
             Either::Left((Some(Ok(reply)), _)) => replies.push(reply),
             Either::Left((Some(Err(_)), _)) | Either::Right(_) => {
-                open_calls.extend(unsent_calls.next())
+                open_calls.extend(unsent_calls.next());
+                hedge_delay = second_round_trip + HEDGE_MARGIN;
             }
             Either::Left((None, _)) => {
                 return Err(Error::new(

@@ -78,6 +78,7 @@ fn normalize_members(
 pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
     resolve_own_sends(service, caller, Some(conversation)).await?;
+    let initial_row = get_row(membership)?;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
     let (accounts, roles): (Vec<_>, Vec<_>) = page.members.take().into_iter().flatten().unzip();
@@ -89,7 +90,9 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
     let mut members: Vec<_> = members.collect();
     // The order of account keys would reveal which members share a home cell.
     members.sort_by(|left, right| left.account.handle.cmp(&right.account.handle));
-    let read_sequence = get_row(membership)?.map_or(0, |row| row.read_sequence);
+    // The lease may have moved during the reads.
+    let read_sequence =
+        get_row(membership).unwrap_or(initial_row).map_or(0, |row| row.read_sequence);
     let conversation = build_conversation(membership, &page, peer, read_sequence)?;
     Ok(Response::Conversation(Box::new(Conversation { members: Some(members), ..conversation })))
 }

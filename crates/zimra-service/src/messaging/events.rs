@@ -20,9 +20,8 @@ use crate::validation::decrypt_cursor;
 use crate::{CallOptions, Service};
 
 const POLL_DURATION: Duration = Duration::from_secs(1);
-/// The timeout allows for a handoff, after which the next holder waits for `POLL_DURATION` again.
 const POLL_OPTIONS: CallOptions = CallOptions {
-    timeout: Duration::from_millis(2800),
+    timeout: Duration::from_millis(1600),
     priority: Priority::Interactive,
     handler_time: POLL_DURATION,
 };
@@ -38,6 +37,10 @@ pub struct PollEvents {
 }
 
 impl PollEvents {
+    fn get_options(&self) -> CallOptions {
+        if self.may_wait { POLL_OPTIONS } else { CallOptions::default() }
+    }
+
     fn should_wait(&self, batch: &EventBatch) -> bool {
         self.may_wait && self.subscription.position == Some(batch.position)
     }
@@ -73,7 +76,7 @@ async fn run_stream(
         let EventBatch { events, position } = match wait_for_batch(service, &poll).await {
             Err(error) if error.code == ErrorCode::NotHolder => {
                 service.messaging.remote_poll_count.update(|count| count + 1);
-                service.call_cell_with(account.cell, poll.clone(), POLL_OPTIONS).await?
+                Box::pin(poll_holder(service, &poll)).await?
             }
             result => result?,
         };
@@ -88,6 +91,18 @@ async fn run_stream(
         if let Some(pause) = pause {
             service.sleep_for(pause).await;
         }
+    }
+}
+
+/// A poll that is sent to a failed satellite, or restarted by a handoff, waits more than once. So
+/// only the timeout of a poll that does not wait shows that the home cell is unreachable.
+async fn poll_holder(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
+    let cell = poll.subscription.session.account.cell;
+    match service.call_cell_with(cell, poll.clone(), poll.get_options()).await {
+        Err(error) if error.code == ErrorCode::OutcomeUnknown && poll.may_wait => {
+            service.call_cell(cell, PollEvents { may_wait: false, ..poll.clone() }).await
+        }
+        result => result,
     }
 }
 

@@ -102,11 +102,13 @@ pub(super) async fn read_local_pages(
     for (page_index, records) in page_indexes.into_iter().zip(results) {
         pages[page_index].records.extend(records);
     }
-    // The records may include deletions that were committed during an archive read.
-    let state = service.host.read_cell(cell)?;
-    for (page, query) in pages.iter_mut().zip(&call.queries) {
-        page.view.progress.deletion_count =
-            state.messaging.conversations.get_deletion_count(query.conversation);
+    // A tombstone may stem from a deletion that was committed during an archive read.
+    if pages.iter().flat_map(|page| &page.records).any(|(_, it)| it.get_payload().is_none()) {
+        let queries = call.queries.iter().map(|it| PageQuery::new(it.conversation, it.range, 0));
+        let call = ReadPages { reader: call.reader, queries: queries.collect() };
+        for (page, empty_page) in pages.iter_mut().zip(service.call_cell(cell, call).await?) {
+            page.view.progress.deletion_count = empty_page.view.progress.deletion_count;
+        }
     }
     Ok(pages)
 }

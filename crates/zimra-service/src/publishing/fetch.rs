@@ -16,6 +16,7 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, PostKey, Timestamp};
 use zimra_social::publishing::{AuthorHead, DeliverHead, Follower, PostContent, PostVersion};
 use zimra_social::streams::StreamKey;
 
+use super::relations::ReadHead;
 use super::{add_count, cache_posts};
 use crate::Service;
 
@@ -30,7 +31,7 @@ pub struct FetchedPost {
     pub(super) version: PostVersion,
     /// `None` if the post is deleted or does not exist.
     pub(super) body: Option<Encoded<Post>>,
-    /// The author's head from after the read, so it lists a deletion that `body` reflects.
+    /// The author's head. It lists a deletion that `body` reflects.
     pub(super) head: AuthorHead,
 }
 
@@ -81,12 +82,16 @@ pub(super) async fn read_local_posts(
     if records.len() != misses.len() {
         return Err(Error::new(ErrorCode::Internal, "a stream lacks a post that its head covers"));
     }
-    let state = service.host.read_cell(cell)?;
+    let mut tombstones = Vec::new();
     for ((post, index, author), (_, record)) in misses.into_iter().zip(records) {
-        let fetched = &mut posts[index];
-        fetched.head = state.publishing.get_head(post.author.index);
-        fetched.body = PostContent::from_record(&record)
+        posts[index].body = PostContent::from_record(&record)
             .map(|content| encode_post(service, post, author, content, record.created_at));
+        tombstones.extend(posts[index].body.is_none().then_some((index, post.author)));
+    }
+    // A post may have been deleted during the read.
+    let heads = tombstones.iter().map(|&(_, author)| service.call_cell(cell, ReadHead(author)));
+    for (&(index, _), head) in tombstones.iter().zip(try_join_all(heads).await?) {
+        posts[index].head = head;
     }
     cache_fetched_posts(service, &posts);
     Ok(posts)
@@ -177,14 +182,28 @@ pub(super) async fn commit_heads<'a>(
     if newest_heads.is_empty() {
         return Ok(());
     }
+    let heads = newest_heads.into_iter().map(|(author, head)| (author, head.clone())).collect();
+    service.call_cell(reader.cell, CommitHeads { reader, heads }).await
+}
+
+/// Asks the cell of `reader` for [`commit_heads`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitHeads {
+    reader: AccountKey,
+    heads: BTreeMap<AccountKey, AuthorHead>,
+}
+
+pub(super) async fn commit_local_heads(
+    service: &Service,
+    &CommitHeads { reader, ref heads }: &CommitHeads,
+) -> Result<(), Error> {
     let follows = &service.publishing.pending_follows;
-    join_all(newest_heads.keys().filter_map(|&author| follows.watch_follow((reader, author))))
-        .await;
+    join_all(heads.keys().filter_map(|&author| follows.watch_follow((reader, author)))).await;
     let mut commits = Vec::new();
     {
         let state = service.host.read_cell(reader.cell)?;
         for (slot, source) in state.publishing.feeds.get_feed(reader.index).list_active_sources() {
-            if let Some(&head) = newest_heads.get(&source.author)
+            if let Some(head) = heads.get(&source.author)
                 && head.revision > source.revision
             {
                 let followers = vec![Follower { index: reader.index, slot }];

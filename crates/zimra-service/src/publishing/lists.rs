@@ -3,6 +3,8 @@
 //! Deleted and blocked posts are skipped. A page that is still short after `MAX_SCAN_ROUNDS` reads
 //! is returned as it is, with a cursor.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Page, PageQuery, Post};
@@ -12,7 +14,7 @@ use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode, PostKey};
 use zimra_social::publishing::{AuthorHead, ReplyLink};
 use zimra_social::streams::StreamKey;
 
-use super::fetch::{commit_heads, fetch_posts, list_heads, read_local_posts};
+use super::fetch::{commit_heads, fetch_posts, list_heads};
 use super::{notices, posts};
 use crate::Service;
 use crate::validation::{check_limit, decrypt_cursor};
@@ -67,22 +69,24 @@ pub(super) async fn read_post_page(
     &ReadPostPage { author, last_sequence, limit }: &ReadPostPage,
 ) -> Result<PostPage, Error> {
     let limit = check_limit(limit)?;
-    let mut next_sequence = last_sequence.min(read_head(service, author)?.sequence);
+    let mut head = read_head(service, author)?;
+    let mut next_sequence = last_sequence.min(head.sequence);
     let mut items = Vec::new();
     for round in 0..MAX_SCAN_ROUNDS {
         if items.len() == limit || next_sequence == 0 {
             break;
         }
         let sequences = (1..=next_sequence).rev().take(compute_round_length(limit, round) as usize);
-        let keys: Vec<_> = sequences.map(|sequence| PostKey { author, sequence }).collect();
-        for post in read_local_posts(service, author.cell, &keys).await? {
+        let keys = sequences.map(|sequence| PostKey { author, sequence });
+        for post in fetch_posts(service, keys).await? {
+            head = std::cmp::max_by_key(head, post.head, AuthorHead::get_version);
             if items.len() < limit {
                 items.extend(post.body);
                 next_sequence -= 1;
             }
         }
     }
-    Ok(PostPage { items, next_sequence, head: read_head(service, author)? })
+    Ok(PostPage { items, next_sequence, head })
 }
 
 /// Returns the head of `author`, or `NotFound`, on the holder of its cell.
@@ -102,7 +106,7 @@ pub struct ReadReplyLinks {
 }
 
 /// The result of [`ReadReplyLinks`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplyLinks {
     replies: Vec<PostKey>,
     total_count: u32,
@@ -170,23 +174,24 @@ async fn scan_replies(
     mut skipped_count: u32,
     limit: usize,
 ) -> Result<(Vec<Encoded<Post>>, Option<u32>), Error> {
-    let mut items = Vec::new();
+    let blocked: BTreeSet<_> = (service.host.read_cell(reader.cell)?.publishing.blocks)
+        .list_blocked(reader.index)
+        .map(|(_, account)| account)
+        .collect();
+    let (mut items, mut links) = (Vec::new(), ReplyLinks::default());
     for round in 0..MAX_SCAN_ROUNDS {
-        let call = ReadReplyLinks {
-            reader,
-            parent,
-            skipped_count,
-            count: compute_round_length(limit, round),
-        };
-        let links = service.call_cell(parent.author.cell, call).await?;
-        let replies = fetch_posts(service, links.replies).await?;
+        if links.replies.is_empty() {
+            // Links are small, so one read also covers the next round.
+            let count = compute_round_length(limit, round + 1);
+            let call = ReadReplyLinks { reader, parent, skipped_count, count };
+            links = service.call_cell(parent.author.cell, call).await?;
+        }
+        let length = links.replies.len().min(compute_round_length(limit, round) as usize);
+        let replies = fetch_posts(service, links.replies.drain(..length)).await?;
         commit_heads(service, reader, list_heads(&replies)).await?;
-        let state = service.host.read_cell(reader.cell)?;
         for reply in replies {
             if items.len() < limit {
-                let author = reply.version.post.author;
-                let is_visible = !state.publishing.is_blocking(reader.index, author);
-                items.extend(reply.body.filter(|_| is_visible));
+                items.extend(reply.body.filter(|_| !blocked.contains(&reply.version.post.author)));
                 skipped_count += 1;
             }
         }

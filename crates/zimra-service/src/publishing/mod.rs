@@ -33,7 +33,7 @@ use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 pub(crate) use bodies::Bodies as Attachment;
 use cache::PostCache;
 pub(crate) use feed::{prefetch_reader, try_handle_request};
-use fetch::{FetchPosts, FetchedPost, SharedFetch};
+use fetch::{CommitHeads, FetchPosts, FetchedPost, SharedFetch};
 use lists::{PostPage, ReadPostPage, ReadReplyLinks, ReplyLinks};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
@@ -148,6 +148,7 @@ define_requests! {
         ReadPostPage -> PostPage,
         ReadReplyLinks -> ReplyLinks,
         CommitNotice -> (),
+        CommitHeads -> (),
     }
 }
 
@@ -168,6 +169,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::ReadReplyLinks(call) => {
             lists::read_reply_links(service, call).await.map(CellReply::ReadReplyLinks)
+        }
+        CellCall::CommitHeads(call) => {
+            fetch::commit_local_heads(service, call).await.map(CellReply::CommitHeads)
         }
         CellCall::CommitNotice(call) => {
             notices::commit_notice(service, cell, call).await.map(CellReply::CommitNotice)

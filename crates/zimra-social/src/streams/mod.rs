@@ -115,8 +115,8 @@ impl Streams {
     }
 
     /// Returns whether a record is deleted although the archive may still return its payload.
-    pub fn is_erasure_pending(&self, stream: StreamKey, sequence: u64) -> bool {
-        self.erasures.contains_key(&(self.resolve_key(stream), sequence))
+    pub fn is_erasure_pending(&self, record: RecordId) -> bool {
+        self.erasures.contains_key(&record)
     }
 
     /// Starts loading what an append to each of `streams` accesses.

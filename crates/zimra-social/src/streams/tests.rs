@@ -123,9 +123,9 @@ fn deletion_after_sealing_is_erased_by_the_next_batch() {
     let second_batch = seal_batch(&mut streams);
     assert_eq!(second_batch.erasures, [(CHAT.to_id(), 1)]);
     trim_batch(&mut streams, first_batch.version);
-    assert!(streams.is_erasure_pending(CHAT, 1));
+    assert!(streams.is_erasure_pending((CHAT.to_id(), 1)));
     trim_batch(&mut streams, second_batch.version);
-    assert!(!streams.is_erasure_pending(CHAT, 1));
+    assert!(!streams.is_erasure_pending((CHAT.to_id(), 1)));
     assert_eq!(streams.get_partition(0).unwrap().tail_bytes, 0);
 }
 
