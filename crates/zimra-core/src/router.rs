@@ -22,6 +22,9 @@ const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
 const CONNECTION_LEAD: Duration = Duration::from_secs(3);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
+/// Indexes into [`Entry::candidates`]. After one pass the likely cause is a failover, so the call
+/// waits at the two voters that elect the next holder, for as long as an election takes.
+const GUESS_ORDER: [usize; 8] = [0, 1, 2, 3, 1, 2, 1, 2];
 
 pub(crate) struct Router {
     schedule: Arc<Schedule>,
@@ -99,7 +102,8 @@ impl Router {
         if guess_count > 0 {
             // A forced recovery can lower the lease number, so a failed guess also forgets it.
             entry.last_answer = None;
-            return entry.candidates[guess_count % entry.candidates.len()];
+            let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
+            return entry.candidates[index % entry.candidates.len()];
         }
         let last_holder = entry.last_answer.map(|(_, holder)| holder);
         let is_responsive = |satellite: &SatelliteId| {
