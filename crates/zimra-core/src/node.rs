@@ -59,6 +59,7 @@ impl NodeCore {
         let tasks = LocalPool::new();
         let worker = Rc::new(Worker::new(&config, records, now, tasks.spawner()));
         let CoreConfig { address, cluster, schedule, shared, .. } = config;
+        worker.engine.borrow_mut().set_hosts(schedule.get_hosts());
         for (group, satellites) in list_directory_groups(&cluster, &schedule, address) {
             worker.engine.borrow_mut().ensure_fixed_group(now.monotonic, group, satellites);
         }

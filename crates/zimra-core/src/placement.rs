@@ -43,6 +43,15 @@ struct Plan {
 }
 
 impl Planner<'_> {
+    /// Both parties of a transfer are voters. If they would share a host, whose loss would then stop
+    /// the cell, the lease goes to the second of `voters` first.
+    fn select_leader(&self, voters: [SatelliteId; 3]) -> SatelliteId {
+        let [first, second, third] = voters.map(|voter| self.schedule.get_host(voter));
+        let are_hosts_distinct = first != second && first != third && second != third;
+        let shares_host = voters[0] != self.holder && first == self.schedule.get_host(self.holder);
+        voters[usize::from(are_hosts_distinct && shares_host)]
+    }
+
     fn compute_plan(&self, time: Timestamp, is_usable: impl Fn(SatelliteId) -> bool) -> Plan {
         let tenure_end = self.schedule.get_tenure(self.cell, time).end;
         let staging_start = tenure_end - self.staging_lead;
@@ -51,8 +60,11 @@ impl Planner<'_> {
         let next_voters = self.schedule.select_voters(self.cell, tenure_end, &is_usable);
         // The previous holder's clock may be ahead of this one. Its transfer is not undone.
         let is_early = self.by_transfer && self.holder == next_voters[0];
-        let leader =
-            if is_early && voters.contains(&self.holder) { self.holder } else { voters[0] };
+        let leader = if is_early && voters.contains(&self.holder) {
+            self.holder
+        } else {
+            self.select_leader(voters)
+        };
         let staged = next_voters.into_iter().filter(|_| time >= staging_start);
         let draining = self.initial_voters.iter().copied();
         let draining = draining.filter(|satellite| time < self.drain_end && is_usable(*satellite));
@@ -63,7 +75,7 @@ impl Planner<'_> {
             .filter(|start| *start > time);
         Plan {
             placement: Placement { leader, voters, learners },
-            successor: Some(next_voters[0])
+            successor: Some(self.select_leader(next_voters))
                 .filter(|next| time >= warming_start && *next != self.holder),
             tenure_end,
             valid_until: step_times.min().unwrap_or(tenure_end),
@@ -262,6 +274,22 @@ mod tests {
         assert_eq!(draining.placement.learners[..], [fixture.owners[0]]);
         assert_eq!(draining.valid_until, drain_end);
         assert!(planner.compute_plan(drain_end, |_| true).placement.learners.is_empty());
+    }
+
+    #[test]
+    fn lease_is_never_transferred_within_a_host() {
+        let parameters = ScheduleParameters { host_count: 3, ..ScheduleParameters::default() };
+        let fixture = Fixture { schedule: Schedule::new(parameters).unwrap(), ..Fixture::new() };
+        let get_host = |satellite| fixture.schedule.get_host(satellite);
+        for mut holder in (0..30).map(SatelliteId) {
+            for _ in 0..2 {
+                let planner = Planner { holder, ..fixture.create_planner(0, false) };
+                let leader = planner.compute_plan(fixture.tenure.start, |_| true).placement.leader;
+                assert!(leader == holder || get_host(leader) != get_host(holder));
+                holder = leader;
+            }
+            assert_eq!(holder, fixture.owners[0]);
+        }
     }
 
     #[test]

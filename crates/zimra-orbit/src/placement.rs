@@ -1,6 +1,8 @@
 //! The choice of three satellites on distinct hosts, and the fixed placement of shards.
 //! The results decide where data is stored, so changing them breaks existing clusters.
 
+use std::sync::Arc;
+
 use zimra_protocol::SatelliteId;
 
 use crate::Schedule;
@@ -20,6 +22,11 @@ impl Schedule {
     /// Returns the index of the host that runs `satellite`; 0 for an unknown satellite.
     pub fn get_host(&self, satellite: SatelliteId) -> usize {
         self.hosts.get(usize::from(satellite.0)).map_or(0, |host| usize::from(*host))
+    }
+
+    /// Returns the host index of every satellite, by its id.
+    pub fn get_hosts(&self) -> Arc<[u16]> {
+        self.hosts.clone()
     }
 
     /// Returns the satellites of directory shard `shard`: neighbours in one plane, on distinct

@@ -1,10 +1,12 @@
 //! The parts of an engine that all its replicas share.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use smallvec::SmallVec;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use crate::catch_up::CatchUp;
@@ -26,6 +28,8 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) next_heartbeat_at: MonotonicTime,
     pub(crate) catch_up: CatchUp,
     pub(crate) is_accepting_replicas: bool,
+    /// The host of each satellite, by its id. Those that are not listed share one.
+    pub(crate) hosts: Arc<[u16]>,
     pub(crate) outbox: Outbox,
     pub(crate) disk: Disk,
     pub(crate) peers: Peers,
@@ -54,6 +58,7 @@ impl<M: StateMachine> Context<M> {
             next_heartbeat_at: now,
             catch_up: CatchUp::default(),
             is_accepting_replicas: true,
+            hosts: Arc::default(),
             outbox: Outbox::new(Incarnation(incarnation)),
             disk: Disk::default(),
             peers: Peers::default(),
@@ -77,6 +82,15 @@ impl<M: StateMachine> Context<M> {
     /// Returns a time between `delay` and twice `delay` from now.
     pub(crate) fn draw_deadline(&mut self, delay: Duration) -> MonotonicTime {
         self.now + self.random.random_range(delay..=2 * delay)
+    }
+
+    pub(crate) fn are_hosts_distinct(
+        &self,
+        satellites: impl IntoIterator<Item = SatelliteId>,
+    ) -> bool {
+        let get_host = |satellite: SatelliteId| self.hosts.get(usize::from(satellite.0));
+        let hosts: SmallVec<[_; 3]> = satellites.into_iter().map(get_host).collect();
+        (1..hosts.len()).all(|index| !hosts[..index].contains(&hosts[index]))
     }
 
     pub(crate) fn is_disk_stalled(&self) -> bool {

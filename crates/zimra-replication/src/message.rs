@@ -92,6 +92,14 @@ pub(crate) enum GroupMessage {
         stream_id: u64,
         outcome: StreamOutcome,
     },
+    /// Asks a silent leader whether it still holds the lease of `term`.
+    LeaseQuery {
+        term: Term,
+    },
+    /// Answers a `LeaseQuery` if it does not.
+    LeaseEnded {
+        term: Term,
+    },
 }
 
 /// The leader's commit state.
@@ -237,6 +245,7 @@ impl GroupMessage {
         match self {
             Self::Append(Append { term, .. })
             | Self::StaleTerm { term }
+            | Self::LeaseEnded { term }
             | Self::Transfer(Transfer { term, .. }) => *term,
             Self::VoteRequest(request) => match request.kind {
                 VoteKind::Vote(term) => term.max(request.resigned_term),

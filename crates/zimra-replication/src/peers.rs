@@ -45,6 +45,7 @@ pub(crate) struct Peer {
     pub(crate) is_chosen: bool,
     /// Until this time, no commit relies on this peer alone.
     pub(crate) hedged_until: MonotonicTime,
+    pub(crate) last_frame_at: MonotonicTime,
 }
 
 impl Peer {

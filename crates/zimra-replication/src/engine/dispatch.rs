@@ -27,6 +27,9 @@ impl<M: StateMachine> Engine<M> {
         self.set_time(now);
         let (incarnation, messages) = message::decode_frame(&frame)?;
         let sender = Sender { satellite: from, incarnation };
+        if let Some(peer) = self.context.peers.get_mut(from) {
+            peer.last_frame_at = self.context.now;
+        }
         for message in messages {
             match message {
                 Message::Heartbeat { sent_at, notices } => {
@@ -134,6 +137,8 @@ impl<M: StateMachine> Engine<M> {
             GroupMessage::Transfer(transfer) => replica.handle_transfer(context, from, transfer),
             GroupMessage::Stream(message) => replica.handle_stream_message(context, from, message),
             GroupMessage::StreamResponse { .. } => {}
+            GroupMessage::LeaseQuery { term } => replica.handle_lease_query(context, from, term),
+            GroupMessage::LeaseEnded { term } => replica.handle_resignation(context, term),
         });
     }
 
@@ -154,6 +159,7 @@ impl<M: StateMachine> Engine<M> {
                 stream_id: message.stream_id,
                 outcome: StreamOutcome::Refused,
             },
+            GroupMessage::LeaseQuery { term } => GroupMessage::LeaseEnded { term },
             _ => return,
         };
         self.context.outbox.send_to_group(sender.satellite, group, response);

@@ -4,6 +4,7 @@ mod dispatch;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -97,6 +98,13 @@ impl<M: StateMachine> Engine<M> {
     /// Removes the local replica of a creation attempt that lost. The group's other replicas follow.
     pub fn remove_replica(&mut self, group: GroupId) {
         self.update_replica(group, Replica::dissolve);
+    }
+
+    /// Sets the host of each satellite, by its id. Voters on distinct hosts then stay on distinct
+    /// hosts at every step toward a placement that has them so. No such step adds a voter on the
+    /// holder's own host, so the placement must first name a leader on another one.
+    pub fn set_hosts(&mut self, hosts: Arc<[u16]>) {
+        self.context.hosts = hosts;
     }
 
     /// Sets where the group should be. Only the holder acts on it, and only during its current lease.

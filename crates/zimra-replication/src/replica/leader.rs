@@ -318,8 +318,20 @@ impl<M: StateMachine> Replica<M> {
             self.send_transfer(context, successor);
         }
         self.announce_if_readable(context);
-        let hedge_at = quorum.and_then(|quorum| quorum.hedge_at);
-        needs_timer.then_some(context.next_heartbeat_at).into_iter().chain(hedge_at).min()
+        let resend_at = match quorum {
+            Some(quorum) => quorum.hedge_at,
+            None => self.retransmit_uncommitted(context),
+        };
+        needs_timer.then_some(context.next_heartbeat_at).into_iter().chain(resend_at).min()
+    }
+
+    /// Retransmits to the silent followers while a commit waits. Returns when to do so again.
+    fn retransmit_uncommitted(&mut self, context: &mut Context<M>) -> Option<MonotonicTime> {
+        self.proposals.front()?;
+        let commit = self.describe_commit();
+        let source = Source { group: self.group, term: self.term, log: &self.log, commit };
+        let RoleState::Leader(leader) = &mut self.role else { return None };
+        leader.followers.iter_mut().filter_map(|it| it.retransmit_if_silent(context, &source)).min()
     }
 
     /// Sends what is due to each follower, and returns whether the next heartbeat has work.

@@ -278,6 +278,7 @@ impl<M: StateMachine> Replica<M> {
             self.advance_election(context),
             self.advance_installation(context),
             self.remove_if_orphaned(context),
+            self.query_silent_leader(context),
             self.proposals.front().map(|proposal| proposal.expires_at),
         ];
         self.schedule_checkpoint(context);

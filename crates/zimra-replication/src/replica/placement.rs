@@ -3,6 +3,7 @@
 //! A step begins only when the previous membership, and an entry of the leader's own term, are
 //! committed. A voter leaves only by being replaced with a replica that has caught up, and the
 //! leader never replaces itself, so no step reduces the number of copies or delays a write.
+//! Nor does a step put two voters on one host, unless the old or the new voters are so placed.
 //! Learners have no effect on quorums, so they need no log entries: a transfer lists them, and
 //! after a failover the next placement finds them again.
 
@@ -116,6 +117,8 @@ impl<M: StateMachine> Replica<M> {
         }
 
         let mut voters = current.voters.clone();
+        let may_share_host = !context.are_hosts_distinct(targets.clone())
+            || !context.are_hosts_distinct(current.list_satellites());
         for &satellite in &targets {
             if voters.iter().all(|voter| voter.satellite != satellite)
                 && let Some(member) = self.find_caught_up(context, leader, satellite)
@@ -124,9 +127,13 @@ impl<M: StateMachine> Replica<M> {
                 // another target, which returns after the transfer.
                 let may_displace_target =
                     leader.placement.as_ref().is_some_and(|it| it.leader == satellite);
+                let same_host_voter = voters.iter().copied().find(|voter| {
+                    !may_share_host && !context.are_hosts_distinct([voter.satellite, satellite])
+                });
                 let replaced = voters
                     .iter_mut()
                     .filter(|voter| **voter != self.member)
+                    .filter(|voter| same_host_voter.is_none_or(|required| **voter == required))
                     .filter(|voter| may_displace_target || !targets.contains(&voter.satellite))
                     .min_by_key(|voter| {
                         let replica = self.find_caught_up(context, leader, voter.satellite);
@@ -155,8 +162,13 @@ impl<M: StateMachine> Replica<M> {
         targets: &[SatelliteId],
     ) -> Option<Voters> {
         let mut voters: Voters = smallvec![self.member];
+        let may_share_host = !context.are_hosts_distinct(targets.iter().copied());
         for &satellite in targets {
-            if voters.len() < 3 && voters.iter().all(|voter| voter.satellite != satellite) {
+            if voters.len() < 3
+                && satellite != self.member.satellite
+                && (may_share_host
+                    || context.are_hosts_distinct([self.member.satellite, satellite]))
+            {
                 let placeholder = (self.term > 1 && !context.peers.is_reachable(satellite))
                     .then_some(Member { satellite, replica: ReplicaId::PLACEHOLDER });
                 voters.push(self.find_caught_up(context, leader, satellite).or(placeholder)?);

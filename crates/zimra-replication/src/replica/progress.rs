@@ -20,6 +20,10 @@ const WINDOW_BYTES: u64 = 2 << 20;
 const FULL_BATCH_BYTES: u64 = 32 << 10;
 /// The interval between probes of a replica that is waiting for a checkpoint.
 const STAGING_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval between retransmissions to a silent satellite, while a commit waits.
+const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(25);
+/// Unacknowledged entries beyond this size are retransmitted only after a probe was rejected.
+const MAX_RETRANSMISSION_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
@@ -67,6 +71,7 @@ pub(super) struct Progress {
     lag_sample: Option<(u64, MonotonicTime)>,
     /// How long the previous `lag_sample` took.
     lag: Duration,
+    retransmitted_at: MonotonicTime,
 }
 
 impl Progress {
@@ -88,6 +93,7 @@ impl Progress {
             waiting_since: None,
             lag_sample: None,
             lag: Duration::MAX,
+            retransmitted_at: MonotonicTime(0),
         }
     }
 
@@ -283,6 +289,33 @@ impl Progress {
             self.send_append(context, source, true);
             self.carried_commit = (self.sent_index, source.commit.position.index);
         }
+    }
+
+    /// Repeats the unacknowledged entries while the satellite sends no frame at all, and returns
+    /// when to do so again. The first frame that passes a repaired route then completes the commit,
+    /// without the wait for a probe and its rejection. A satellite that is only slow is not silent.
+    pub(super) fn retransmit_if_silent<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        source: &Source<'_>,
+    ) -> Option<MonotonicTime> {
+        let (_, sent_at) = self.lag_sample?;
+        let peer = context.peers.get(self.satellite).filter(|peer| peer.is_reachable())?;
+        if self.mode != Mode::Replicating
+            || self.match_index < source.log.get_start().index.max(1)
+            || source.log.count_bytes_after(self.match_index) > MAX_RETRANSMISSION_BYTES
+        {
+            return None;
+        }
+        let overdue_at =
+            sent_at.max(peer.last_frame_at) + peer.get_response_timeout(&context.config);
+        let due_at = overdue_at.max(self.retransmitted_at + RETRANSMISSION_INTERVAL);
+        if context.now < due_at {
+            return Some(due_at);
+        }
+        (self.sent_index, self.retransmitted_at) = (self.match_index, context.now);
+        self.send_entries(context, source);
+        Some(context.now + RETRANSMISSION_INTERVAL)
     }
 
     /// Sends a message without entries, if one must not wait.

@@ -132,3 +132,19 @@ fn r21_healed_link_does_not_revive_a_deposed_lease() {
     assert!(!cluster.run_until(from_ms(3000), |cluster| cluster.is_readable(0)));
     assert_eq!(cluster.get_role(0), Some(Role::Holder));
 }
+
+#[test]
+fn write_commits_soon_after_routes_avoid_a_dead_follower() {
+    for offset_ms in (0..100).step_by(5) {
+        let mut cluster = Cluster::start();
+        cluster.run_for(from_ms(offset_ms));
+        cluster.crash(1);
+        cluster.isolate(0);
+        cluster.propose(0, 0).unwrap();
+        cluster.run_for(from_ms(200));
+        cluster.cut_links.clear();
+        cluster.latency = from_ms(20);
+        // One retransmission interval and one round trip.
+        cluster.wait_until(from_ms(66), |cluster| cluster.statistics.applied_count == 1);
+    }
+}

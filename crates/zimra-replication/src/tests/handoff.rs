@@ -272,3 +272,52 @@ fn removing_one_replica_of_a_lost_attempt_removes_all() {
         assert!((0..3).all(|node| cluster.get_engine(node).get_lease(GROUP).is_none()));
     }
 }
+
+#[test]
+fn no_step_puts_two_voters_on_one_host() {
+    const HOSTS: [u16; 7] = [0, 1, 2, 0, 2, 1, 0];
+    for slow_node in 3..6 {
+        let mut cluster = Cluster::start();
+        (0..7)
+            .for_each(|node| cluster.call_engine(node, |engine, _| engine.set_hosts(HOSTS.into())));
+        cluster.nodes[slow_node].paused_until = cluster.now + from_ms(500);
+        let has_shared_host = |cluster: &Cluster| {
+            (0..7).filter_map(|node| cluster.get_status(node)).any(|status| {
+                let hosts = Vec::from_iter(status.voters.iter().map(|it| HOSTS[usize::from(it.0)]));
+                hosts.len() == 3 && !(0..3).all(|host| hosts.contains(&host))
+            })
+        };
+        for leader in [4, 3] {
+            cluster.set_placement(build_placement(leader, [3, 4, 5], &[]));
+            let is_shared = cluster.run_until(from_ms(1000), has_shared_host);
+            assert!(!is_shared, "{}", cluster.describe_nodes());
+        }
+        cluster.wait_for_convergence();
+    }
+}
+
+#[test]
+fn r6_learner_that_missed_the_end_of_its_lease_is_removed_despite_heartbeats() {
+    let mut cluster = Cluster::start();
+    cluster.call_engine(0, |engine, now| {
+        let other_group = zimra_protocol::GroupId::Directory(0);
+        engine.create_group(now, other_group);
+        engine.set_placement(now, other_group, build_placement(0, [0, 3, 4], &[]));
+        while engine.poll_event().is_some() {}
+    });
+    cluster.run_for(from_ms(1000));
+    cluster.intercept =
+        |frame| frame.to == 3 && frame.contains(|it| matches!(it, GroupMessage::Append(_)));
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.run_for(from_ms(50));
+    cluster.heal_and_check().unwrap();
+    let operation_count = cluster.count_operations(3);
+    cluster.set_placement(build_placement(1, [0, 1, 2], &[]));
+    cluster.wait_for_convergence();
+    cluster.run_for(from_ms(1000));
+    cluster.restart_with_old_disk(3, operation_count);
+    cluster.deliver_intercepted();
+    cluster.run_for(from_ms(5000));
+    assert_eq!(cluster.get_status(3).unwrap().holder.map(|holder| holder.0), Some(0));
+    cluster.wait_for_convergence();
+}
