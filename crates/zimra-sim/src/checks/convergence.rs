@@ -1,6 +1,6 @@
 //! The state that a cluster must reach by itself once faults and load have ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zimra_core::NodeCore;
@@ -45,11 +45,21 @@ pub(crate) fn list_unconverged(cluster: &Cluster) -> BTreeMap<Subject, String> {
 }
 
 /// Checks that every satellite runs, no replica is recovering, and every group has three live voters.
-pub(crate) fn check_redundancy(cluster: &Cluster) -> Result<(), String> {
+/// In `rejoining_groups`, the outgoing voters of a change include a replica that a restart has ended.
+pub(crate) fn check_redundancy(
+    cluster: &Cluster,
+    rejoining_groups: &BTreeSet<GroupId>,
+) -> Result<(), String> {
     if cluster.satellites.values().any(|state| state.responsive_since >= cluster.get_time()) {
         return Err("a satellite is stopped or paused".into());
     }
-    collect_replicas(cluster).values().try_for_each(|replicas| find_holder(replicas).map(drop))
+    collect_replicas(cluster).iter().try_for_each(|(group, replicas)| {
+        let (_, status) = &replicas[&find_holder(replicas)?];
+        if status.is_joint && rejoining_groups.contains(group) {
+            return Err("a restarted voter has not been replaced".into());
+        }
+        Ok(())
+    })
 }
 
 /// Checks that three stores have every archive entry, with equal values unless a bit was flipped.

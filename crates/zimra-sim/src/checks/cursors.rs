@@ -61,3 +61,53 @@ impl ExpiredCursors {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::api::{Request, SyncEnvelope};
+    use zimra_protocol::codec::Encoded;
+    use zimra_protocol::{CellId, Error, SatelliteId, WorkerAddress};
+
+    use super::*;
+
+    const READER: AccountKey = AccountKey { cell: CellId(1), index: 0 };
+
+    fn build_attempt(position: SyncPosition, result: Result<Response, Error>) -> Attempt {
+        let operation = PostRequest::GetFeed { position, limit: 1 }.into();
+        Attempt {
+            device: 0,
+            address: WorkerAddress { satellite: SatelliteId(0), worker: 0 },
+            start: Timestamp(0),
+            request: Request { token: None, idempotency_key: None, operation },
+            result: Some(result),
+            has_timed_out: false,
+        }
+    }
+
+    #[test]
+    fn expiry_is_a_violation_unless_a_full_feed_follows_the_cursor() {
+        let cipher = IdCipher::new(Default::default());
+        let encrypt_cursor = |position| cipher.encrypt_cursor(CursorKind::Feed, READER, position);
+        let cursor = encrypt_cursor(10);
+        for (position, newest_position, is_valid) in [
+            (SyncPosition::Before(cursor), 209, false),
+            (SyncPosition::Before(cursor), 210, true),
+            (SyncPosition::Since(cursor), 210, false),
+            (SyncPosition::Since(cursor), 211, true),
+        ] {
+            let page = SyncEnvelope {
+                items: Encoded::new(&Vec::new()),
+                next_cursor: None,
+                since_cursor: encrypt_cursor(newest_position),
+                has_more: false,
+            };
+            let mut cursors = ExpiredCursors::default();
+            let results = [
+                build_attempt(position, Err(ErrorCode::CursorExpired.into())),
+                build_attempt(SyncPosition::Newest, Ok(Response::Feed(page))),
+            ]
+            .map(|attempt| cursors.check_attempt(&cipher, READER, &attempt, Timestamp(0)).is_ok());
+            assert_eq!(results, [true, is_valid], "{position:?} in a feed of {newest_position}");
+        }
+    }
+}

@@ -156,17 +156,18 @@ fn resolve_target(
 
 fn is_permitted(simulation: &Simulation, kind: FaultKind, satellite: SatelliteId) -> bool {
     let (cluster, faults) = (simulation.cluster.borrow(), simulation.faults.borrow());
+    let is_redundant = || check_redundancy(&cluster, &faults.steps.rejoining_groups).is_ok();
     let is_repaired = |damaged: SatelliteId| {
         cluster.satellites[&damaged].responsive_since < cluster.get_time()
             && cluster.satellites[&damaged].archive.corrupted_keys.is_empty()
             && check_archive_copies(&cluster).is_ok()
-            && check_redundancy(&cluster).is_ok()
+            && is_redundant()
     };
     let is_overlap_permitted = simulation.parameters.fault_mode == FaultMode::Overlapping;
     let other_damaged = faults.last_damaged_satellite.filter(|damaged| *damaged != satellite);
     !faults.is_stopped
         && (!kind.damages_disk() || other_damaged.is_none_or(is_repaired))
-        && (is_overlap_permitted || check_redundancy(&cluster).is_ok())
+        && (is_overlap_permitted || is_redundant())
         && (kind != FaultKind::HostLoss || cluster.config.hosts.len() >= 3)
         && !(kind == FaultKind::ClusterStop && cluster.is_stopped())
 }
