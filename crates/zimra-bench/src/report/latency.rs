@@ -102,7 +102,16 @@ impl<'a> LatencyAnalysis<'a> {
         use SampleKind::{BulkSend, FanOut, FarSend, FeedPage, FeedRefresh, LocalSend, Post};
         let Sample { kind, terminal, cells, scheduled_at, latency, .. } = *sample;
         let interval = scheduled_at..scheduled_at + latency;
-        let period = self.timeline.classify_interval(&cells, Some(terminal), &interval);
+        let terminal_cell = self.timeline.get_terminal_cell(terminal);
+        let all_cells = [cells[0], cells[1], terminal_cell];
+        let period = self.timeline.classify_interval(&all_cells, Some(terminal), &interval);
+        // A roaming user's request first travels to its home cell. The targets apply to the rest.
+        let latency = if terminal_cell == cells[0] || list_classes(kind).is_empty() {
+            latency
+        } else {
+            let delay = self.compute_route_delay([terminal_cell, cells[0]], scheduled_at);
+            latency.saturating_sub(2 * delay)
+        };
         for class in list_classes(kind) {
             self.add_latency(class, cells[0], period, scheduled_at, latency);
         }

@@ -8,43 +8,54 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use zimra_protocol::CellId;
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{CellId, Timestamp};
 
 use super::Observations;
 use super::merge::Merge;
 use super::metrics::{Distribution, Metrics};
-use super::timeline::{Role, Timeline, is_overlap};
-use crate::generator::list_terminal_cells;
+use super::timeline::{CellFault, Role, Timeline, is_overlap};
 use crate::samples::{Sample, SampleKind};
 
 const ROLE_NAMES: [(Role, &str); 3] =
     [(Role::Owner, "owner"), (Role::Successor, "successor"), (Role::Follower, "follower")];
 
+/// A longer stall is more than an election explains, so its circumstances are printed.
+const MAX_EXPECTED_STALL: Duration = Duration::from_millis(1100);
+
+/// One write. The greater one has waited longer.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Stall {
+    latency: Duration,
+    scheduled_at: Timestamp,
+    cells: BTreeSet<CellId>,
+}
+
+impl Merge for Stall {
+    fn merge(&mut self, other: Self) {
+        if other > *self {
+            *self = other;
+        }
+    }
+}
+
 pub(super) struct StallAnalysis<'a> {
     observations: &'a Observations<'a>,
     timeline: &'a Timeline<'a>,
-    terminal_cells: Vec<CellId>,
     /// By the fault's index and its satellite's role.
-    stalls: BTreeMap<(usize, Role), Duration>,
+    stalls: BTreeMap<(usize, Role), Stall>,
     /// Writes started while their cell's holder was running but about to be deposed by a fault.
     stale_owner_write_count: u64,
 }
 
 impl<'a> StallAnalysis<'a> {
     pub(super) fn new(observations: &'a Observations<'a>, timeline: &'a Timeline<'a>) -> Self {
-        let Observations { plan, population, .. } = observations;
-        Self {
-            observations,
-            timeline,
-            terminal_cells: list_terminal_cells(&plan.scenario, population),
-            stalls: BTreeMap::new(),
-            stale_owner_write_count: 0,
-        }
+        Self { observations, timeline, stalls: BTreeMap::new(), stale_owner_write_count: 0 }
     }
 
     pub(super) fn add_sample(&mut self, sample: &Sample) {
         let Sample { kind, terminal, cells, scheduled_at, latency, .. } = *sample;
-        let is_roaming = self.terminal_cells[terminal as usize] != cells[0];
+        let is_roaming = self.timeline.get_terminal_cell(terminal) != cells[0];
         if is_roaming || !matches!(kind, SampleKind::LocalSend | SampleKind::Post) {
             return;
         }
@@ -56,7 +67,9 @@ impl<'a> StallAnalysis<'a> {
         let mut is_stale_owner_write = false;
         for cell_fault in cell_faults.filter(|it| Some(it.role) == role) {
             let stall = self.stalls.entry((cell_fault.index, cell_fault.role)).or_default();
-            *stall = latency.max(*stall);
+            if latency > stall.latency {
+                *stall = Stall { latency, scheduled_at, cells: cells.into() };
+            }
             let fault = &faults[cell_fault.index];
             is_stale_owner_write |= cell_fault.role == Role::Owner
                 && !fault.is_restart()
@@ -85,6 +98,36 @@ impl<'a> StallAnalysis<'a> {
         self.write_stalls("faults", |_| true, metrics);
         metrics.set_value("faults.total", faults.len() as f64);
         metrics.set_value("faults.stale_owner_writes", self.stale_owner_write_count as f64);
+        for (&(index, _), stall) in &self.stalls {
+            if stall.latency > MAX_EXPECTED_STALL {
+                self.print_stall(index, stall);
+            }
+        }
+    }
+
+    /// Prints the faults and lease changes of each cell, with times relative to the write's start.
+    fn print_stall(&self, fault_index: usize, stall: &Stall) {
+        let interval = stall.scheduled_at..stall.scheduled_at + stall.latency;
+        let get_offset_ms = |time: Timestamp| (time.0 as i64 - interval.start.0 as i64) / 1000;
+        eprintln!("fault {fault_index} stalled a write for {} ms", stall.latency.as_millis());
+        for &cell in &stall.cells {
+            let timeline = self.timeline.get_cell(cell);
+            for CellFault { index, role, .. } in &timeline.faults {
+                let fault = &self.observations.faults[*index];
+                let (kind, satellite) = (fault.kind, fault.satellite);
+                let [start_ms, end_ms] = [fault.start, fault.end].map(get_offset_ms);
+                if is_overlap(&fault.get_impact(), &interval) {
+                    eprintln!(
+                        "  {cell}: {start_ms} to {end_ms} ms: {kind:?}, {role:?} {satellite}"
+                    );
+                }
+            }
+            for &(time, holder) in &timeline.leases {
+                if (interval.start - MAX_EXPECTED_STALL..interval.end).contains(&time) {
+                    eprintln!("  {cell}: {} ms: {holder} acquires the lease", get_offset_ms(time));
+                }
+            }
+        }
     }
 
     /// Writes one distribution per role, of the faults whose index `is_selected`.
@@ -98,7 +141,7 @@ impl<'a> StallAnalysis<'a> {
             let mut distribution = Distribution::default();
             for (&(index, stall_role), stall) in &self.stalls {
                 if stall_role == role && is_selected(index) {
-                    distribution.add_sample(*stall);
+                    distribution.add_sample(stall.latency);
                 }
             }
             metrics.set_distribution(&format!("{prefix}.{role_name}_stall"), &distribution);

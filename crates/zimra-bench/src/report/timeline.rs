@@ -11,6 +11,7 @@ use zimra_protocol::{CellId, SatelliteId, Timestamp};
 
 use super::Observations;
 use crate::faults::{PlannedFault, RECOVERY_TIME};
+use crate::generator::list_terminal_cells;
 use crate::population::get_city;
 use crate::samples::TerminalMove;
 
@@ -52,7 +53,7 @@ pub(super) struct CellTimeline<'a> {
     pub(super) city: CellId,
     pub(super) faults: Vec<CellFault>,
     /// Each acquisition of the lease, in order of time.
-    leases: Vec<(Timestamp, SatelliteId)>,
+    pub(super) leases: Vec<(Timestamp, SatelliteId)>,
     /// From the tenure before the measurement to the third one after it.
     tenures: Vec<Tenure>,
     disturbances: Vec<Range<Timestamp>>,
@@ -60,6 +61,7 @@ pub(super) struct CellTimeline<'a> {
 
 pub(super) struct Timeline<'a> {
     cells: FxHashMap<CellId, CellTimeline<'a>>,
+    terminal_cells: Vec<CellId>,
     terminal_moves: FxHashMap<u32, Vec<Timestamp>>,
     /// In ascending order.
     fault_starts: Vec<Timestamp>,
@@ -82,6 +84,10 @@ impl<'a> Timeline<'a> {
         }
         Self {
             cells: observations.population.list_cell_ids().into_iter().map(build_cell).collect(),
+            terminal_cells: list_terminal_cells(
+                &observations.plan.scenario,
+                observations.population,
+            ),
             terminal_moves,
             fault_starts: observations.faults.iter().map(|fault| fault.start).collect(),
         }
@@ -89,6 +95,11 @@ impl<'a> Timeline<'a> {
 
     pub(super) fn get_cell(&self, id: CellId) -> &CellTimeline<'a> {
         &self.cells[&id]
+    }
+
+    /// Returns the cell in which `terminal` is. A roaming user's home is another one.
+    pub(super) fn get_terminal_cell(&self, terminal: u32) -> CellId {
+        self.terminal_cells[terminal as usize]
     }
 
     /// Classifies an operation on `cells` from its scheduled start to its end.
