@@ -32,7 +32,7 @@ impl Service {
         }));
         let mut feeds = PrefetchBatch::new();
         for (state, account, operation) in &callers {
-            state.accounts.prefetch_pointer(account.index);
+            state.accounts.get(account.index).map(prefetch_value);
             if let Operation::Post(PostRequest::GetFeed { position, .. }) = operation {
                 publishing::prefetch_reader(self, *account);
                 feeds.push((
@@ -40,9 +40,6 @@ impl Service {
                     position,
                 ));
             }
-        }
-        for (state, account, _) in &callers {
-            state.accounts.get(account.index).map(prefetch_value);
         }
         for (feed, position) in feeds {
             feed.prefetch_page(matches!(position, SyncPosition::Since(_)));

@@ -22,7 +22,7 @@ pub use recent_writes::WriteFingerprint;
 pub use token_bucket::{BucketRate, TokenBucket};
 
 use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, DenseTable, Effects, Shared, publishing};
+use crate::{CellState, DenseTable, Effects, publishing};
 
 /// The newest accounts among which a repeated [`CreateAccount`] is recognized. A later repeat only
 /// adds an unreachable account.
@@ -38,18 +38,12 @@ pub enum Effect {
 /// The accounts of one cell, by index.
 #[derive(Default)]
 pub struct Accounts {
-    accounts: DenseTable<Shared<Account>>,
+    accounts: DenseTable<Account>,
 }
 
 checkpoint_fields!(Accounts { accounts });
 
 impl Accounts {
-    /// Starts loading the pointer to the account `index` into the processor's cache.
-    #[inline]
-    pub fn prefetch_pointer(&self, index: u32) {
-        self.accounts.get(index).map(crate::prefetch_value);
-    }
-
     /// Returns the number of accounts, which is also the next index.
     pub fn get_account_count(&self) -> u32 {
         self.accounts.len()
@@ -57,7 +51,7 @@ impl Accounts {
 
     /// Returns the account with `index`.
     pub fn get(&self, index: u32) -> Option<&Account> {
-        self.accounts.get(index).map(|account| &**account)
+        self.accounts.get(index)
     }
 
     /// Returns the account with `index`, or `NotFound`.
@@ -88,7 +82,7 @@ impl Accounts {
     }
 
     fn require_account_mut(&mut self, index: u32) -> Result<&mut Account, Error> {
-        Ok(self.accounts.get_mut(index).ok_or_else(create_not_found_error)?)
+        self.accounts.get_mut(index).ok_or_else(create_not_found_error)
     }
 
     fn create_account(&mut self, command: CreateAccount) -> u32 {
@@ -97,12 +91,12 @@ impl Accounts {
         let original = newest_indexes
             .find(|&index| self.get(index).is_some_and(|account| account.password == password));
         original.unwrap_or_else(|| {
-            self.accounts.push(Shared::new(Account {
+            self.accounts.push(Account {
                 handle: command.handle.into(),
                 created_at: command.now,
                 password,
                 ..Account::default()
-            }))
+            })
         })
     }
 
@@ -248,7 +242,7 @@ pub(crate) fn import_batch(state: &mut CellState, batch: &ImportBatch) -> Result
         for &token_hash in &imported.token_hashes {
             account.open_session(token_hash, batch.created_at);
         }
-        state.accounts.accounts.push(Shared::new(account));
+        state.accounts.accounts.push(account);
     }
     Ok(())
 }

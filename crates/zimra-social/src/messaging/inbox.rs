@@ -16,7 +16,7 @@ use super::commands::MarkRead;
 use super::view::{Progress, Span};
 use crate::accounts::RecentWrites;
 use crate::checkpoint::checkpoint_fields;
-use crate::{DenseTable, PrefetchBatch, Shared, prefetch_value, prefetch_values};
+use crate::{DenseTable, PrefetchBatch, prefetch_value};
 
 /// A conversation's key without the inbox's owner, which saves about 7 bytes a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -104,7 +104,7 @@ struct Inbox {
 /// The inboxes of one cell's accounts.
 #[derive(Default)]
 pub struct Inboxes {
-    inboxes: DenseTable<Shared<Inbox>>,
+    inboxes: DenseTable<Inbox>,
 }
 
 checkpoint_fields!(Inboxes { inboxes });
@@ -161,8 +161,8 @@ impl Inboxes {
 
     /// Starts loading what [`Self::merge_update`] accesses for each account of `indexes`.
     pub(super) fn prefetch_updates(&self, indexes: impl Iterator<Item = u32>) {
-        let pointers = prefetch_values(indexes.filter_map(|index| self.inboxes.get(index)));
-        for inbox in PrefetchBatch::from_iter(pointers.into_iter().map(Shared::prefetch_target)) {
+        let inboxes = indexes.filter_map(|index| self.inboxes.prefetch_write(index));
+        for inbox in PrefetchBatch::from_iter(inboxes) {
             prefetch_value(inbox.rows.as_slice());
             inbox.log.prefetch_last_entry();
         }
@@ -182,7 +182,7 @@ impl Inboxes {
         let Some(key) = RowKey::new(owner, update.conversation).filter(|_| has_joined) else {
             return false;
         };
-        let inbox = &mut **self.inboxes.get_or_default(owner.index);
+        let inbox = self.inboxes.get_or_default(owner.index);
         inbox.log.remove_expired_entries(update.now);
         let previous_position = inbox.log.get_last_position();
         let row_index = inbox.find_row(key).unwrap_or_else(|index| inbox.insert_row(index, key));
@@ -204,7 +204,7 @@ impl Inboxes {
         let row_index = RowKey::new(owner, command.conversation)
             .and_then(|key| self.get_inbox(owner).find_row(key).ok())
             .ok_or_else(super::create_not_found_error)?;
-        let inbox = &mut **self.inboxes.get_or_default(owner.index);
+        let inbox = self.inboxes.get_or_default(owner.index);
         if inbox.recent_reads.is_repeat(command.write)? {
             return Ok(());
         }
@@ -220,7 +220,7 @@ impl Inboxes {
 
     /// Fills an inbox that has never changed with fully read rows, which have no events.
     pub(super) fn import_rows(&mut self, owner: AccountKey, rows: &[(ConversationKey, u64)]) {
-        let inbox = &mut **self.inboxes.get_or_default(owner.index);
+        let inbox = self.inboxes.get_or_default(owner.index);
         if inbox.log.get_last_position() > 0 {
             return;
         }

@@ -83,7 +83,7 @@ impl Feeds {
             return false;
         }
         let slot = feed.activate_source(author, head);
-        self.followers.insert(author, Follower { index, slot });
+        self.followers.extend([(author, Follower { index, slot })].into_iter());
         true
     }
 
@@ -97,7 +97,7 @@ impl Feeds {
     pub(super) fn deliver_heads(&mut self, deliveries: &[(Follower, AccountKey, &AuthorHead)]) {
         for batch in deliveries.chunks(PREFETCH_BATCH_LENGTH) {
             for (follower, ..) in batch {
-                crate::prefetch_value(self.get_feed(follower.index));
+                self.feeds.prefetch_write(follower.index);
             }
             for (follower, ..) in batch {
                 self.get_feed(follower.index).prefetch_delivery(follower.slot);
@@ -112,9 +112,8 @@ impl Feeds {
 
     /// Stores `feed` in place of the empty feed of the account `index`.
     pub(super) fn insert_feed(&mut self, index: u32, feed: Feed) {
-        for (slot, source) in feed.list_active_sources() {
-            self.followers.insert(source.author, Follower { index, slot });
-        }
+        let sources = feed.list_active_sources();
+        self.followers.extend(sources.map(|(slot, it)| (it.author, Follower { index, slot })));
         *self.feeds.get_or_default(index) = feed;
     }
 }
@@ -152,9 +151,7 @@ pub(super) fn expand_heads(
     heads: &[(AccountKey, AuthorHead)],
     effects: &mut Effects,
 ) {
-    for &(author, _) in heads {
-        publishing.feeds.followers.prefetch_followers(author);
-    }
+    publishing.feeds.followers.prefetch_followers(heads.iter().map(|&(author, _)| author));
     let mut deliveries = Vec::new();
     for &(author, ref head) in heads {
         let previous_count = deliveries.len();

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::hash::GOLDEN_RATIO_MULTIPLIER;
 use zimra_protocol::{AccountKey, CellId};
 
+use crate::prefetch::{PrefetchBatch, prefetch_range, prefetch_value, prefetch_values};
+
 const MEAN_BUCKET_LENGTH: usize = 96;
 /// Bounds what a damaged checkpoint can allocate.
 const MAX_INITIAL_BUCKETS: usize = 1 << 19;
@@ -76,16 +78,32 @@ impl FollowerIndex {
         self.edge_count
     }
 
-    pub(super) fn insert(&mut self, author: AccountKey, follower: Follower) {
-        let index = select_bucket(author, self.buckets.len());
-        let bucket = &mut self.buckets[index];
-        if bucket.len() == bucket.capacity() {
-            bucket.reserve_exact(bucket.len() / 4 + MEAN_BUCKET_LENGTH / 2);
-        }
-        bucket.push(Edge::new(author, follower));
-        self.edge_count += 1;
-        if self.edge_count > self.buckets.len() * MEAN_BUCKET_LENGTH {
-            self.split_bucket();
+    /// Inserts `follows`, with the cache misses of each batch overlapping.
+    pub(super) fn extend(&mut self, mut follows: impl Iterator<Item = (AccountKey, Follower)>) {
+        let mut batch = PrefetchBatch::new();
+        loop {
+            batch.extend(follows.by_ref().take(batch.inline_size()).map(|(author, follower)| {
+                let index = select_bucket(author, self.buckets.len());
+                prefetch_value(&self.buckets[index]);
+                (index, Edge::new(author, follower))
+            }));
+            if batch.is_empty() {
+                return;
+            }
+            for &(index, _) in &batch {
+                prefetch_range(self.buckets[index].as_ptr_range().end.cast(), size_of::<Edge>());
+            }
+            self.edge_count += batch.len();
+            for (index, edge) in batch.drain(..) {
+                let bucket = &mut self.buckets[index];
+                if bucket.len() == bucket.capacity() {
+                    bucket.reserve_exact(bucket.len() / 4 + MEAN_BUCKET_LENGTH / 2);
+                }
+                bucket.push(edge);
+            }
+            while self.edge_count > self.buckets.len() * MEAN_BUCKET_LENGTH {
+                self.split_bucket();
+            }
         }
     }
 
@@ -106,9 +124,12 @@ impl FollowerIndex {
             .map(|edge| edge.get_follower())
     }
 
-    /// Starts loading the bucket of `author` into the processor's cache.
-    pub(super) fn prefetch_followers(&self, author: AccountKey) {
-        crate::prefetch_value(self.buckets[select_bucket(author, self.buckets.len())].as_slice());
+    /// Starts loading the buckets of `authors` into the processor's cache.
+    pub(super) fn prefetch_followers(&self, authors: impl Iterator<Item = AccountKey>) {
+        let buckets = authors.map(|it| &self.buckets[select_bucket(it, self.buckets.len())]);
+        for bucket in prefetch_values(buckets) {
+            prefetch_value(bucket.as_slice());
+        }
     }
 
     fn split_bucket(&mut self) {
@@ -159,7 +180,7 @@ mod tests {
                 slot: random.random_range(0..1 << SLOT_BITS),
             };
             followers.insert(follower);
-            index.insert(author, follower);
+            index.extend([(author, follower)].into_iter());
         }
         assert!(index.buckets.len() > 100);
         for (author, followers) in expected {

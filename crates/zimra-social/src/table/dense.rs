@@ -1,4 +1,8 @@
 //! [`DenseTable`]: a copy-on-write vector.
+//!
+//! A write to a page that a checkpoint still holds copies only the written value, into the page's
+//! overlay. Writes touch random accounts, so copying pages would copy a large cell's whole table in
+//! the first moments of each checkpoint.
 
 use std::sync::Arc;
 
@@ -6,20 +10,79 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
-use super::{PAGE_CAPACITY, encode_pages};
+use super::{PAGE_CAPACITY, clone_pages, encode_pages, prefetch_counts};
 use crate::checkpoint::{Encoder, Section};
+use crate::prefetch_value;
 
 /// A copy-on-write vector, usually indexed by account index. Its checkpoint holds no keys.
 #[derive(Clone, Debug)]
 pub struct DenseTable<V> {
-    /// Every page but the last is full, and none is empty.
-    pages: Vec<Arc<Vec<V>>>,
+    pages: Vec<Page<V>>,
+    /// The values after the last page, which are fewer than `PAGE_CAPACITY`.
+    remainder: Arc<Vec<V>>,
     len: u32,
+}
+
+#[derive(Clone, Debug)]
+struct Page<V> {
+    values: Arc<[V; PAGE_CAPACITY]>,
+    /// Bit `i` is set if `overlay` replaces `values[i]`.
+    overlay_mask: u64,
+    /// One value for each bit of `overlay_mask`, in ascending order.
+    overlay: Option<Arc<Vec<V>>>,
+}
+
+impl<V: Clone> Page<V> {
+    /// Returns a page of exactly `PAGE_CAPACITY` values.
+    fn new(values: Vec<V>) -> Self {
+        let values = Arc::<[V]>::from(values).try_into().ok().expect("values fills a page");
+        Self { values, overlay_mask: 0, overlay: None }
+    }
+
+    #[inline]
+    fn get(&self, offset: usize) -> &V {
+        match (&self.overlay, self.find_in_overlay(offset)) {
+            (Some(overlay), Ok(index)) => &overlay[index],
+            _ => &self.values[offset],
+        }
+    }
+
+    #[inline]
+    fn get_mut(&mut self, offset: usize) -> &mut V {
+        if Arc::strong_count(&self.values) > 1 {
+            return self.copy_to_overlay(offset);
+        }
+        let values = Arc::make_mut(&mut self.values);
+        if let Some(overlay) = self.overlay.take() {
+            for value in Arc::unwrap_or_clone(overlay) {
+                values[self.overlay_mask.trailing_zeros() as usize] = value;
+                self.overlay_mask &= self.overlay_mask - 1;
+            }
+        }
+        &mut values[offset]
+    }
+
+    fn copy_to_overlay(&mut self, offset: usize) -> &mut V {
+        let position = self.find_in_overlay(offset);
+        let overlay = Arc::make_mut(self.overlay.get_or_insert_default());
+        self.overlay_mask |= 1 << offset;
+        match position {
+            Ok(index) => &mut overlay[index],
+            Err(index) => overlay.insert_mut(index, self.values[offset].clone()),
+        }
+    }
+
+    /// Returns the index of `offset` in the overlay, or the index at which to insert it.
+    #[inline]
+    fn find_in_overlay(&self, offset: usize) -> Result<usize, usize> {
+        let index = (self.overlay_mask & ((1 << offset) - 1)).count_ones() as usize;
+        if self.overlay_mask >> offset & 1 == 1 { Ok(index) } else { Err(index) }
+    }
 }
 
 impl<V> Default for DenseTable<V> {
     fn default() -> Self {
-        Self { pages: Vec::new(), len: 0 }
+        Self { pages: Vec::new(), remainder: Arc::default(), len: 0 }
     }
 }
 
@@ -35,14 +98,31 @@ impl<V: Clone> DenseTable<V> {
     }
 
     /// Returns the value at `index`.
+    #[inline]
     pub fn get(&self, index: u32) -> Option<&V> {
-        self.pages.get(index as usize / PAGE_CAPACITY)?.get(index as usize % PAGE_CAPACITY)
+        let (page_index, offset) = self.locate_value(index)?;
+        Some(
+            self.pages.get(page_index).map_or_else(|| &self.remainder[offset], |it| it.get(offset)),
+        )
     }
 
     /// Returns the value at `index` for writing.
+    #[inline]
     pub fn get_mut(&mut self, index: u32) -> Option<&mut V> {
-        let page = self.pages.get_mut(index as usize / PAGE_CAPACITY)?;
-        Arc::make_mut(page).get_mut(index as usize % PAGE_CAPACITY)
+        let (page_index, offset) = self.locate_value(index)?;
+        Some(match self.pages.get_mut(page_index) {
+            Some(page) => page.get_mut(offset),
+            None => &mut Arc::make_mut(&mut self.remainder)[offset],
+        })
+    }
+
+    /// Starts loading what [`Self::get_mut`] accesses, and returns the value at `index`.
+    #[inline]
+    pub(crate) fn prefetch_write(&self, index: u32) -> Option<&V> {
+        if let Some(page) = self.pages.get(index as usize / PAGE_CAPACITY) {
+            prefetch_counts(&page.values);
+        }
+        self.get(index).map(prefetch_value)
     }
 
     /// Returns the value at `index` after filling the table with default values up to it. The
@@ -59,9 +139,11 @@ impl<V: Clone> DenseTable<V> {
 
     /// Appends `value` and returns its index.
     pub fn push(&mut self, value: V) -> u32 {
-        match self.pages.last_mut() {
-            Some(page) if page.len() < PAGE_CAPACITY => Arc::make_mut(page).push(value),
-            _ => self.pages.push(Arc::new(vec![value])),
+        let remainder = Arc::make_mut(&mut self.remainder);
+        remainder.push(value);
+        if remainder.len() == PAGE_CAPACITY {
+            let values = std::mem::replace(remainder, Vec::with_capacity(PAGE_CAPACITY));
+            self.pages.push(Page::new(values));
         }
         self.len += 1;
         self.len - 1
@@ -69,7 +151,14 @@ impl<V: Clone> DenseTable<V> {
 
     /// Iterates over the indexes and values in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &V)> {
-        (0..).zip(self.pages.iter().flat_map(|page| page.iter()))
+        (0..self.len).filter_map(|index| Some((index, self.get(index)?)))
+    }
+
+    /// Returns the page index and the offset of `index`, if it is below the length.
+    #[inline]
+    fn locate_value(&self, index: u32) -> Option<(usize, usize)> {
+        (index < self.len)
+            .then_some((index as usize / PAGE_CAPACITY, index as usize % PAGE_CAPACITY))
     }
 }
 
@@ -79,9 +168,15 @@ where
     V: Clone + Serialize + DeserializeOwned + Send + Sync + 'static,
 {
     fn create_encoder(&self) -> Encoder {
-        encode_pages(self.pages.clone(), |page, index, buffer| {
-            page.get(index).map(|value| codec::encode_into(value, buffer))
-        })
+        let pages = clone_pages(&self.pages, |page| &page.values);
+        let mut encode_paged = encode_pages(pages, |page, offset, buffer| {
+            (offset < PAGE_CAPACITY).then(|| codec::encode_into(page.get(offset), buffer))
+        });
+        let mut encode_remainder =
+            encode_pages(vec![self.remainder.clone()], |values, offset, buffer| {
+                values.get(offset).map(|value| codec::encode_into(value, buffer))
+            });
+        Box::new(move |buffer| encode_paged(buffer) || encode_remainder(buffer))
     }
 
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {

@@ -1,7 +1,7 @@
 //! Copy-on-write containers.
 //!
 //! A checkpoint copies a table's page pointers and releases each page once it is encoded. A write
-//! copies a page only while a checkpoint still refers to it.
+//! copies something only while a checkpoint still refers to its page.
 
 mod dense;
 mod ordered;
@@ -17,7 +17,7 @@ pub use dense::DenseTable;
 pub use ordered::Table;
 
 use crate::checkpoint::Encoder;
-use crate::prefetch::prefetch_range;
+use crate::prefetch::{PREFETCH_BATCH_LENGTH, prefetch_range, prefetch_value};
 
 /// The greatest number of entries in a page.
 const PAGE_CAPACITY: usize = 64;
@@ -38,10 +38,8 @@ impl<T> Shared<T> {
     /// Starts loading the value, and the reference counts before it, which mutable access checks.
     #[inline]
     pub(crate) fn prefetch_target(&self) -> &T {
-        const COUNT_BYTES: usize = 2 * size_of::<usize>();
-        let start = Arc::as_ptr(&self.0).wrapping_byte_sub(COUNT_BYTES);
-        prefetch_range(start.cast(), COUNT_BYTES + size_of::<T>());
-        self
+        prefetch_counts(&self.0);
+        prefetch_value(&*self.0)
     }
 }
 
@@ -59,9 +57,26 @@ impl<T: Clone> DerefMut for Shared<T> {
     }
 }
 
+/// Starts loading the reference counts of `pointer`, which precede its value.
+#[inline]
+fn prefetch_counts<T>(pointer: &Arc<T>) {
+    const COUNT_BYTES: usize = 2 * size_of::<usize>();
+    prefetch_range(Arc::as_ptr(pointer).wrapping_byte_sub(COUNT_BYTES).cast(), COUNT_BYTES);
+}
+
+/// Clones `pages`. The cache misses of atomic increments overlap only if they are prefetched.
+fn clone_pages<Page: Clone, T>(pages: &[Page], get_pointer: fn(&Page) -> &Arc<T>) -> Vec<Page> {
+    let mut clones = Vec::with_capacity(pages.len());
+    for batch in pages.chunks(PREFETCH_BATCH_LENGTH) {
+        batch.iter().for_each(|page| prefetch_counts(get_pointer(page)));
+        clones.extend_from_slice(batch);
+    }
+    clones
+}
+
 /// Returns an encoder of `pages`. `encode_entry` returns `None` for an index past a page's end.
-fn encode_pages<Page: Send + Sync + 'static>(
-    pages: Vec<Arc<Page>>,
+fn encode_pages<Page: Send + 'static>(
+    pages: Vec<Page>,
     encode_entry: impl Fn(&Page, usize, &mut Vec<u8>) -> Option<()> + Send + 'static,
 ) -> Encoder {
     let mut pages = pages.into_iter().peekable();

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
-use super::{PAGE_CAPACITY, encode_pages};
+use super::{PAGE_CAPACITY, clone_pages, encode_pages};
 use crate::checkpoint::{Encoder, Section};
 use crate::{PrefetchBatch, prefetch_value, prefetch_values};
 
@@ -284,7 +284,7 @@ where
     V: Clone + Serialize + DeserializeOwned + Send + Sync + 'static,
 {
     fn create_encoder(&self) -> Encoder {
-        encode_pages(self.pages.clone(), |page, index, buffer| {
+        encode_pages(clone_pages(&self.pages, |page| page), |page, index, buffer| {
             let entry = page.keys.get(index).zip(page.values.get(index));
             entry.map(|entry| codec::encode_into(&entry, buffer))
         })

@@ -50,6 +50,31 @@ proptest! {
         prop_assert!(loaded.iter().eq(&model));
         prop_assert!(take_checkpoint(&loaded).eq(take_checkpoint(&table)));
     }
+
+    /// Overlapping checkpoints make overlays start, be shared themselves, and merge.
+    #[test]
+    fn dense_table_and_its_checkpoints_match_vectors(
+        steps in prop::collection::vec((0..12_u8, 0..200_u32), 1..300),
+    ) {
+        let (mut table, mut model) = (DenseTable::<u32>::default(), Vec::new());
+        let mut checkpoints = Vec::new();
+        for ((kind, index), value) in steps.into_iter().zip(1..) {
+            match kind {
+                0 => checkpoints.push((take_checkpoint(&table), model.clone())),
+                1 | 2 if !checkpoints.is_empty() => {
+                    let (chunks, expected) = checkpoints.remove(index as usize % checkpoints.len());
+                    let loaded: DenseTable<u32> = load_checkpoint(chunks);
+                    prop_assert!(loaded.iter().map(|(_, value)| value).eq(&expected));
+                }
+                _ => {
+                    *table.get_or_default(index) += value;
+                    model.resize(model.len().max(index as usize + 1), 0);
+                    model[index as usize] += value;
+                }
+            }
+            prop_assert!(table.iter().map(|(_, value)| value).eq(&model));
+        }
+    }
 }
 
 #[test]
