@@ -1,7 +1,7 @@
 //! Admission control: work is refused before it starts, and the number of tasks is bounded.
 //!
-//! The signal is the time for which a request has waited, which needs no model of its cost. Only
-//! clients' requests are refused for it. Other calls finish work that was already admitted.
+//! The signals are waiting times (see `congestion`), which need no model of a request's cost. Only
+//! clients' requests are refused for them. Other calls finish work that was already admitted.
 //!
 //! `Overloaded` tells a client that this satellite works, so that it stays. The limits that a satellite
 //! also reaches when it is cut off therefore refuse with `Unavailable`.
@@ -10,15 +10,18 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use rand::Rng;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, Error, ErrorCode};
 
+use crate::congestion::compute_refused_share;
+use crate::group_state::GroupState;
 use crate::jobs::MAX_PASSWORD_HASH_COUNT;
 use crate::wire::Target;
 use crate::worker::Worker;
 
-/// A request that has waited longer is refused.
-const MAX_BACKLOG: Duration = Duration::from_millis(100);
+/// A cell takes no new write while its outbox has this many entries, about 50 MB.
+const MAX_OUTBOX_LENGTH: usize = 1024 * 1024;
 /// The requests of one cell that may wait here for a holder or for its answer. They are resent until
 /// then, so the bound keeps a slow holder from getting ever more work.
 const MAX_FORWARDED_REQUEST_COUNT: usize = 4096;
@@ -106,7 +109,20 @@ impl Admission {
 
 impl Worker {
     pub(crate) fn check_backlog(&self, backlog: Duration) -> Result<(), Error> {
-        if backlog > MAX_BACKLOG { Err(self.refuse_work()) } else { Ok(()) }
+        let now = self.get_time().monotonic;
+        let is_excessive = self.congestion.borrow_mut().is_backlog_excessive(now, backlog);
+        if is_excessive { Err(self.refuse_work()) } else { Ok(()) }
+    }
+
+    /// Applies to the requests that make work for other threads or satellites. Refusing a cached
+    /// feed load would save neither a packet nor a wake-up.
+    pub(crate) fn check_queue_delay(&self) -> Result<(), Error> {
+        let refused_share = compute_refused_share(self.get_queue_delay());
+        if refused_share > 0.0 && self.random.borrow_mut().random_bool(refused_share) {
+            self.counters.queue_delay_refusals.increment();
+            return Err(self.refuse_work());
+        }
+        Ok(())
     }
 
     /// Returns the permit that a client request needs unless its home `cell` is readable here.
@@ -122,9 +138,14 @@ impl Worker {
         permit.map(Some).ok_or_else(|| self.refuse_work().with_code(ErrorCode::Unavailable))
     }
 
-    /// Returns whether the disk and the log of `target`, which is served here, take a new write.
+    /// Returns whether the disk, and the log and outbox of the served `target`, take a new write.
     pub(crate) fn has_write_capacity(&self, target: Target) -> bool {
-        let is_backlogged = |(group, _): &_| self.engine.borrow().is_backlogged(*group);
+        let engine = self.engine.borrow();
+        let is_backlogged = |&(group, _): &_| {
+            let state = engine.get_state(group).and_then(GroupState::as_cell);
+            engine.is_backlogged(group)
+                || state.is_some_and(|state| state.outbox.count_entries() >= MAX_OUTBOX_LENGTH)
+        };
         !self.is_disk_full.get()
             && !self.replicas.borrow().served.get(&target).is_some_and(is_backlogged)
     }

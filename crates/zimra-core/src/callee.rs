@@ -1,5 +1,6 @@
 //! The receiving side of calls between workers: execute, forward, wait for a holder, or refuse.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -69,16 +70,19 @@ impl Worker {
         if self.join_execution(caller, route) {
             return;
         }
+        let is_client_request = route.request_timeout_ms.is_some();
         let admit_task = || {
-            if !self.admission.can_start_handler(route.is_client_request) {
+            if !self.admission.can_start_handler(is_client_request) {
                 return Err(self.refuse_work());
             }
             self.admit_task(TaskKind::PeerCall)
         };
         let permit = if route.was_interrupted {
             admit_task().map_err(convert_after_interruption)
-        } else if route.is_client_request {
-            self.check_backlog(self.admission.backlog.get()).and_then(|()| admit_task())
+        } else if is_client_request {
+            self.check_backlog(self.admission.backlog.get())
+                .and_then(|()| self.check_queue_delay())
+                .and_then(|()| admit_task())
         } else {
             admit_task()
         };
@@ -171,7 +175,15 @@ impl Worker {
         }
         let execution = Execution::Running { attempt_count: route.attempt_count };
         self.executing_calls.borrow_mut().insert(caller, execution);
-        let result = self.execute_call(route.target, call).await;
+        let handler = pin!(self.execute_call(route.target, call));
+        let result = match route.request_timeout_ms {
+            None => handler.await,
+            Some(timeout_ms) => {
+                let deadline = self.get_time().monotonic + Duration::from_millis(timeout_ms.into());
+                let result = self.timers.run_until(deadline, handler).await;
+                result.unwrap_or_else(|| Some(Err(ErrorCode::OutcomeUnknown.into())))
+            }
+        };
         let execution = self.executing_calls.borrow_mut().remove(&caller);
         if let Some(Execution::Running { attempt_count }) = execution {
             route.attempt_count = attempt_count;

@@ -2,6 +2,10 @@
 //!
 //! A call to a holder is repeated, through handoffs and failovers, until it is answered or times
 //! out. That is safe because every handler is idempotent.
+//!
+//! The interval between attempts follows measured delays, so that a slow holder gets no further
+//! work. It does not grow with the number of attempts: a failed holder yields no measurement, and
+//! its successor must be found quickly.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -18,8 +22,12 @@ use crate::replicas::Resolution;
 use crate::wire::{HolderCall, PeerMessage, Reply, Route, Target};
 use crate::worker::Worker;
 
-/// How long an attempt may take beyond its round trip and `handler_time`.
+/// How long an attempt may take beyond its round trip and `handler_time`, without queueing.
 const ATTEMPT_MARGIN: Duration = Duration::from_millis(150);
+/// The margin as a multiple of the measured delay.
+const DELAY_MARGIN_FACTOR: u32 = 4;
+/// Leaves time for a second attempt within a request's timeout.
+const MAX_ATTEMPT_MARGIN: Duration = Duration::from_millis(750);
 /// The delay after a refusal grows by this with every failed attempt, up to `ATTEMPT_MARGIN`.
 const REFUSAL_BACKOFF_STEP: Duration = Duration::from_millis(10);
 const HOP_LIMIT: u8 = 3;
@@ -46,7 +54,7 @@ impl Worker {
         options: CallOptions,
     ) -> Result<Reply, Error> {
         let deadline = self.get_time().monotonic + options.timeout;
-        let attempts = pin!(self.repeat_attempts(target, call, options));
+        let attempts = pin!(self.repeat_attempts(target, call, options, deadline));
         self.timers.run_until(deadline, attempts).await.ok_or(ErrorCode::OutcomeUnknown)?
     }
 
@@ -55,6 +63,7 @@ impl Worker {
         target: Target,
         call: &HolderCall,
         options: CallOptions,
+        deadline: MonotonicTime,
     ) -> Result<Reply, Error> {
         // A call that runs locally needs neither an id nor an encoding.
         let mut remote_call = None;
@@ -87,11 +96,12 @@ impl Worker {
             let result = match destination {
                 None => self.execute_call(target, call).await,
                 Some((satellite, lease_number)) => {
-                    let remote_call = remote_call
-                        .get_or_insert_with(|| RemoteCall::new(self, target, call, options));
+                    let remote_call = remote_call.get_or_insert_with(|| {
+                        RemoteCall::new(self, target, call, options, deadline)
+                    });
                     let backoff = (REFUSAL_BACKOFF_STEP * failure_count).min(ATTEMPT_MARGIN);
                     failure_count += 1;
-                    remote_call.send_attempt(satellite, lease_number, backoff).await
+                    remote_call.send_attempt(satellite, lease_number, backoff, may_have_run).await
                 }
             };
             let result = match (result, &remote_call) {
@@ -143,40 +153,52 @@ struct RemoteCall<'a> {
     target: Target,
     body: Bytes,
     creates_cell: bool,
-    is_client_request: bool,
+    /// The deadline of a client's request.
+    request_deadline: Option<MonotonicTime>,
     handler_time: Duration,
+    /// The destination and time of the first attempt.
+    first_attempt: Option<(SatelliteId, MonotonicTime)>,
 }
 
 impl<'a> RemoteCall<'a> {
-    fn new(worker: &'a Worker, target: Target, call: &HolderCall, options: CallOptions) -> Self {
+    fn new(
+        worker: &'a Worker,
+        target: Target,
+        call: &HolderCall,
+        options: CallOptions,
+        deadline: MonotonicTime,
+    ) -> Self {
         Self {
             pending: PendingCall::new(worker, options.priority),
             target,
             body: codec::encode(call),
             creates_cell: matches!(call, HolderCall::CreateCell),
-            is_client_request: matches!(call, HolderCall::Client { .. }),
-            handler_time: options.handler_time,
+            request_deadline: matches!(call, HolderCall::Client { .. }).then_some(deadline),
+            handler_time: options.handler_time.max(call.estimate_handler_time()),
+            first_attempt: None,
         }
     }
 
     /// Returns the holder's result, or `None` after a timeout, or `backoff` after a refusal.
     async fn send_attempt(
-        &self,
+        &mut self,
         satellite: SatelliteId,
         lease_number: LeaseNumber,
         backoff: Duration,
+        may_have_run: bool,
     ) -> Option<Result<Reply, Error>> {
         let PendingCall { worker, caller } = self.pending;
-        let round_trip = 2 * worker.schedule.estimate_delay(worker.address.satellite, satellite);
-        let timeout = round_trip + self.handler_time + ATTEMPT_MARGIN;
+        let now = worker.get_time().monotonic;
+        let (first_satellite, first_sent_at) = *self.first_attempt.get_or_insert((satellite, now));
+        let timeout = self.compute_timeout(satellite);
         let route = Route {
             target: self.target,
             lease_number,
             hop_limit: HOP_LIMIT,
             wait_limit_ms: timeout.as_millis() as u32,
             creates_cell: self.creates_cell,
-            is_client_request: self.is_client_request,
-            was_interrupted: false,
+            request_timeout_ms: self.request_deadline.map(|it| (it - now).as_millis() as u32),
+            was_interrupted: may_have_run,
             attempt_count: 1,
         };
         let worker_index = self.target.to_group(0).select_worker(worker.cluster.worker_count);
@@ -193,6 +215,21 @@ impl<'a> RemoteCall<'a> {
         if let Some(lease_number) = answer.lease_number {
             worker.router.borrow_mut().record_answer(self.target, lease_number, answer.from);
         }
+        if answer.from == first_satellite && answer.result.is_ok() && self.handler_time.is_zero() {
+            let now = worker.get_time().monotonic;
+            let delay = now - (first_sent_at + worker.estimate_round_trip(answer.from));
+            worker.router.borrow_mut().record_answer_delay(now, answer.from, delay);
+        }
         Some(answer.result)
+    }
+
+    fn compute_timeout(&self, satellite: SatelliteId) -> Duration {
+        let worker = self.pending.worker;
+        let now = worker.get_time().monotonic;
+        let answer_delay = worker.router.borrow().get_answer_delay(now, satellite);
+        let margin = DELAY_MARGIN_FACTOR * answer_delay.max(worker.get_queue_delay());
+        worker.estimate_round_trip(satellite)
+            + self.handler_time
+            + margin.clamp(ATTEMPT_MARGIN, MAX_ATTEMPT_MARGIN)
     }
 }

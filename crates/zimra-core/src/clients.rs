@@ -114,6 +114,7 @@ impl Clients {
         if let Some(response) = worker.get_service().try_handle_request(&request) {
             return Ok(Some(response));
         }
+        worker.check_queue_delay()?;
         let permit = worker.admit_task(if request.operation.hashes_password() {
             TaskKind::PasswordRequest
         } else {

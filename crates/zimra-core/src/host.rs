@@ -2,6 +2,7 @@
 
 use std::cell::Ref;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use rand::RngCore;
@@ -111,6 +112,10 @@ impl Host for WorkerHost {
             return self.0.address.satellite;
         }
         self.0.router.borrow_mut().guess_holder(self.0.get_time(), Target::Cell(cell), 0)
+    }
+
+    fn get_queue_delay(&self) -> Duration {
+        self.0.get_queue_delay()
     }
 
     fn create_cell(&self, cell: CellId) -> HostFuture<()> {

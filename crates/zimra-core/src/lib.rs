@@ -14,6 +14,7 @@ mod admission;
 mod callee;
 mod caller;
 mod clients;
+mod congestion;
 mod creation;
 mod directory;
 mod group_state;

@@ -31,6 +31,8 @@ define_counters! {
     client_requests,
     /// Requests, streams and calls refused by admission control.
     overload_refusals,
+    /// Those of them that were refused because heartbeats were delayed.
+    queue_delay_refusals,
     /// Client requests that got a retry signal because their time ran out.
     request_timeouts,
     /// Calls passed on to another satellite's replica.

@@ -25,6 +25,8 @@ const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
 /// Indexes into [`Entry::candidates`]. After one pass the likely cause is a failover, so the call
 /// waits at the two voters that elect the next holder, for as long as an election takes.
 const GUESS_ORDER: [usize; 8] = [0, 1, 2, 3, 1, 2, 1, 2];
+/// How long the delay of a satellite's answers is remembered without a new one.
+const ANSWER_DELAY_LIFETIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Router {
     schedule: Arc<Schedule>,
@@ -50,6 +52,9 @@ struct Peer {
     unresponsive_until: MonotonicTime,
     /// When this peer may next be sent the list of recent peers.
     next_peer_list_at: MonotonicTime,
+    /// The moving average of the time that its answers took beyond the round trip.
+    answer_delay: Duration,
+    answer_delay_expires_at: MonotonicTime,
 }
 
 impl Entry {
@@ -128,6 +133,22 @@ impl Router {
         if let Some(entry) = self.entries.get_mut(&target) {
             entry.last_answer = entry.last_answer.max(Some((lease_number, holder)));
         }
+    }
+
+    pub(crate) fn get_answer_delay(&self, now: MonotonicTime, satellite: SatelliteId) -> Duration {
+        let peer = self.peers.get(&satellite).filter(|peer| now < peer.answer_delay_expires_at);
+        peer.map_or(Duration::ZERO, |peer| peer.answer_delay)
+    }
+
+    pub(crate) fn record_answer_delay(
+        &mut self,
+        now: MonotonicTime,
+        from: SatelliteId,
+        delay: Duration,
+    ) {
+        let average = (3 * self.get_answer_delay(now, from) + delay) / 4;
+        let peer = self.peers.entry(from).or_default();
+        (peer.answer_delay, peer.answer_delay_expires_at) = (average, now + ANSWER_DELAY_LIFETIME);
     }
 
     pub(crate) fn record_frame(&mut self, now: MonotonicTime, from: SatelliteId) {

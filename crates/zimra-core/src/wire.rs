@@ -1,5 +1,7 @@
 //! The messages between workers. A frame is any number of them, concatenated.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Request, Response};
 use zimra_protocol::{CellId, Error, GroupId, LeaseNumber, Priority, SatelliteId, WorkerAddress};
@@ -72,9 +74,10 @@ pub(crate) struct Route {
     pub(crate) wait_limit_ms: u32,
     /// Whether a worker without a replica starts an attempt to create the cell.
     pub(crate) creates_cell: bool,
-    /// Whether the call is a client's request, which a worker with a backlog refuses.
-    pub(crate) is_client_request: bool,
-    /// Whether a holder lost its lease while it executed this attempt.
+    /// For a client's request, the time left until its caller gives up. An overloaded worker
+    /// refuses such a call, unless it `was_interrupted`.
+    pub(crate) request_timeout_ms: Option<u32>,
+    /// Whether an execution may have begun: in an earlier attempt, or under a lease that ended.
     pub(crate) was_interrupted: bool,
     /// One, plus the further attempts that arrived during an interrupted execution.
     pub(crate) attempt_count: u32,
@@ -100,6 +103,14 @@ impl HolderCall {
             Self::Client { request, .. } => request.operation.is_write(),
             Self::Cell(call) => call.may_write_after_refusal(),
             Self::Directory(_) | Self::CreateCell => false,
+        }
+    }
+
+    /// Returns how long a healthy holder may wait for other satellites before it answers.
+    pub(crate) fn estimate_handler_time(&self) -> Duration {
+        match self {
+            Self::Cell(call) => call.estimate_handler_time(),
+            _ => Duration::ZERO,
         }
     }
 }

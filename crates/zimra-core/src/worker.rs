@@ -20,6 +20,7 @@ use zimra_service::Service;
 
 use crate::admission::Admission;
 use crate::callee::ExecutingCalls;
+use crate::congestion::Congestion;
 use crate::group_state::GroupState;
 use crate::jobs::Jobs;
 use crate::metrics::Counters;
@@ -39,6 +40,7 @@ pub(crate) struct Worker {
     pub(crate) timers: Timers,
     pub(crate) counters: Counters,
     pub(crate) admission: Admission,
+    pub(crate) congestion: RefCell<Congestion>,
     pub(crate) random: RefCell<ChaCha12Rng>,
     pub(crate) engine: RefCell<Engine<GroupState>>,
     pub(crate) staging_bytes_per_second: u64,
@@ -87,6 +89,7 @@ impl Worker {
             timers,
             counters: Counters::default(),
             admission: Admission::default(),
+            congestion: RefCell::default(),
             staging_bytes_per_second: replication.early_staging_bytes_per_second,
             engine: Engine::new(
                 replication,

@@ -35,6 +35,9 @@ pub(crate) struct Peer {
     promise_expires_at: MonotonicTime,
     /// The round trip without queueing.
     min_round_trip: Option<Duration>,
+    /// The latest round trips, with queueing.
+    recent_round_trips: [Duration; 3],
+    responded_at: MonotonicTime,
     /// Counting heartbeats, rather than time, keeps a pause of this process from causing suspicion.
     unanswered_count: u32,
     unanswered_since: Option<MonotonicTime>,
@@ -78,6 +81,17 @@ impl Peer {
         self.min_round_trip.unwrap_or_default()
     }
 
+    /// Returns the median of the latest round trips, unless the peer has stopped answering.
+    pub(crate) fn get_recent_round_trip(
+        &self,
+        config: &Config,
+        now: MonotonicTime,
+    ) -> Option<Duration> {
+        let mut round_trips = self.recent_round_trips;
+        round_trips.sort_unstable();
+        (now - self.responded_at < config.election_timeout).then_some(round_trips[1])
+    }
+
     /// Returns the time after which a response of this peer is overdue.
     pub(crate) fn get_response_timeout(&self, config: &Config) -> Duration {
         self.get_round_trip() + config.max_replication_lag
@@ -96,6 +110,8 @@ impl Peer {
         response: HeartbeatResponse,
     ) -> bool {
         let round_trip = now - response.sent_at;
+        self.recent_round_trips.rotate_right(1);
+        (self.recent_round_trips[0], self.responded_at) = (round_trip, now);
         if round_trip >= config.election_timeout
             || self.response.is_some_and(|last| response.sent_at < last.sent_at)
         {
@@ -163,6 +179,10 @@ impl Peers {
 
     pub(crate) fn get(&self, satellite: SatelliteId) -> Option<&Peer> {
         self.by_satellite.get(&satellite)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&SatelliteId, &Peer)> {
+        self.by_satellite.iter()
     }
 
     pub(crate) fn get_mut(&mut self, satellite: SatelliteId) -> Option<&mut Peer> {

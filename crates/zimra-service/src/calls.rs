@@ -1,10 +1,15 @@
 //! The calls between services: one variant for each module.
 #![expect(missing_docs, reason = "the modules describe their calls")]
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::import::ImportBatch;
 
 use crate::{accounts, archive, messaging, outbox, publishing};
+
+/// The round trip from a cell to the nearest holder of most archive partitions.
+const ARCHIVE_ROUND_TRIP: Duration = Duration::from_millis(150);
 
 /// A call to the holder of a cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,5 +54,14 @@ impl CellCall {
     /// store their refusals, so that does not apply to messages.
     pub fn may_write_after_refusal(&self) -> bool {
         matches!(self, Self::Messaging(messaging::CellCall::ChangeGroup(_)))
+    }
+
+    /// Returns how long the handler usually waits for other satellites, if it has to.
+    pub fn estimate_handler_time(&self) -> Duration {
+        match self {
+            Self::Messaging(messaging::CellCall::ReadPages(_))
+            | Self::Publishing(publishing::CellCall::FetchPosts(_)) => ARCHIVE_ROUND_TRIP,
+            _ => Duration::ZERO,
+        }
     }
 }

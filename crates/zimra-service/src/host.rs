@@ -65,6 +65,9 @@ pub trait Host {
     /// Returns the probable holder of `cell`, avoiding satellites that recently timed out.
     fn locate_cell(&self, cell: CellId) -> SatelliteId;
 
+    /// Returns the time that queues on this machine and its links currently add to a round trip.
+    fn get_queue_delay(&self) -> Duration;
+
     /// Creates `cell` unless it exists, and resolves once it is active.
     fn create_cell(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
 

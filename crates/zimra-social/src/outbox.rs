@@ -136,6 +136,12 @@ impl Outbox {
             && queue.entries.iter().rev().all(|(_, (other, _))| *other != topic)
     }
 
+    /// Counts the unsettled entries and the backlog entries of all classes.
+    pub fn count_entries(&self) -> usize {
+        let queues = [&self.interactive, &self.bulk];
+        queues.iter().map(|queue| queue.entries.len() + queue.backlog.len()).sum()
+    }
+
     /// Returns the queue of `class`.
     pub fn get_queue(&self, class: DeliveryClass) -> &Queue {
         match class {

@@ -1,4 +1,4 @@
-//! Retry delays, and the budget for retries during an overload.
+//! Retry delays, and what limits retries and packets during an overload.
 
 use std::time::Duration;
 
@@ -13,6 +13,11 @@ const TOKENS_PER_RETRY: u32 = 10;
 pub(super) const MAX_RETRY_BURST: u32 = 512;
 /// The time without a refusal after which an overload has ended, and the budget is full again.
 const BUDGET_RESET_DELAY: Duration = Duration::from_secs(3);
+/// Each refusal prolongs batching by this time.
+const BATCHING_TIME_PER_REFUSAL: Duration = Duration::from_millis(400);
+const MAX_BATCHING_TIME: Duration = Duration::from_secs(2);
+/// The remaining time of batching, in intervals between batches.
+const BATCHING_INTERVAL_COUNT: u32 = 10;
 
 /// Limits the retries of requests that were refused as overloaded. A delay alone only postpones the
 /// load: in a long overload, every refused request would still arrive several times.
@@ -36,6 +41,30 @@ impl RetryBudget {
         let is_allowed = self.spent_tokens + TOKENS_PER_RETRY <= burst * TOKENS_PER_RETRY;
         self.spent_tokens += TOKENS_PER_RETRY * u32::from(is_allowed);
         is_allowed
+    }
+}
+
+/// Sends requests in batches after refusals. A packet and its system calls cost a satellite more
+/// than most requests do, and it cannot save them by refusing. Occasional refusals, such as those of
+/// one roaming user's cell, delay the other requests only a little.
+#[derive(Default)]
+pub(super) struct Batching {
+    ends_at: MonotonicTime,
+    pub(super) next_batch_at: MonotonicTime,
+}
+
+impl Batching {
+    pub(super) fn record_refusal(&mut self, now: MonotonicTime) {
+        self.ends_at =
+            (self.ends_at.max(now) + BATCHING_TIME_PER_REFUSAL).min(now + MAX_BATCHING_TIME);
+    }
+
+    pub(super) fn is_active(&self, now: MonotonicTime) -> bool {
+        now < self.ends_at
+    }
+
+    pub(super) fn record_batch(&mut self, now: MonotonicTime) {
+        self.next_batch_at = now + (self.ends_at - now) / BATCHING_INTERVAL_COUNT;
     }
 }
 

@@ -86,8 +86,11 @@ struct Context<N> {
     pool: Pool<N>,
     rng: SmallRng,
     retry_budget: backoff::RetryBudget,
+    batching: backoff::Batching,
     status: SharedStatus,
     last_frame_id: u64,
+    /// Requests that are late before this time rely on the last probe.
+    next_probe_at: MonotonicTime,
     /// Whether a satellite became suspected or the primary changed since the last `advance`.
     has_route_changed: bool,
 }
@@ -131,6 +134,21 @@ impl<N: Network> Context<N> {
     fn try_send(&mut self, satellite: SatelliteId, frame: &ClientFrame) -> bool {
         self.pool.try_send(satellite, frame, self.now.monotonic)
     }
+
+    fn probe_stalled_satellite(&mut self, satellite: SatelliteId, token: Token) {
+        if self.now.monotonic >= self.next_probe_at && self.try_send_probe(satellite, token) {
+            self.next_probe_at = self.now.monotonic + request::PROBE_TIMEOUT;
+        }
+    }
+
+    /// Tests `satellite` with a read that nobody waits for. A ping would not do: a satellite that is
+    /// cut off from the others still answers it. The result is that of [`Self::try_send`].
+    fn try_send_probe(&mut self, satellite: SatelliteId, token: Token) -> bool {
+        let operation = Operation::Account(AccountRequest::GetProfile { account_id: None });
+        let request = Request { token: Some(token), idempotency_key: None, operation };
+        let id = self.allocate_frame_id();
+        self.try_send(satellite, &ClientFrame::Request { id, request, elapsed_ms: 0 })
+    }
 }
 
 /// The state machine. Each turn is `set_time`, any number of `handle_*` calls, and `advance`.
@@ -160,8 +178,10 @@ impl<N: Network> Dispatcher<N> {
             pool,
             rng,
             retry_budget: Default::default(),
+            batching: Default::default(),
             status,
             last_frame_id: 0,
+            next_probe_at: now.monotonic,
             has_route_changed: false,
         };
         Self {
@@ -259,13 +279,9 @@ impl<N: Network> Dispatcher<N> {
         requests_timeout.min(streams_timeout).min(pool_timeout).min(context.router.get_timeout(now))
     }
 
-    /// Tests a suspected scheduled owner with a read that nobody waits for. A ping would not do: a
-    /// satellite that is cut off from the others still answers it.
+    /// Tests a suspected scheduled owner, as soon as there is a connection to it.
     fn send_probe(&mut self, owner: SatelliteId, token: Token) {
-        let operation = Operation::Account(AccountRequest::GetProfile { account_id: None });
-        let request = Request { token: Some(token), idempotency_key: None, operation };
-        let id = self.context.allocate_frame_id();
-        if !self.context.try_send(owner, &ClientFrame::Request { id, request, elapsed_ms: 0 }) {
+        if !self.context.try_send_probe(owner, token) {
             self.unsent_probe = Some((owner, token));
         }
     }

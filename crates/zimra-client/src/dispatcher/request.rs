@@ -7,19 +7,24 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use zimra_protocol::api::{ClientFrame, Request, Response};
-use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId};
+use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
 use super::{Context, Network, ReplySender, backoff};
 use crate::RetryTrace;
 
-/// Longer than a round trip over the longest route, and shorter than an election.
-const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Longer than a round trip over the longest route. With `PROBE_TIMEOUT`, shorter than an election.
+const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// The time for which a request's first hedge waits for the answer to a probe.
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Password hashes wait in a queue, and a hedge computes a second one.
 const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The interval at which a late request that could not be hedged is examined again.
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A retry with less time left would risk turning a refusal into an unknown outcome.
 const OVERLOADED_RESPONSE_TIME: Duration = Duration::from_secs(1);
+/// A refused request is retried only within this time of its start. Later retries would compete with
+/// new requests, and prolong an overload whose cause has ended.
+const OVERLOADED_RETRY_PERIOD: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AttemptState {
@@ -39,7 +44,9 @@ pub(super) struct PendingRequest {
     frame: ClientFrame,
     reply: ReplySender,
     is_write: bool,
-    hedge_delay: Duration,
+    hashes_password: bool,
+    /// Whether the stalled satellite has had the time to answer a probe.
+    is_probed: bool,
     started_at: MonotonicTime,
     deadline: MonotonicTime,
     next_attempt_at: MonotonicTime,
@@ -64,11 +71,8 @@ impl PendingRequest {
         let operation = &request.operation;
         Self {
             is_write: operation.is_write(),
-            hedge_delay: if operation.hashes_password() {
-                PASSWORD_HEDGE_DELAY
-            } else {
-                HEDGE_DELAY
-            },
+            hashes_password: operation.hashes_password(),
+            is_probed: false,
             frame: ClientFrame::Request { id, request, elapsed_ms: 0 },
             reply,
             started_at: now,
@@ -114,11 +118,23 @@ impl PendingRequest {
             self.transmit_attempt(satellite, context);
         }
         let active_count = self.list_active_satellites().count().max(1) as u32;
-        self.next_attempt_at = context.now.monotonic + self.hedge_delay * active_count;
+        let hedge_delay = if self.hashes_password { PASSWORD_HEDGE_DELAY } else { HEDGE_DELAY };
+        self.next_attempt_at = context.now.monotonic + hedge_delay * active_count;
+        self.is_probed = false;
     }
 
-    pub(super) fn postpone_hedge(&mut self, now: MonotonicTime) {
+    pub(super) fn postpone_hedge(&mut self, now: MonotonicTime, is_stalled: bool) {
         self.next_attempt_at = now + HEDGE_POLL_INTERVAL;
+        self.is_probed &= is_stalled;
+    }
+
+    /// Unless the satellite was probed, postpones the hedge and returns the arguments of a probe.
+    pub(super) fn start_probe(&mut self, now: MonotonicTime) -> Option<(SatelliteId, Token)> {
+        let ClientFrame::Request { request, .. } = &self.frame else { return None };
+        let token = request.token.filter(|_| !self.is_probed)?;
+        let satellite = self.list_active_satellites().last()?;
+        (self.is_probed, self.next_attempt_at) = (true, now + PROBE_TIMEOUT);
+        Some((satellite, token))
     }
 
     /// Sends the attempt that waits for the connection to `satellite`, if there is one.
@@ -180,8 +196,14 @@ impl PendingRequest {
         let delay = backoff::compute_delay(&error, elapsed, &mut context.rng);
         let is_shed = error.code == ErrorCode::Overloaded
             || (error.code == ErrorCode::Unavailable && error.retry_after_ms > 0);
+        if error.code == ErrorCode::Overloaded && !self.hashes_password {
+            context.batching.record_refusal(now);
+        }
+        // Only a success resolves an unknown outcome, so such a write is retried until its deadline.
         let may_retry = !is_shed
+            || self.may_be_saved_by_other_attempt()
             || (now + delay + OVERLOADED_RESPONSE_TIME < self.deadline
+                && elapsed + delay < OVERLOADED_RETRY_PERIOD
                 && context.retry_budget.take_retry(now, self.is_write));
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         match self.find_attempt(satellite) {

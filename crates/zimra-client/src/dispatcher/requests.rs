@@ -2,7 +2,8 @@
 //!
 //! A hedge is a test of the satellite more than a second chance for one request: when it wins, the
 //! satellite is suspected and all of its requests move. So a few hedges are enough, and a satellite
-//! that is slow but completes work gets none.
+//! that is slow but completes work gets none. A hedge costs a handshake and a forwarded call, which
+//! would feed an overload, so a cheap probe on the same connection comes first.
 
 use std::collections::hash_map::Entry;
 
@@ -33,7 +34,9 @@ impl Requests {
     ) {
         let id = context.allocate_frame_id();
         let mut request = PendingRequest::new(id, request, reply, context.now.monotonic, deadline);
-        request.start_attempt(context);
+        if !context.batching.is_active(context.now.monotonic) {
+            request.start_attempt(context);
+        }
         self.scan_at = self.scan_at.min(request.get_timeout());
         self.pending.insert(id, request);
     }
@@ -86,7 +89,8 @@ impl Requests {
         let now = context.now.monotonic;
         if self.pending.is_empty() {
             self.scan_at = NEVER;
-        } else if now >= self.scan_at {
+        } else if now >= self.scan_at.max(context.batching.next_batch_at) {
+            context.batching.record_batch(now);
             for (_, request) in self.pending.extract_if(|_, request| request.is_expired(now)) {
                 request.send_timeout_error();
             }
@@ -94,7 +98,7 @@ impl Requests {
             let timeout = self.pending.values().map(PendingRequest::get_timeout).min();
             self.scan_at = timeout.unwrap_or(NEVER).max(now + MIN_SCAN_INTERVAL);
         }
-        self.scan_at
+        self.scan_at.max(context.batching.next_batch_at)
     }
 
     fn start_due_attempts<N: Network>(&mut self, context: &mut Context<N>) {
@@ -105,8 +109,15 @@ impl Requests {
             let attempt_count = request.count_viable_attempts(context);
             if attempt_count > 0 {
                 let is_over_limit = attempt_count == 1 && hedged_count >= MAX_HEDGED_REQUESTS;
-                if is_over_limit || !request.is_stalled(context) {
-                    request.postpone_hedge(now);
+                let is_stalled = request.is_stalled(context);
+                if is_over_limit || !is_stalled {
+                    request.postpone_hedge(now, is_stalled);
+                    continue;
+                }
+                if attempt_count == 1
+                    && let Some((satellite, token)) = request.start_probe(now)
+                {
+                    context.probe_stalled_satellite(satellite, token);
                     continue;
                 }
                 hedged_count += usize::from(attempt_count == 1);

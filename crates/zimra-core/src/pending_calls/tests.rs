@@ -10,8 +10,8 @@ use zimra_protocol::api::{
     AccountRequest, ClientFrame, Password, PostRequest, Request, Response, ServerFrame,
 };
 use zimra_protocol::{
-    AccountId, AccountKey, Error, ErrorCode, IdCipher, LogOperation, Now, PostId, Priority,
-    SatelliteId, SessionKey, Token, WorkerAddress, codec,
+    AccountId, AccountKey, Error, ErrorCode, IdCipher, LogOperation, MonotonicTime, Now, PostId,
+    Priority, SatelliteId, SessionKey, Token, WorkerAddress, codec,
 };
 use zimra_service::MemoryStore;
 
@@ -19,6 +19,7 @@ use crate::jobs::MAX_PASSWORD_HASH_COUNT;
 use crate::wire::{PeerMessage, Reply};
 use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState};
 
+const ID_KEY: [u8; 16] = [0; 16];
 const WRITE: PostRequest =
     PostRequest::SetFollowing { account_id: AccountId([0; 16]), is_following: true };
 const READ: PostRequest = PostRequest::GetPost { post_id: PostId([0; 16]) };
@@ -26,13 +27,15 @@ const READ: PostRequest = PostRequest::GetPost { post_id: PostId([0; 16]) };
 #[derive(Default)]
 struct RecordedOutputs {
     call_ids: Vec<u64>,
+    destinations: Vec<SatelliteId>,
     result: Option<Result<Response, ErrorCode>>,
 }
 
 impl Outputs for RecordedOutputs {
-    fn send_to_peer(&mut self, _: WorkerAddress, _: Priority, frame: Bytes) {
+    fn send_to_peer(&mut self, to: WorkerAddress, _: Priority, frame: Bytes) {
         if let Ok(PeerMessage::HolderCall(caller, ..)) = codec::decode(&frame) {
             self.call_ids.push(caller.call_id);
+            self.destinations.push(to.satellite);
         }
     }
 
@@ -49,6 +52,20 @@ impl Outputs for RecordedOutputs {
     fn record_lease_event(&mut self, _: LeaseEvent) {}
 }
 
+fn build_request(operation: PostRequest) -> Input {
+    let account = AccountKey { cell: Location::LAGOS.to_cell(), index: 0 };
+    let session_id = IdCipher::new(ID_KEY).encrypt_session(SessionKey { account, number: 0 });
+    let token = Some(Token { session_id, secret: [0; 16] });
+    let request = Request { token, idempotency_key: None, operation: operation.into() };
+    let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
+    Input::ClientFrame { connection: ConnectionId(0), frame }
+}
+
+fn encode_reply(call_id: u64, result: Result<Response, ErrorCode>) -> Bytes {
+    let result = result.map(Reply::Client).map_err(Error::from);
+    codec::encode(&PeerMessage::Reply { call_id, lease_number: None, attempt_count: 1, result })
+}
+
 struct ResentCall {
     core: NodeCore,
     now: Now,
@@ -58,24 +75,18 @@ struct ResentCall {
 impl ResentCall {
     fn new(operation: PostRequest) -> Self {
         let cluster = Arc::new(ClusterConfig::load_dev());
-        let cipher = IdCipher::new([0; 16]);
-        let account = AccountKey { cell: Location::LAGOS.to_cell(), index: 0 };
-        let session_id = cipher.encrypt_session(SessionKey { account, number: 0 });
         let config = CoreConfig {
             address: WorkerAddress { satellite: SatelliteId(0), worker: 1 },
             schedule: cluster.build_schedule().unwrap().into(),
             cluster,
-            shared: SharedState::new(cipher, Arc::new(MemoryStore::default())),
+            shared: SharedState::new(IdCipher::new(ID_KEY), Arc::new(MemoryStore::default())),
             seed: [0; 32],
             replication: Default::default(),
         };
         let (now, connection) = (Now::default(), ConnectionId(0));
-        let token = Some(Token { session_id, secret: [0; 16] });
-        let request = Request { token, idempotency_key: None, operation: operation.into() };
-        let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
         let mut core = NodeCore::new(config, Vec::new(), now);
         core.handle_input(Input::ClientConnected { connection, terminal: 0 });
-        core.handle_input(Input::ClientFrame { connection, frame });
+        core.handle_input(build_request(operation));
         let mut call = Self { core, now, outputs: RecordedOutputs::default() };
         call.core.advance(now, &mut call.outputs);
         call.advance_to_next_timeout();
@@ -93,12 +104,7 @@ impl ResentCall {
         &mut self,
         result: Result<Response, ErrorCode>,
     ) -> Option<Result<Response, ErrorCode>> {
-        let frame = codec::encode(&PeerMessage::Reply {
-            call_id: self.outputs.call_ids[0],
-            lease_number: None,
-            attempt_count: 1,
-            result: result.map(Reply::Client).map_err(Error::from),
-        });
+        let frame = encode_reply(self.outputs.call_ids[0], result);
         self.core.handle_input(Input::PeerFrame { from: SatelliteId(1), frame });
         self.core.advance(self.now, &mut self.outputs);
         self.outputs.result.clone()
@@ -152,4 +158,21 @@ fn unanswered_sign_ins_at_their_limit_are_refused_as_unavailable() {
     }
     core.advance(now, &mut outputs);
     assert_eq!(outputs.result, Some(Err(ErrorCode::Unavailable)));
+}
+
+#[test]
+fn late_answer_prolongs_the_interval_between_attempts() {
+    let ResentCall { mut core, mut now, mut outputs } = ResentCall::new(READ);
+    let (first_interval, from) = (now.monotonic - MonotonicTime(0), outputs.destinations[0]);
+    let frame = encode_reply(outputs.call_ids[0], Ok(Response::Done));
+    core.handle_input(Input::PeerFrame { from, frame });
+    core.advance(now, &mut outputs);
+    core.handle_input(build_request(READ));
+    core.advance(now, &mut outputs);
+    now.monotonic = now.monotonic + 2 * first_interval;
+    let frame = encode_reply(outputs.call_ids[2], Ok(Response::Done));
+    core.handle_input(Input::PeerFrame { from, frame });
+    core.handle_input(build_request(READ));
+    core.advance(now, &mut outputs);
+    assert!(core.poll_timeout().unwrap() - now.monotonic > first_interval * 3 / 2);
 }

@@ -5,6 +5,7 @@ mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -184,6 +185,17 @@ impl<M: StateMachine> Engine<M> {
     pub fn force_recovery(&mut self, now: MonotonicTime, group: GroupId) {
         self.set_time(now);
         self.update_replica(group, |replica, context| replica.force_recovery(context));
+    }
+
+    /// Lists the satellites that answer this engine's heartbeats, each with its current round trip.
+    /// A single late response does not raise it.
+    pub fn list_round_trips(
+        &self,
+        now: MonotonicTime,
+    ) -> impl Iterator<Item = (SatelliteId, Duration)> {
+        self.context.peers.iter().filter_map(move |(&satellite, peer)| {
+            Some((satellite, peer.get_recent_round_trip(&self.context.config, now)?))
+        })
     }
 
     /// Returns the groups with a local replica, in ascending order.

@@ -22,6 +22,8 @@ const MAX_RECORDS_PER_CALL: usize = 256;
 const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 /// The second holder is asked early enough to reply within this time, the target for a history page.
 const HEDGED_READ_DURATION: Duration = Duration::from_millis(400);
+/// This multiple of the local queue delay is added, because the next holder's reply would have it too.
+const QUEUE_DELAY_FACTOR: u32 = 4;
 /// Even the third holder's call ends before the request does, so the user learns the cause.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
 
@@ -124,7 +126,8 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     holders.sort_by_key(estimate_delay);
     let [first_round_trip, second_round_trip, _] = holders.map(|it| 2 * estimate_delay(&it));
     let mut hedge_delay = (first_round_trip + HEDGE_MARGIN)
-        .min(HEDGED_READ_DURATION.saturating_sub(second_round_trip));
+        .min(HEDGED_READ_DURATION.saturating_sub(second_round_trip))
+        + QUEUE_DELAY_FACTOR * service.host.get_queue_delay();
     let options = CallOptions { timeout: QUERY_TIMEOUT, ..CallOptions::default() };
     let mut unsent_calls =
         holders.into_iter().map(|holder| service.call_worker(holder, call.clone(), options));

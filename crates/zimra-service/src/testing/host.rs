@@ -136,6 +136,10 @@ impl Host for TestHost {
         locate_cell(&self.world, cell)
     }
 
+    fn get_queue_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn create_cell(&self, cell: CellId) -> Pending<()> {
         let world = self.world.clone();
         self.world

@@ -148,3 +148,11 @@ fn attempts_carry_the_elapsed_time_until_the_first_signal() {
     assert!(hedge_delay_ms >= 500);
     assert_eq!(network.elapsed_times_ms[..3], [0, hedge_delay_ms, 0]);
 }
+
+#[test]
+fn slow_write_is_not_hedged_while_its_satellite_answers_probes() {
+    let mut harness = Harness::start(0);
+    harness.get_network().commit_ms = 1500;
+    assert_eq!(harness.measure_worst_latency_ms(1, 1), 1500 + ROUND_TRIP_MS);
+    assert_eq!(harness.get_network().connect_times_ms.len(), 1);
+}

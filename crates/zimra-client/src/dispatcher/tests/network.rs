@@ -43,6 +43,8 @@ pub(super) struct MockNetwork {
     /// Healthy satellites hold requests until this time, as they do during an election.
     pub(super) elected_at_ms: u64,
     pub(super) processing_ms: u64,
+    /// The further time that a write takes.
+    pub(super) commit_ms: u64,
     pub(super) event_count: u64,
     pub(super) default_behaviour: Behaviour,
     pub(super) connections: BTreeSet<SatelliteId>,
@@ -50,6 +52,7 @@ pub(super) struct MockNetwork {
     pub(super) subscribe_times_ms: Vec<u64>,
     /// The `elapsed_ms` of each of `requests`.
     pub(super) elapsed_times_ms: Vec<u64>,
+    /// The writes, which are all requests but probes.
     pub(super) requests: Vec<ReceivedRequest>,
     /// The number of events sent, by satellite and frame id.
     pub(super) subscriptions: BTreeMap<(SatelliteId, u64), u64>,
@@ -123,11 +126,11 @@ impl MockNetwork {
         self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(frame));
     }
 
-    fn answer_request(&mut self, satellite: SatelliteId, id: u64, request: Request) {
-        self.requests.push(ReceivedRequest { time_ms: self.now_ms, satellite, request });
+    fn answer_request(&mut self, satellite: SatelliteId, id: u64, is_write: bool) {
+        let processing_ms = self.processing_ms + if is_write { self.commit_ms } else { 0 };
         let election_ms = self.elected_at_ms.saturating_sub(self.now_ms);
         let (delay_ms, result) = match self.get_behaviour(satellite) {
-            Behaviour::Healthy => (election_ms + self.processing_ms, Ok(Response::Done)),
+            Behaviour::Healthy => (election_ms + processing_ms, Ok(Response::Done)),
             Behaviour::CutOff => (SERVER_TIMEOUT_MS, Err(ErrorCode::OutcomeUnknown.into())),
             Behaviour::Failing(error) => (0, Err(error)),
             Behaviour::Dead | Behaviour::Paused => return,
@@ -150,8 +153,15 @@ impl Network for MockNetwork {
         assert!(self.connections.contains(&satellite), "no connection to satellite {satellite}");
         match frame.clone() {
             ClientFrame::Request { id, request, elapsed_ms } => {
-                self.elapsed_times_ms.push(elapsed_ms.into());
-                self.answer_request(satellite, id, request);
+                self.answer_request(satellite, id, request.operation.is_write());
+                if request.operation.is_write() {
+                    self.elapsed_times_ms.push(elapsed_ms.into());
+                    self.requests.push(ReceivedRequest {
+                        time_ms: self.now_ms,
+                        satellite,
+                        request,
+                    });
+                }
             }
             ClientFrame::Subscribe { id, since, .. } => {
                 self.subscribe_times_ms.push(self.now_ms);

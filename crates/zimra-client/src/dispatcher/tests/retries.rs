@@ -5,7 +5,7 @@ use std::time::Duration;
 use zimra_protocol::{Error, ErrorCode};
 
 use super::harness::Harness;
-use super::network::Behaviour;
+use super::network::{Behaviour, ROUND_TRIP_MS};
 use crate::dispatcher::backoff::MAX_RETRY_BURST;
 
 fn start_with(behaviour: Behaviour) -> Harness {
@@ -95,4 +95,33 @@ fn long_overload_exhausts_retry_budget_and_successes_refill_it() {
     assert_eq!(harness.execute_write().1.retry_count, 2);
     harness.run_for(3000);
     assert!(harness.execute_write().1.retry_count > 2);
+}
+
+#[test]
+fn requests_are_batched_during_an_overload_and_not_after_it() {
+    let mut harness = start_with(Behaviour::Failing(ErrorCode::Overloaded.into()));
+    let mut receivers = Vec::new();
+    for _ in 0..200 {
+        receivers.push(harness.submit_write());
+        harness.run_for(10);
+    }
+    let requests = &harness.get_network().requests;
+    assert!(requests.len() > 200);
+    assert!(requests.chunk_by(|first, second| first.time_ms == second.time_ms).count() < 20);
+
+    harness.get_network().default_behaviour = Behaviour::Healthy;
+    harness.run_for(2100);
+    assert_eq!(harness.measure_worst_latency_ms(50, 3), ROUND_TRIP_MS);
+}
+
+#[test]
+fn write_with_unknown_outcome_outlasts_an_overload_that_ends_other_retries() {
+    let mut harness = start_with(Behaviour::Failing(ErrorCode::OutcomeUnknown.into()));
+    let interrupted_write = harness.submit_write();
+    harness.get_network().default_behaviour = Behaviour::Failing(ErrorCode::Overloaded.into());
+    let refused_write = harness.submit_write();
+    harness.run_for(2750);
+    harness.get_network().default_behaviour = Behaviour::Healthy;
+    assert_eq!(harness.wait_for_reply(refused_write).0, Err(ErrorCode::Overloaded.into()));
+    assert!(harness.wait_for_reply(interrupted_write).0.is_ok());
 }
