@@ -39,6 +39,10 @@ impl Cluster {
         if config.epoch_unix_ms == 0 {
             config.epoch_unix_ms = Timestamp::from(SystemTime::now()).0 / 1000;
         }
+        if config.host_strides.is_none() {
+            config.validate()?;
+            config.host_strides = config.build_schedule()?.select_host_strides();
+        }
         let cluster = Self::new(root, config)?;
         cluster.check_unused()?;
         generate_credentials(&cluster.directory.get_credentials_directory())?;
@@ -129,11 +133,13 @@ impl Cluster {
         let path = directory.join("fixed-keys.json");
         let keys = list_fixed_keys(&self.config);
         if path.exists() {
-            let recorded: FixedKeys = serde_json::from_slice(&fs::read(&path)?)
+            let mut recorded: FixedKeys = serde_json::from_slice(&fs::read(&path)?)
                 .with_context(|| format!("cannot parse {}", path.display()))?;
             if keys == recorded {
                 return Ok(());
             }
+            // Version 0.1.0 neither had nor recorded this key.
+            recorded.entry(HOST_STRIDES_KEY.into()).or_insert(ABSENT_VALUE.into());
             compare_fixed_keys(&recorded, &self.config).with_context(|| {
             format!(
                 "cluster.toml does not match the data in {} (restore it, or use a new --data-dir)",
@@ -177,11 +183,15 @@ impl Cluster {
     }
 }
 
+const HOST_STRIDES_KEY: &str = "host_strides";
+const ABSENT_VALUE: &str = "absent";
+
 fn list_fixed_keys(config: &ClusterConfig) -> FixedKeys {
     let constellation = &config.constellation;
     let entries = [
         ("cluster_id", config.cluster_id.clone()),
         ("hosts", format!("a list of {}", config.hosts.len())),
+        (HOST_STRIDES_KEY, config.host_strides.map_or(ABSENT_VALUE.into(), |it| it.to_string())),
         ("directory_shard_count", config.directory_shard_count.to_string()),
         ("archive_shard_count", config.archive_shard_count.to_string()),
         ("constellation.plane_count", constellation.plane_count.to_string()),

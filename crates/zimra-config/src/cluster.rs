@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zimra_orbit::{Constellation, ParameterError, Schedule, ScheduleParameters};
+use zimra_orbit::{Constellation, HostStrides, ParameterError, Schedule, ScheduleParameters};
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use crate::{ConfigError, EmulationConfig, LimitsConfig, PasswordHashConfig};
@@ -25,6 +25,10 @@ pub struct ClusterConfig {
     pub epoch_unix_ms: u64,
     /// The DNS names or IP addresses of the machines that run satellites.
     pub hosts: Vec<String>,
+    /// The assignment of satellites to `hosts`, selected when the cluster is created. Without it,
+    /// they are assigned in rotation.
+    #[serde(default)]
+    pub host_strides: Option<HostStrides>,
     /// Satellite `n` listens on port `base_port + n` of its host.
     pub base_port: u16,
     /// The largest number of worker threads that a satellite runs.
@@ -74,6 +78,7 @@ impl ClusterConfig {
             phase_offsets: self.phase_offsets,
             handoff_stride: self.handoff_stride,
             host_count: self.hosts.len(),
+            host_strides: self.host_strides,
             archive_shard_count: self.archive_shard_count,
             hop_delay: Duration::from_secs_f64(self.emulation.hop_delay_ms / 1e3),
         })?)

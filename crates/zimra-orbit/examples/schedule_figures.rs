@@ -33,6 +33,14 @@ fn main() -> Result<(), Box<dyn Error>> {
             host_count,
         );
     }
+    for host_count in [5, 8, 12, 16, 22, 24, 32, 40, 48, 64, 96] {
+        let parameters = ScheduleParameters { host_count, ..parameters };
+        for host_strides in [None, Schedule::new(parameters)?.select_host_strides()] {
+            print!("{host_count} hosts, {host_strides:?}:");
+            let schedule = Schedule::new(ScheduleParameters { host_strides, ..parameters })?;
+            print_host_load(&schedule, &cells);
+        }
+    }
     print_costs(&Schedule::new(parameters)?, &cells);
     Ok(())
 }
@@ -83,6 +91,20 @@ fn print_load(schedule: &Schedule, cells: &[(CellId, f64)]) {
     print_percentiles("owning satellites", owner_counts);
     print_percentiles("sessions of the busiest satellite", peak_sessions);
     print_percentiles("cells of the busiest satellite", peak_cells);
+}
+
+fn print_host_load(schedule: &Schedule, cells: &[(CellId, f64)]) {
+    let total_population: f64 = cells.iter().map(|(_, population)| population).sum();
+    let get_peak_percent = |time| {
+        let mut loads = BTreeMap::<usize, f64>::new();
+        for (cell, population) in cells {
+            let host = schedule.get_host(schedule.get_tenure(*cell, Timestamp(time)).owner);
+            *loads.entry(host).or_default() += population / total_population * 100.0;
+        }
+        loads.into_values().fold(0.0, f64::max)
+    };
+    let times = (1..=200).map(|index| index * 431_000_000);
+    print_percentiles("% of users on the busiest host", times.map(get_peak_percent).collect());
 }
 
 fn print_host_conflicts(schedule: &Schedule, host_count: usize) {

@@ -1,4 +1,5 @@
-//! The assignment of satellites to hosts, by greedy graph colouring.
+//! The assignment of satellites to hosts, by greedy graph colouring. It applies to clusters without
+//! [`crate::HostStrides`].
 //!
 //! Satellites that are voters of one cell together should not share a host, and neither should
 //! satellites that are over one region together, because they are busy at the same time. The result
@@ -11,9 +12,12 @@ use zimra_protocol::SatelliteId;
 use crate::Constellation;
 use crate::succession::Succession;
 
+/// The penalty of a satellite that is busy at the same time, but never a voter of the same cell.
+pub(crate) const LOAD_PENALTY: u32 = 1;
 /// `(handoff_count, plane_change_count, penalty)`: the cost of sharing a host with the satellite
 /// that owns the same cell that much later or earlier. The last entry is the satellite abreast.
-const CONFLICTS: [(i64, i64, u32); 5] = [(1, 0, 64), (2, 0, 32), (1, 1, 8), (2, 1, 4), (0, 1, 1)];
+const CONFLICTS: [(i64, i64, u32); 5] =
+    [(1, 0, 64), (2, 0, 32), (1, 1, 8), (2, 1, 4), (0, 1, LOAD_PENALTY)];
 
 /// Returns the host index of each satellite.
 pub(crate) fn assign_hosts(
@@ -48,7 +52,7 @@ pub(crate) fn assign_hosts(
     hosts.into_iter().flatten().collect()
 }
 
-fn list_conflicts(
+pub(crate) fn list_conflicts(
     succession: &Succession,
     satellite: SatelliteId,
 ) -> [[(SatelliteId, u32); 2]; CONFLICTS.len()] {

@@ -8,6 +8,7 @@
 mod constellation;
 mod ephemeris;
 mod ground;
+mod host_strides;
 mod hosts;
 mod location;
 mod placement;
@@ -16,6 +17,7 @@ mod schedule;
 mod succession;
 
 pub use constellation::{Constellation, ParameterError};
+pub use host_strides::HostStrides;
 pub use location::{Location, LocationError};
 pub use routes::{Link, Outages, Routes};
 pub use schedule::{Schedule, ScheduleParameters, Tenure};

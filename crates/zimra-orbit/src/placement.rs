@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use zimra_protocol::SatelliteId;
+use zimra_protocol::hash::hash_value;
 
 use crate::Schedule;
 
@@ -27,6 +28,11 @@ impl Schedule {
     /// Returns the host index of every satellite, by its id.
     pub fn get_hosts(&self) -> Arc<[u16]> {
         self.hosts.clone()
+    }
+
+    /// Returns a hash of the host indexes of all satellites.
+    pub fn hash_host_assignment(&self) -> [u8; 8] {
+        hash_value(&&*self.hosts)
     }
 
     /// Returns the satellites of directory shard `shard`: neighbours in one plane, on distinct

@@ -9,7 +9,7 @@ use crate::ephemeris::Ephemeris;
 use crate::hosts::assign_hosts;
 use crate::placement::mix_bits;
 use crate::succession::{CellOrigin, MAXIMUM_PHASE_OFFSET, Succession};
-use crate::{Constellation, Location, ParameterError};
+use crate::{Constellation, HostStrides, Location, ParameterError};
 
 /// Everything that a [`Schedule`] depends on. All members of a cluster must agree on it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +28,8 @@ pub struct ScheduleParameters {
     pub handoff_stride: u8,
     /// The number of machines that run the satellites.
     pub host_count: usize,
+    /// The assignment of satellites to those machines. `None` assigns them in rotation.
+    pub host_strides: Option<HostStrides>,
     /// The number of archive shards whose placement is memoized.
     pub archive_shard_count: u16,
     /// The delay that each hop of a route adds to propagation.
@@ -45,6 +47,7 @@ impl Default for ScheduleParameters {
             phase_offsets: true,
             handoff_stride: 1,
             host_count: 1,
+            host_strides: None,
             archive_shard_count: 0,
             hop_delay: Duration::from_millis(1),
         }
@@ -71,7 +74,7 @@ pub struct Schedule {
     /// The host index of each satellite.
     pub(crate) hosts: Arc<[u16]>,
     pub(crate) archive_satellites: Arc<[OnceLock<[SatelliteId; 3]>]>,
-    succession: Succession,
+    pub(crate) succession: Succession,
     margin_tenures: f64,
     wall_us_per_orbit_s: f64,
 }
@@ -95,10 +98,14 @@ impl Schedule {
         let succession = Succession::new(ephemeris, parameters.handoff_stride)?;
         let maximum_phase_offset =
             if parameters.phase_offsets { MAXIMUM_PHASE_OFFSET } else { 0.0 };
+        let hosts = match parameters.host_strides {
+            Some(strides) => strides.assign_hosts(&constellation, host_count as u16),
+            None => assign_hosts(&constellation, &succession, host_count as u16),
+        };
         Ok(Self {
             parameters,
             ephemeris,
-            hosts: assign_hosts(&constellation, &succession, host_count as u16).into(),
+            hosts: hosts.into(),
             archive_satellites: (0..parameters.archive_shard_count)
                 .map(|_| OnceLock::new())
                 .collect(),

@@ -160,8 +160,15 @@ fn voters_are_the_next_usable_owners() {
 
 #[test]
 fn copies_are_on_distinct_hosts_and_hosts_are_balanced() {
-    for host_count in [1, 2, 3, 4, 5, 7, 8, 16, 32, 71, 200, 1000] {
-        let schedule = build_schedule(host_count);
+    let build_schedules = |host_count| {
+        [None, build_schedule(host_count).select_host_strides()].map(|host_strides| {
+            let parameters = ScheduleParameters { host_count, host_strides, ..Default::default() };
+            (host_count, Schedule::new(parameters).unwrap())
+        })
+    };
+    for (host_count, schedule) in
+        [1, 2, 3, 4, 5, 7, 8, 16, 32, 71, 200, 1000].into_iter().flat_map(build_schedules)
+    {
         let count_hosts = |satellites: [SatelliteId; 3]| {
             count_distinct(satellites.map(|id| schedule.get_host(id)))
         };

@@ -54,7 +54,12 @@ pub(crate) struct Hello {
 /// What the connector claims to be.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Origin {
-    Satellite { id: SatelliteId, restore_generation: u64, worker_count: u8 },
+    Satellite {
+        id: SatelliteId,
+        restore_generation: u64,
+        worker_count: u8,
+        host_assignment_hash: [u8; 8],
+    },
     Terminal(Location),
     Admin,
 }
@@ -84,4 +89,10 @@ pub enum Refusal {
     /// replica, and mistake its answer for an empty disk.
     #[error("its `worker_count` is {0}; use the same cluster.toml on every host")]
     OtherWorkerCount(u8),
+    /// The satellite assigns satellites to other hosts than the connector does, so the two would
+    /// place shards differently, and some satellites would run twice.
+    #[error(
+        "it assigns satellites to other hosts; use the same `hosts` and `host_strides` on every host"
+    )]
+    OtherHostAssignment,
 }

@@ -130,6 +130,7 @@ impl Arguments {
             let profile = ClusterConfig {
                 cluster_id,
                 restore_generation: cluster.config.restore_generation,
+                host_strides: profile.host_strides.or(cluster.config.host_strides),
                 epoch_unix_ms,
                 start_offset_s,
                 base_port,

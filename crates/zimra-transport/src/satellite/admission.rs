@@ -40,6 +40,11 @@ pub(super) fn check_hello(
         {
             return Err(Refusal::OtherWorkerCount(network.cluster.worker_count));
         }
+        (Role::Host, Origin::Satellite { host_assignment_hash, .. }, _)
+            if host_assignment_hash != network.schedule.hash_host_assignment() =>
+        {
+            return Err(Refusal::OtherHostAssignment);
+        }
         (Role::Host, Origin::Satellite { id, .. }, Service::Worker(_)) if network.is_peer(id) => {
             return Ok(None);
         }
