@@ -141,10 +141,16 @@ fn satellite_with_another_worker_count_is_refused() {
     assert_peer_is_refused(|config| config.worker_count += 1);
 }
 
+#[test]
+fn satellite_with_another_host_assignment_is_refused() {
+    assert_peer_is_refused(|config| config.hosts.push("localhost".into()));
+}
+
 fn assert_peer_is_refused(change_config: fn(&mut zimra_config::ClusterConfig)) {
     let mut cluster = TestCluster::without_emulation();
     let mut sender = cluster.start_worker(FIRST);
     change_config(Arc::make_mut(&mut cluster.config));
+    cluster.schedule = cluster.config.build_schedule().unwrap().into();
     let mut receiver = cluster.start_worker(SECOND);
     sender.endpoint.send_to_peer(SECOND, Priority::Control, "frame".into());
     repeat_until(|| {
