@@ -124,6 +124,24 @@ test("web client", async (suite) => {
     },
   );
 
+  await suite.test("a deletion that overtakes a page hides its message", async () => {
+    const deleteAfterFetch = async (route) => {
+      const response = await route.fetch();
+      const { token } = JSON.parse(await amara.evaluate("localStorage['zimra.credentials']"));
+      const eventHandled = rafi.waitForResponse(/conversations\/[\w-]+$/);
+      await fetch(`${response.url()}/6`, {
+        method: "DELETE",
+        headers: { Authorization: `Bearer ${token}` },
+      });
+      await Promise.all([eventHandled, amara.getByText("Message deleted").waitFor()]);
+      await route.fulfill({ response });
+    };
+    await clickLink(rafi, "Back");
+    await rafi.route("**/messages", deleteAfterFetch, { times: 1 });
+    await clickLink(rafi, "Market day");
+    await rafi.getByRole("log").getByText("Message deleted").waitFor();
+  });
+
   await suite.test("a user signs out and signs in again", async () => {
     await clickLink(rafi, "Back");
     await openTab(rafi, "Profile");

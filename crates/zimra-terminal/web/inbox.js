@@ -24,6 +24,11 @@ export const conversations = new Map();
 export let nextCursor = null;
 /** @type {Promise<SyncList<Conversation>> | undefined} */
 let firstPage;
+/**
+ * The conversations that are being loaded, and whether each has changed since its request began.
+ * @type {Map<string, boolean>}
+ */
+const pendingLoads = new Map();
 
 /** Loads the first page, once. Whatever happens after it resolves arrives as an event. */
 export function loadInbox() {
@@ -33,20 +38,32 @@ export function loadInbox() {
 /** @returns {Promise<SyncList<Conversation>>} */
 export async function loadNextPage() {
   const page = await loadResource(`/conversations${nextCursor ? `?cursor=${nextCursor}` : ""}`);
-  page.items.forEach(mergeConversation);
+  for (const conversation of page.items) {
+    mergeConversation(conversation);
+    if (conversation.kind === "unavailable") loadConversation(conversation.conversation_id);
+  }
   nextCursor = page.next_cursor;
   inboxChanged.emit();
   return page;
 }
 
 /**
- * Loads one conversation with its members.
+ * Loads one conversation with its members. One request runs at a time, so no reply overtakes another.
  * @param {string} conversationId
- * @param {AbortSignal} [signal]
  */
-export async function loadConversation(conversationId, signal) {
-  mergeConversation(await loadResource(`/conversations/${conversationId}`, signal));
-  inboxChanged.emit();
+export async function loadConversation(conversationId) {
+  const isPending = pendingLoads.has(conversationId);
+  pendingLoads.set(conversationId, true);
+  if (isPending) return;
+  try {
+    while (pendingLoads.get(conversationId)) {
+      pendingLoads.set(conversationId, false);
+      mergeConversation(await loadResource(`/conversations/${conversationId}`));
+      inboxChanged.emit();
+    }
+  } finally {
+    pendingLoads.delete(conversationId);
+  }
 }
 
 /** @param {Conversation} conversation */
@@ -105,8 +122,11 @@ function applyEvent(name, data) {
  */
 function mergeConversation(update) {
   const known = conversations.get(update.conversation_id) ?? update;
-  const { last_message, last_sequence } =
-    known.last_sequence > update.last_sequence ? known : update;
+  if (update.kind === "unavailable" && known !== update) return;
+  const isKnownNewer =
+    known.last_sequence > update.last_sequence ||
+    (known.last_sequence === update.last_sequence && known.last_message?.kind === "deleted");
+  const { last_message, last_sequence } = isKnownNewer ? known : update;
   const read_sequence = Math.max(known.read_sequence, update.read_sequence);
   conversations.set(update.conversation_id, {
     ...known,

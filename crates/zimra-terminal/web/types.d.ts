@@ -52,7 +52,7 @@ interface Member extends Account {
 
 interface Conversation {
   conversation_id: string;
-  kind: "direct" | "group";
+  kind: "direct" | "group" | "unavailable";
   title?: string;
   peer?: Account;
   last_message: Message | null;

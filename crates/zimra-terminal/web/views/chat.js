@@ -39,7 +39,7 @@ export function renderChat(signal, conversationId) {
   trackReadPosition(conversationId, () => transcript.getLastSequence(), signal);
   // After the inbox, so that a message is either in the page or in a later event.
   loadInbox().then(() =>
-    Promise.all([loadConversation(conversationId, signal), transcript.loadOlderMessages()]),
+    Promise.all([loadConversation(conversationId), transcript.loadOlderMessages()]),
   );
   const composer = renderComposer("Message", "Send", (text) => {
     enqueueWrite(transcript.path, { text });
@@ -60,6 +60,11 @@ class Transcript {
    * @type {Message[]}
    */
   #messages = [];
+  /**
+   * A deletion's event can overtake the page or acknowledgement that has the message.
+   * @type {Set<number>}
+   */
+  #deletedSequences = new Set();
   #log = createElement("div", { className: "messages", role: "log" });
   #pending = createElement("div", { className: "messages" });
   #olderButton = renderButton("Show earlier messages", "link more", () => this.loadOlderMessages());
@@ -85,9 +90,10 @@ class Transcript {
       if ("sequence" in result) this.#insertMessage(result);
     }, signal);
     messageDeleted.addListener(({ conversation_id, deleted_sequence }) => {
+      if (conversation_id !== conversationId) return;
+      this.#deletedSequences.add(deleted_sequence);
       const message = this.#messages.find(({ sequence }) => sequence === deleted_sequence);
-      if (message)
-        this.#insertMessage({ ...message, conversation_id, kind: "deleted", text: null });
+      if (message) this.#insertMessage(message);
     }, signal);
     outboxChanged.addListener(() => this.#updatePending(), signal);
     inboxChanged.addListener(() => this.#updateNames(), signal);
@@ -109,6 +115,9 @@ class Transcript {
   /** @param {Message} message */
   #insertMessage(message) {
     if (message.conversation_id !== this.#conversationId) return;
+    if (this.#deletedSequences.has(message.sequence)) {
+      message = { ...message, kind: "deleted", text: null };
+    }
     const index = this.#messages.findLastIndex(({ sequence }) => sequence < message.sequence) + 1;
     if (this.#messages[index]?.sequence !== message.sequence) {
       this.#messages.splice(index, 0, message);

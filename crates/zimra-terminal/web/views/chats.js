@@ -39,7 +39,9 @@ export function renderChats(signal) {
 
 /** @param {Conversation} conversation */
 export function getTitle(conversation) {
-  return conversation.peer?.display_name || conversation.title || "Group";
+  const { kind, peer, title } = conversation;
+  const placeholders = { direct: "Unknown account", group: "Group", unavailable: "Loading…" };
+  return peer?.display_name || title || placeholders[kind];
 }
 
 /**
@@ -49,7 +51,7 @@ export function getTitle(conversation) {
 export function getMemberName(conversationId, accountId) {
   if (isOwnAccount(accountId)) return "You";
   const members = conversations.get(conversationId)?.members;
-  return members?.find((member) => member.account_id === accountId)?.display_name ?? "A member";
+  return members?.find((member) => member.account_id === accountId)?.display_name || "A member";
 }
 
 /** @param {Message} message */
@@ -74,11 +76,12 @@ function getActivityTime(conversation) {
 function renderConversationRow(conversation) {
   const { conversation_id, last_message, peer } = conversation;
   const title = getTitle(conversation);
+  const emptyText = conversation.last_sequence ? "" : "No messages yet";
   const summary = createElement(
     "span",
     { className: "row-text" },
     createElement("bdi", { className: "name" }, title),
-    createElement("small", {}, last_message ? describeMessage(last_message) : "No messages yet"),
+    createElement("small", {}, last_message ? describeMessage(last_message) : emptyText),
   );
   return createElement(
     "a",

@@ -85,7 +85,7 @@ export function renderMembers(signal, conversationId) {
     form.hidden = !isAdmin;
     list.replaceChildren(...rows);
   }, signal);
-  loadConversation(conversationId, signal);
+  loadConversation(conversationId);
   return [
     renderHeader("Members", { backUrl: `#/chat/${conversationId}` }),
     renderScrollArea(form, list),
