@@ -34,8 +34,8 @@ have recovered, so a reply now ends before the first damaged batch, and a holder
 while it is itself under repair.
 
 Versions are `max(previous + 1, wall clock)`. With plain counters, a cell that lost state in a forced
-recovery would reuse a version, and the holders would acknowledge the new batch as a duplicate. This is
-reasoned and has no test.
+recovery would reuse a version, and the holders would acknowledge the new batch as a duplicate. That was
+right, but its first test found another bug; see forced-recovery.md.
 
 ## Deduplication
 

@@ -68,12 +68,10 @@ Left as limits:
 
 | Limit | Why | Documented in |
 |---|---|---|
-| An unavailable cell fails the pages and event streams that need it | A partial page would go backward, and a stream has one cursor. It costs time, not a right answer. | api.md |
 | Whoever knows a handle can throttle its new sign-ins | Exempting the owner needs a second factor or a device secret. | security.md |
 | An interrupted sign-up leaves an unreachable account | Nobody can observe it, and sign-ups are throttled. | security.md |
 | Deleted text stays in files until compaction | Secure erasure is not promised. | security.md, archive.md |
 | Response times suggest how far away a home cell is | Hiding that means padding every request to the longest route. | security.md |
-| Following again restores posts at their old positions, maybe behind a `since` cursor | New positions would deliver the posts already seen twice. | api.md |
 | Finding 4's fix covers messages and replies, not follows or group changes | Those can be undone, and a delivered message cannot. | here |
 
 ## Mistakes of the audit itself
@@ -121,8 +119,8 @@ The auditor wrote these fixes before the run, and nobody else has reviewed them.
 | Finding | Action |
 |---|---|
 | Since 038fde4, `Overloaded` keeps a client on its satellite. A cut-off satellite still gave it once 64 sign-ins were waiting, which could suppress that client's hedges. | A worker without a lease answers `Unavailable`. The test failed before the fix. |
-| Only the descriptor limit bounded connections. | That limit counts as at most 2^20. No test reaches it. |
-| After a forced recovery, a new account can get a lost account's id, and so its conversations in other cells. | Not fixed; documented in guarantees.md. |
+| Only the descriptor limit bounded connections. | That limit counts as at most 2^20. `connection_limit.rs` has since tested the refusal. |
+| After a forced recovery, a new account can get a lost account's id, and so its conversations in other cells. | Fixed later; see forced-recovery.md. |
 | The outbox backlog has no fixed bound. | Not fixed; documented in overload.md. |
 | guarantees.md said that a follower's failure has no effect, and promised P5 at any load. | Corrected from the measured runs. |
 

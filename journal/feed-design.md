@@ -72,6 +72,15 @@ Two bugs were found by reasoning before any test ran. A pending expansion was fi
 so a repeated head meant for a new follower could be dropped; every notice now gets a new version. And
 following an author again brought in nothing once the earlier entries had left the feed.
 
+## Following again
+
+A second follow used to reveal the author's entries at their old positions, which a `since` cursor had already
+passed, so a device that had dropped them at the unfollow never got them back. It now hides the old entries and
+delivers the latest 20 posts as new ones, exactly like a first follow. The price is that a device which missed
+the unfollow receives those posts twice, and can tell by `post_id`. Expiring the cursor instead would lose the
+device's position for all other authors, and a cursor has no room to record which follows it has seen. The old
+command remains, so that a log of version 0.1.0 replays to the same state.
+
 ## Known costs
 
 - A deleted post keeps its entry, so a feed can show fewer than 200 posts.

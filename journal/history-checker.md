@@ -58,3 +58,12 @@ The simulator found one false alarm. After follow, unfollow, refresh and follow,
 their old positions, behind that device's cursor, and the checker called their absence a backward read. The
 first correction also excused a post that was already late before the unfollow. It now applies to backward
 reads alone, and both cases have tests.
+
+That exemption hid a real defect, and went away with it (feed-design.md). Runs on many machines then showed three
+false reports:
+
+| Report | Cause | Correction |
+|---|---|---|
+| A late post as a P3 backward read | The checker took a post's 10 s deadline for the time by which it had arrived. A late post that pushed another off a full page then made that one look lost. | A P3 report rests only on observed arrivals. The same reading found the opposite error: a post that was seen late and then vanished counted only under P5. Both have tests. |
+| `UnverifiedWrite` | The final reads were refused under overload. | They repeat until they are answered, and fail the run after 120 s without any answer. |
+| P4 `StaleLeaseWrite` | Lease changes carried their hosts' clocks, which drifted by 27-41 ms. | A satellite reports each change's age on its monotonic clock. The poll's start and end then bound it on the checker's clock. Sampling each host's offset would assume that no clock steps between samples. |

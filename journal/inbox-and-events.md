@@ -95,12 +95,38 @@ Rereading found two more. A page was tagged with the deletion count after an arc
 its tail records were copied before it. And rows had no bound, so strangers could have grown one
 inbox beyond a checkpoint frame; an inbox now keeps 50,000.
 
+## Cursors of any age
+
+To bound a handoff, the log had been cut to 10 minutes or 128 entries. A phone that was offline overnight then
+got `cursor_expired`, and no reload tells it which old messages were deleted meanwhile. The log was also what
+grew in the one-hour run (bounded-state.md).
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Keep more entries | Every entry is copied at every handoff, and some age still expires. |
+| Rebuild events from the rows that changed | A row does not say where its conversation stood at the cursor, so messages repeat, and deletions are lost. |
+| Move old entries to the archive | Chosen. At 64 entries, all but 16 become one record of a stream of that account, which is archived like any other. |
+
+A reader finds its record by a 32-way search over positions, so the cell needs no index: a million records
+take four archive round trips.
+
+## An unreachable cell
+
+One dead cell used to fail every list page that named it and to stop the event streams of everyone who had an
+undelivered message there.
+
+- A list cannot omit the row, which would be a backward read. But the row's numbers are in the reader's own
+  cell, so it is returned with those and the kind `unavailable`.
+- A stream seemed to need a cursor per conversation. It needs only one position per *dead cell*: everything of
+  that cell from there on is undelivered. A cursor has 34 bits for its position and three 10-bit distances back.
+  Beyond those bounds the stream waits, as before, and never skips.
+- The first read waits 1.5 s, the length of a failover, so an ordinary failover shows nothing. The worker then
+  skips the cell at once while one task probes it.
+
 ## Known limits
 
 - A refusal is not remembered. A delayed copy of a refused write can succeed if the sender is added
   or unblocked before it arrives.
-- A list page fails with a retry signal while the home cell of any of its conversations is
-  unreachable. So does a stream that needs a record from that cell.
 - A stream that is catching up on a far conversation fetches again whenever a deletion overtakes the
   fetch, so continuous deletions there delay it.
 - A deletion notice that is repeated after its log entry expired gives a second event.

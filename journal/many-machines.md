@@ -79,14 +79,15 @@ to 2.7 user cores.
 
 Of e32's violations, 23,731 were unanswered writes, 5,275 late or missing feed entries or deliveries, and 1,739 were P3
 violations, whose six examples were all feed pages. All 8,643,949 acknowledged writes were read back.
-The checker infers how far back a 20-post page reaches from its posts' deadlines, so a post that
-arrives late and pushes another off the page also looks like a P3 violation. Every example is a full
+The checker then inferred how far back a 20-post page reaches from its posts' deadlines, so a post that
+arrives late and pushes another off the page also looked like a P3 violation. Every example is a full
 page, and one of the two readers also has late posts. f32 had 3,612 such violations.
 
 a4 had 15, and its history was kept. A single checker found the same 1,133 violations as the partitioned
 one. With `check --lag-limit-s 20`, which covers the outage, the 93 late entries and all 15 backward
 reads disappear; 1,025 unanswered writes remain. That supports the explanation. The histories of e32 and
-f32 were not kept, so **for them it is not proven**.
+f32 were not kept, so **for them it is not proven**. The checker now tells the two apart, and a failing run keeps
+its history (history-checker.md).
 
 ## Open problems
 

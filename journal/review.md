@@ -22,10 +22,8 @@ All but the key lookup have a test. The five service tests fail with their fixes
 
 Not fixed:
 
-- A list page that names an account or group lost in a forced recovery returns `not_found`.
 - Replay treats an undecodable checkpoint as damage. A format change that does not raise the directory's version would
   therefore discard every replica. Only the compatibility test guards against that.
-- A repeated group creation takes a token of the new-conversation limit.
 
 ## The simulator's narrowed checks
 
@@ -54,8 +52,8 @@ Those two kinds can recur, and no exemption was added for them.
 
 | Limit | Verdict |
 |---|---|
-| Posts restored by a re-follow do not arrive through `since` | Kept. Inserting them again gives duplicates to a device that did not refresh in between. A reload shows them. |
-| One unavailable cell fails a list page and stops an event stream | Kept. A failover ends within the retries. A partial page would read backward, and skipping an event needs a cursor per conversation. |
+| Posts restored by a re-follow do not arrive through `since` | Fixed later; see feed-design.md. |
+| One unavailable cell fails a list page and stops an event stream | Fixed later; see inbox-and-events.md. |
 | A refused key stays refused for 10 minutes | Kept. A repeat returns the first result, and the error says to use a new key. |
 | Handshakes between satellites have no emulated delay | Kept, and now in the docs. |
 

@@ -1,9 +1,9 @@
 //! The state machine of a replication group: a cell or a directory shard.
 
 use bytes::Bytes;
-use zimra_protocol::codec::DecodeError;
+use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{GroupId, StateMachine};
-use zimra_social::{Applied, CellState};
+use zimra_social::{Applied, CellState, Command};
 
 use crate::directory::{DirectoryEntry, DirectoryState};
 
@@ -11,8 +11,8 @@ use crate::directory::{DirectoryEntry, DirectoryState};
 pub(crate) const ACTIVATE_COMMAND: Bytes = Bytes::new();
 
 pub(crate) enum GroupState {
-    /// A creation attempt that has not won in the directory, as far as its log says. It takes no
-    /// other command than the activation, and its checkpoint has no chunks.
+    /// A creation attempt that has not won in the directory, as far as its log says. Its first
+    /// command is the activation or that of a forced recovery, and its checkpoint has no chunks.
     InactiveCell(GroupId),
     Cell(Box<CellState>),
     Directory(DirectoryState),
@@ -67,9 +67,17 @@ impl StateMachine for GroupState {
             }
             Self::Cell(_) | Self::InactiveCell(_) => {
                 self.activate_cell();
+                if *command != ACTIVATE_COMMAND {
+                    self.apply_command(command);
+                }
                 GroupOutput::Activated
             }
         }
+    }
+
+    /// An inactive replica may have lost its activation too.
+    fn encode_data_loss(&self) -> Option<Bytes> {
+        (!matches!(self, Self::Directory(_))).then(|| codec::encode(&Command::SkipLostNumbers))
     }
 
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

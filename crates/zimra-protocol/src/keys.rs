@@ -9,7 +9,7 @@ use crate::CellId;
 pub struct AccountKey {
     /// The home cell, fixed at sign-up.
     pub cell: CellId,
-    /// The account's index in its cell. Indexes are dense and start at 0.
+    /// The account's index in its cell. Indexes start at 0, and only a forced recovery skips any.
     pub index: u32,
 }
 

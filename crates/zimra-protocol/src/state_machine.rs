@@ -20,6 +20,12 @@ pub trait StateMachine: Send + 'static {
     /// Applies a committed command.
     fn apply_command(&mut self, command: &Bytes) -> Self::Output;
 
+    /// Returns the command that a forced recovery commits before any other. It tells the state that
+    /// committed commands after its last one may have been lost.
+    fn encode_data_loss(&self) -> Option<Bytes> {
+        None
+    }
+
     /// Returns a checkpoint of the current state as lazily encoded chunks of about 64 KiB.
     ///
     /// The call copies no more than a page table, and later commands do not affect its chunks.

@@ -19,17 +19,28 @@ impl Service {
     where
         Call: TypedRequest<CellCall, CellReply, Output = Vec<Output>>,
     {
-        let mut batches: BTreeMap<CellId, (Vec<usize>, Vec<Item>)> = BTreeMap::new();
-        for (index, (cell, item)) in items.into_iter().enumerate() {
-            batches.entry(cell).or_default().extend([(index, item)]);
-        }
-        let (indexes, calls): (Vec<_>, Vec<_>) = batches
-            .into_iter()
-            .map(|(cell, (indexes, items))| (indexes, self.call_cell(cell, build_call(items))))
-            .unzip();
-        let outputs = try_join_all(calls).await?.into_iter().flatten();
-        let mut results: Vec<_> = indexes.into_iter().flatten().zip(outputs).collect();
-        results.sort_unstable_by_key(|(index, _)| *index);
-        Ok(results.into_iter().map(|(_, output)| output).collect())
+        map_by_cell(items, |cell, items| self.call_cell(cell, build_call(items))).await
     }
+}
+
+/// Runs `read_batch` on the items of each cell, in parallel, and restores the order of `items`.
+pub(crate) async fn map_by_cell<Item, Output, Batch>(
+    items: impl IntoIterator<Item = (CellId, Item)>,
+    read_batch: impl Fn(CellId, Vec<Item>) -> Batch,
+) -> Result<Vec<Output>, Error>
+where
+    Batch: Future<Output = Result<Vec<Output>, Error>>,
+{
+    let mut batches: BTreeMap<CellId, (Vec<usize>, Vec<Item>)> = BTreeMap::new();
+    for (index, (cell, item)) in items.into_iter().enumerate() {
+        batches.entry(cell).or_default().extend([(index, item)]);
+    }
+    let (indexes, reads): (Vec<_>, Vec<_>) = batches
+        .into_iter()
+        .map(|(cell, (indexes, items))| (indexes, read_batch(cell, items)))
+        .unzip();
+    let outputs = try_join_all(reads).await?.into_iter().flatten();
+    let mut results: Vec<_> = indexes.into_iter().flatten().zip(outputs).collect();
+    results.sort_unstable_by_key(|(index, _)| *index);
+    Ok(results.into_iter().map(|(_, output)| output).collect())
 }

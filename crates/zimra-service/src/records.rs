@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{CellId, Error, ErrorCode, Priority};
-use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, RecordRange, StreamKey};
+use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, StreamKey};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use crate::Service;
@@ -146,7 +146,7 @@ impl Service {
 
 /// One requested range, divided at the archive boundary of the moment at which the read began.
 struct DividedRange {
-    archived: RecordRange,
+    archived_ids: Vec<RecordId>,
     tail_records: Vec<(u64, Record)>,
 }
 
@@ -156,15 +156,12 @@ fn plan_read(
 ) -> (ArchiveRead, Vec<DividedRange>) {
     let mut read = ArchiveRead::default();
     let parts = ranges.iter().cloned().map(|(stream, sequences)| {
-        let archived = RecordRange {
-            stream: stream.to_id(),
-            first: 1.max(*sequences.start()),
-            last: state.streams.get_archived_sequence(stream).min(*sequences.end()),
-        };
-        read.add_range(state, archived);
+        let archived_ids =
+            Vec::from_iter(state.streams.list_archived_ids(stream, sequences.clone()));
+        read.add_records(state, &archived_ids);
         let tail_records = state.streams.list_tail_records(stream, sequences);
         let tail_records = tail_records.map(|(sequence, record)| (sequence, record.into_owned()));
-        DividedRange { archived, tail_records: tail_records.collect() }
+        DividedRange { archived_ids, tail_records: tail_records.collect() }
     });
     let parts = parts.collect();
     (read, parts)
@@ -176,7 +173,7 @@ impl DividedRange {
         erasures: &BTreeSet<RecordId>,
         archived_records: &BTreeMap<RecordId, Record>,
     ) -> Result<Vec<(u64, Record)>, Error> {
-        let archived_records = self.archived.list_ids().map(|id @ (_, sequence)| {
+        let archived_records = self.archived_ids.into_iter().map(|id @ (_, sequence)| {
             let mut record = archived_records.get(&id).cloned().ok_or_else(|| {
                 Error::new(ErrorCode::Internal, format!("the archive omitted record {sequence}"))
             })?;

@@ -17,6 +17,8 @@ pub enum Command {
     Streams(streams::Command),
     Outbox(outbox::Command),
     Import(ImportBatch),
+    /// The first command after a forced recovery.
+    SkipLostNumbers,
 }
 
 /// What a command of a send accesses.
@@ -52,6 +54,7 @@ pub enum Outcome {
     Streams(streams::Outcome),
     Outbox(outbox::Outcome),
     Imported,
+    Skipped,
     /// The command violates a rule of its module.
     Refused(Error),
 }

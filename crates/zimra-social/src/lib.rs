@@ -15,6 +15,7 @@ pub mod messaging;
 pub mod outbox;
 mod prefetch;
 pub mod publishing;
+mod recovery;
 mod state;
 pub mod streams;
 mod table;
@@ -22,6 +23,7 @@ mod typed_request;
 
 pub use command::{Applied, Command, Effect, Effects, Outcome};
 pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_value, prefetch_values};
+pub use recovery::Gaps;
 pub use state::CellState;
 pub use table::{DenseTable, Shared, Table};
 pub use typed_request::TypedRequest;

@@ -11,7 +11,11 @@ use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
 use crate::streams::Streams;
-use crate::{Applied, Command, Effect, Effects, Outcome, PrefetchBatch};
+use crate::{Applied, Command, Effect, Effects, Outcome, PrefetchBatch, recovery};
+
+/// Marks the chunks of [`crate::Gaps`], and is no format version. They come first, because a table
+/// by account index stores no keys.
+const GAP_CHUNK_PREFIX: &[u8] = &[u8::MAX];
 
 /// Everything that moves with a cell from satellite to satellite.
 pub struct CellState {
@@ -92,6 +96,10 @@ impl CellState {
                 messaging::import_batch(self, &batch)?;
                 Ok(Outcome::Imported)
             }
+            Command::SkipLostNumbers => {
+                recovery::skip_lost_numbers(self);
+                Ok(Outcome::Skipped)
+            }
         }
     }
 }
@@ -122,10 +130,18 @@ impl StateMachine for CellState {
     }
 
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
-        Box::new(checkpoint::take_checkpoint(self))
+        let gaps = Some(&self.streams.gaps).filter(|gaps| !gaps.is_empty());
+        let gap_chunks = gaps.map(|gaps| checkpoint::take_checkpoint(gaps)).into_iter().flatten();
+        let gap_chunks = gap_chunks.map(|chunk| Bytes::from([GAP_CHUNK_PREFIX, &chunk].concat()));
+        Box::new(gap_chunks.chain(checkpoint::take_checkpoint(self)))
     }
 
     fn load_chunk(&mut self, chunk: &Bytes) -> Result<(), DecodeError> {
-        checkpoint::load_chunk(self, chunk)
+        let Some(chunk) = chunk.strip_prefix(GAP_CHUNK_PREFIX) else {
+            return checkpoint::load_chunk(self, chunk);
+        };
+        checkpoint::load_chunk(&mut self.streams.gaps, chunk)?;
+        recovery::apply_index_gaps(self);
+        Ok(())
     }
 }

@@ -80,6 +80,9 @@ pub enum ConversationKind {
     Direct { peer: AccountSummary },
     /// A group, whose title may be empty.
     Group { title: String },
+    /// In a list, a conversation whose peer, title or last message is temporarily unreachable. Its
+    /// numbers are current.
+    Unavailable,
 }
 
 /// A conversation as one member sees it.

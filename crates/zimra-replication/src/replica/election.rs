@@ -325,6 +325,9 @@ impl<M: StateMachine> Replica<M> {
     fn become_single_voter(&mut self, context: &mut Context<M>, min_term: Term) {
         tracing::warn!(group = ?self.group, "forced recovery: acknowledged writes may be lost");
         self.raise_term(context, min_term.max(self.term) + FORCED_TERM_INCREMENT);
+        if let Some(command) = self.state.as_ref().and_then(|state| state.encode_data_loss()) {
+            self.append_entry(Payload::Command(command));
+        }
         let membership = Membership::from_single_voter(self.member);
         let index = self.append_entry(Payload::Membership(Box::new(membership)));
         self.commit_through(context, index);

@@ -11,7 +11,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{AccountRequest, AccountSummary, Profile, Request, Response};
-use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::{
     CreateAccount, Effect, OpenSession, PasswordHash, SetSuspended, WriteFingerprint,
 };
@@ -41,7 +41,7 @@ pub struct GetProfile(u32);
 
 /// Asks for the summaries of the accounts with these indexes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetSummaries(Vec<u32>);
+pub struct GetSummaries(pub(crate) Vec<u32>);
 
 define_requests! {
     Accounts: CellCall -> CellReply {
@@ -72,7 +72,8 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::GetPasswordHash(GetPasswordHash(index)) => {
             let state = read_cell()?;
-            let account = state.accounts.require_account(*index)?;
+            // The handle of an account that a forced recovery lost stays taken.
+            let account = state.accounts.get(*index).ok_or(ErrorCode::InvalidCredentials)?;
             let hash = passwords::get_password_hash(service, account, &account.failed_logins)?;
             CellReply::GetPasswordHash(hash)
         }
@@ -83,7 +84,7 @@ pub(crate) async fn handle_cell_call(
         CellCall::GetSummaries(GetSummaries(indexes)) => {
             let state = read_cell()?;
             let summaries = indexes.iter().map(|&index| service.get_local_summary(&state, index));
-            CellReply::GetSummaries(summaries.collect::<Result<_, _>>()?)
+            CellReply::GetSummaries(summaries.collect())
         }
     })
 }

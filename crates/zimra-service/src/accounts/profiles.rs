@@ -4,7 +4,7 @@ use zimra_protocol::api::{AccountSummary, Profile};
 use zimra_protocol::limits::{MAX_BIO_BYTES, MAX_NAME_BYTES};
 use zimra_protocol::{AccountId, AccountKey, Error, IdempotencyKey};
 use zimra_social::CellState;
-use zimra_social::accounts::{UpdateProfile, WriteFingerprint, create_not_found_error};
+use zimra_social::accounts::{Account, UpdateProfile, WriteFingerprint, create_not_found_error};
 
 use super::{GetProfile, GetSummaries};
 use crate::Service;
@@ -16,18 +16,15 @@ impl Service {
         self.shared.cipher.decrypt_account(account_id).ok_or_else(create_not_found_error)
     }
 
-    /// Returns the summary of the account with `index` in the cell of `state`.
-    pub(crate) fn get_local_summary(
-        &self,
-        state: &CellState,
-        index: u32,
-    ) -> Result<AccountSummary, Error> {
-        let account = state.accounts.require_account(index)?;
-        Ok(AccountSummary {
+    /// Returns the summary of the account with `index` in the cell of `state`. Lists can name an
+    /// account that a forced recovery lost, whose names are then empty.
+    pub(crate) fn get_local_summary(&self, state: &CellState, index: u32) -> AccountSummary {
+        let account = state.accounts.get(index);
+        AccountSummary {
             account_id: self.shared.cipher.encrypt_account(AccountKey { cell: state.cell, index }),
-            handle: account.handle.to_string(),
-            display_name: account.get_display_name().to_owned(),
-        })
+            handle: account.map_or("", |account| &account.handle).to_owned(),
+            display_name: account.map_or("", Account::get_display_name).to_owned(),
+        }
     }
 
     /// Returns the summaries of `accounts` in the same order, with one call to each home cell.
@@ -54,7 +51,7 @@ pub(super) fn get_local_profile(
     let account = state.accounts.require_account(index)?;
     let counts = state.publishing.get_counts(index);
     Ok(Profile {
-        account: service.get_local_summary(state, index)?,
+        account: service.get_local_summary(state, index),
         bio: account.bio.to_string(),
         created_at: account.created_at,
         follower_count: counts.follower_count,

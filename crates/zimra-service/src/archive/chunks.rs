@@ -17,7 +17,7 @@ const WINDOW_RECORD_COUNT: u64 = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Chunk<Records = Vec<Record>> {
-    /// A cell that lost records in a forced recovery reuses their numbers. The newest chunk wins.
+    /// After a forced recovery, a cell archives some numbers again. The newest chunk wins.
     version: u64,
     first_sequence: u64,
     records: Records,

@@ -14,7 +14,7 @@ use zimra_protocol::{KeyValueStore, StoreError, codec};
 use zimra_social::streams::{Manifest, Record};
 
 use super::PartitionId;
-use super::layout::{decode_value, encode_entry, verify_value};
+use super::layout::{Entry, decode_value, encode_entry, verify_value};
 
 /// An audit verifies batches until it has read this much, and the next audit continues there.
 const SCRUB_BYTES: usize = 64 * 1024;
@@ -158,7 +158,8 @@ impl StoredPartition<'_> {
 
     fn write_batch(&self, batch: &Batch) -> Result<(), HolderError> {
         let Batch { manifest, records } = batch;
-        if self.require_version(manifest.base_version)? >= manifest.version {
+        let stored_version = self.require_version(manifest.base_version)?;
+        if stored_version >= manifest.version {
             return Ok(());
         }
         if manifest.list_ids().take(records.len() + 1).count() != records.len() {
@@ -168,10 +169,30 @@ impl StoredPartition<'_> {
             encode_entry(self.partition.build_version_key(), &manifest.version),
             encode_entry(self.partition.build_manifest_key(manifest.version), manifest),
         ];
+        if stored_version > manifest.base_version {
+            entries.extend(self.build_void_manifests(manifest.base_version, stored_version)?);
+        }
         entries.extend(self.build_chunk_entries(batch));
         entries.extend(self.build_index_entries(batch));
         entries.extend(self.build_erased_entries(&manifest.erasures)?);
         Ok(self.store.write_batch(entries)?)
+    }
+
+    /// Empties the manifests after `base_version`, whose batches the cell lost in a forced recovery.
+    /// Its new batches overwrite their records, which a scrub would otherwise take for damage.
+    fn build_void_manifests(
+        &self,
+        base_version: u64,
+        last_version: u64,
+    ) -> Result<Vec<Entry>, HolderError> {
+        let build_key = |version| self.partition.build_manifest_key(version);
+        let manifests =
+            self.scan_values(&build_key(base_version + 1), &build_key(last_version), usize::MAX)?;
+        let entries = manifests.into_iter().map(|manifest: Manifest| {
+            let manifest = Manifest { ranges: Vec::new(), erasures: Vec::new(), ..manifest };
+            encode_entry(build_key(manifest.version), &manifest)
+        });
+        Ok(entries.collect())
     }
 
     /// Verifies the manifests, records and index entries after `version`, and returns the last

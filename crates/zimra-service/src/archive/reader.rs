@@ -8,7 +8,7 @@ use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Error, ErrorCode, WorkerAddress};
-use zimra_social::streams::{Record, RecordId, RecordRange, StreamId};
+use zimra_social::streams::{Record, RecordId, StreamId};
 use zimra_social::{CellState, TypedRequest, define_requests};
 
 use super::PartitionId;
@@ -36,11 +36,12 @@ pub struct ArchiveRead {
 }
 
 impl ArchiveRead {
-    pub(crate) fn add_range(&mut self, state: &CellState, range: RecordRange) {
-        if range.first <= range.last {
-            let (partition, version) = locate_stream(state, range.stream);
+    /// Adds records of one stream.
+    pub(crate) fn add_records(&mut self, state: &CellState, new_ids: &[RecordId]) {
+        if let Some(&(stream, _)) = new_ids.first() {
+            let (partition, version) = locate_stream(state, stream);
             let (_, ids) = self.partitions.entry(partition).or_insert((version, BTreeSet::new()));
-            ids.extend(range.list_ids());
+            ids.extend(new_ids);
         }
     }
 

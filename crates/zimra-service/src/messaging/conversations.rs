@@ -18,8 +18,11 @@ use super::Membership;
 use super::groups::normalize_title;
 use super::intents::resolve_own_sends;
 use super::messages::build_message;
-use super::pages::{Page, PageQuery, read_page, read_pages};
+use super::pages::{ListedPage, Page, PageQuery, read_page, read_pages};
+use super::reachability::call_reachable_cells;
+use super::stream_position::StreamPosition;
 use crate::Service;
+use crate::accounts::GetSummaries;
 use crate::validation::{check_limit, create_field_error, decrypt_cursor, require_key};
 
 pub(super) async fn create_conversation(
@@ -111,17 +114,36 @@ pub(super) async fn list_conversations(
     let queries = Vec::from_iter(rows.iter().map(|(conversation, row)| {
         PageQuery::new(*conversation, MessageRange::Before(row.progress.last_sequence + 1), 1)
     }));
-    let peers = Vec::from_iter(rows.iter().filter_map(|(key, _)| key.find_peer(caller)));
-    let (pages, peers) =
-        futures::try_join!(read_pages(service, caller, &queries), service.get_summaries(&peers))?;
-    let mut peers = peers.into_iter();
-    let items = rows.into_iter().zip(&pages).map(|((conversation, row), page)| {
-        let peer = conversation.find_peer(caller).and_then(|_| peers.next());
+    let peers = rows.iter().filter_map(|(key, _)| key.find_peer(caller));
+    let peers = call_reachable_cells(service, peers.map(|it| (it.cell, it.index)), GetSummaries);
+    let (pages, peers) = futures::try_join!(read_pages(service, caller, &queries), peers)?;
+    let (mut items, mut peers) = (Vec::new(), peers.into_iter());
+    for ((conversation, row), page) in rows.into_iter().zip(pages) {
         let membership = Membership { service, caller, conversation };
-        build_conversation(membership, page, peer, row.read_sequence)
-    });
-    let items = items.collect::<Result<_, _>>()?;
+        items.push(match (page, conversation.find_peer(caller).and_then(|_| peers.next())) {
+            (ListedPage::Lost, _) => continue,
+            (ListedPage::Unreachable, _) | (_, Some(None)) => build_unavailable(membership, row),
+            (ListedPage::Found(page), peer) => {
+                build_conversation(membership, &page, peer.flatten(), row.read_sequence)?
+            }
+        });
+    }
     Ok(Response::Conversations(SyncPage { items, next_cursor, since_cursor, has_more }))
+}
+
+/// Returns what the caller's own cell knows. The row covers all that the caller has seen.
+fn build_unavailable(membership: Membership<'_>, row: Row) -> Conversation {
+    let (last_sequence, read_sequence) = (row.progress.last_sequence, row.read_sequence);
+    let cipher = &membership.service.shared.cipher;
+    Conversation {
+        conversation_id: cipher.encrypt_conversation(membership.conversation),
+        kind: ConversationKind::Unavailable,
+        last_message: None,
+        last_sequence,
+        read_sequence,
+        unread_count: last_sequence.saturating_sub(read_sequence),
+        members: None,
+    }
 }
 
 fn select_rows(
@@ -132,14 +154,13 @@ fn select_rows(
 ) -> Result<SyncPage<(ConversationKey, Row)>, Error> {
     let state = service.host.read_cell(caller.cell)?;
     let last_position = state.messaging.inboxes.get_last_position(caller);
-    let decode_position =
-        |field, cursor| match decrypt_cursor(service, CursorKind::Inbox, caller, cursor, field)? {
-            // Only a cursor from before the restore of a backup is ahead of the inbox.
-            position if position > last_position => {
-                Err(Error::from(ErrorCode::CursorExpired).with_field(field))
-            }
-            position => Ok(position),
-        };
+    let decode_position = |field, cursor| {
+        let bits = decrypt_cursor(service, CursorKind::Inbox, caller, cursor, field)?;
+        // Only a cursor from before the restore of a backup is ahead of the inbox.
+        Some(StreamPosition(bits).get_complete())
+            .filter(|&position| position <= last_position)
+            .ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field(field))
+    };
     let range = match position {
         SyncPosition::Newest => RowRange::ActiveBefore(u64::MAX),
         SyncPosition::Before(cursor) => RowRange::ActiveBefore(decode_position("cursor", cursor)?),

@@ -1,21 +1,25 @@
 //! Turns the next positions of an account's change log into events, on the holder of its home cell.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use zimra_protocol::api::{Event, EventBody, MessageRange};
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, SessionKey};
+use zimra_protocol::{AccountKey, ConversationKey, Error, SessionKey};
 use zimra_social::CellState;
 use zimra_social::accounts::TokenHash;
 use zimra_social::messaging::{Change, ChangeKind};
 use zimra_social::streams::Record;
 
 use super::Membership;
+use super::change_archive::read_changes;
 use super::conversations::encrypt_cursor;
 use super::intents::resolve_own_sends;
 use super::messages::build_message;
-use super::pages::{Page, PageQuery, read_pages};
+use super::pages::{ListedPage, PageQuery, read_pages};
 use super::record_cache::RecordCache;
+use super::stream_position::{MAX_DISTANCE, StreamPosition};
 use crate::Service;
 use crate::accounts::check_session;
 
@@ -26,23 +30,47 @@ pub(super) const MAX_BATCH_POSITIONS: usize = 200;
 pub(super) struct Subscription {
     pub(super) session: SessionKey,
     pub(super) token_hash: TokenHash,
-    /// The last position delivered. `None` stands for the end of the log.
+    /// A [`StreamPosition`]. `None` stands for the end of the log.
     pub(super) position: Option<u64>,
 }
 
-/// The events that follow a subscription's position, up to and including `position`.
+/// The events that follow a subscription's position, and the position after them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EventBatch {
     pub(super) events: Vec<Event>,
     pub(super) position: u64,
+    /// Whether events wait for an unreachable cell, whose return wakes no stream.
+    pub(super) has_deferred_events: bool,
 }
 
-type FetchedPages = BTreeMap<ConversationKey, Page>;
-/// The first sequence number and the number of records to fetch.
-type MissingPages = BTreeMap<ConversationKey, (u64, usize)>;
+/// The sequence numbers of the records that events need, by conversation.
+type MissingRecords = BTreeMap<ConversationKey, Vec<u64>>;
 
-/// Returns the next events, fetching their records if necessary. The position stays the same only
-/// at the end of the log, and then no await has followed the last read of the cell.
+/// What a batch needs from outside the account's home cell.
+enum Missing {
+    /// The changes after this position, which have left the log.
+    Changes(StreamPosition),
+    Records(MissingRecords),
+}
+
+/// What has been fetched for a batch.
+#[derive(Default)]
+struct Fetched {
+    changes: Option<Vec<Change>>,
+    /// Each page, with the sequence numbers that it was fetched for.
+    pages: BTreeMap<ConversationKey, (ListedPage, RangeInclusive<u64>)>,
+}
+
+/// The result of looking for the record of a change.
+enum Lookup {
+    /// There is no record unless the change is a message, or if a forced recovery lost it.
+    Ready(Option<Record>),
+    Missing,
+    Unreachable,
+}
+
+/// Returns the next events, fetching their records if necessary. The position stays the same only if
+/// no event can be delivered, and then no await has followed the last read of the cell.
 pub(super) async fn read_batch(
     service: &Service,
     subscription: &Subscription,
@@ -51,104 +79,160 @@ pub(super) async fn read_batch(
         // The end of the log comes after every send that the account has had acknowledged.
         Box::pin(resolve_own_sends(service, subscription.session.account, None)).await?;
     }
-    let mut fetched = FetchedPages::new();
+    let (reader, mut fetched) = (subscription.session.account, Fetched::default());
     loop {
-        let (batch, missing) = build_batch(service, subscription, &fetched)?;
-        if missing.is_empty() || !batch.events.is_empty() {
-            return Ok(batch);
+        match build_batch(service, subscription, &fetched)? {
+            Ok(batch) => return Ok(batch),
+            Err(Missing::Changes(start)) => {
+                let last_position = start.get_last() + MAX_DISTANCE;
+                let changes = read_changes(service, reader, start.get_complete(), last_position);
+                fetched.changes = Some(Box::pin(changes).await?);
+            }
+            Err(Missing::Records(missing)) => {
+                Box::pin(fetch_pages(service, reader, missing, &mut fetched)).await?;
+            }
         }
-        fetched = Box::pin(fetch_pages(service, subscription.session.account, missing)).await?;
     }
 }
 
 async fn fetch_pages(
     service: &Service,
     reader: AccountKey,
-    missing: MissingPages,
-) -> Result<FetchedPages, Error> {
-    let queries =
-        Vec::from_iter(missing.iter().map(|(&conversation, &(first_sequence, limit))| {
-            PageQuery::new(conversation, MessageRange::After(first_sequence - 1), limit)
-        }));
+    missing: MissingRecords,
+    fetched: &mut Fetched,
+) -> Result<(), Error> {
+    let queries = Vec::from_iter(missing.iter().map(|(&conversation, sequences)| {
+        PageQuery::new(conversation, MessageRange::After(sequences[0] - 1), sequences.len())
+    }));
     service.messaging.event_fetch_count.update(|count| count + 1);
     let known_counts =
         list_deletion_counts(&*service.host.read_cell(reader.cell)?, reader, &missing);
-    let mut pages = read_pages(service, reader, &queries).await?;
-    // A page reflects every deletion that the inbox counted before the read, unless a forced
-    // recovery lost that deletion. Reading again would then never reach the inbox's count.
-    for (page, known_count) in pages.iter_mut().zip(known_counts) {
-        page.min_deletion_count = page.min_deletion_count.max(known_count);
+    let pages = read_pages(service, reader, &queries).await?.into_iter().zip(known_counts);
+    for ((conversation, sequences), (mut page, known_count)) in missing.into_iter().zip(pages) {
+        // A page reflects every deletion that the inbox counted before the read, unless a forced
+        // recovery lost that deletion. Reading again would then never reach the inbox's count.
+        if let ListedPage::Found(page) = &mut page {
+            page.min_deletion_count = page.min_deletion_count.max(known_count);
+        }
+        fetched.pages.insert(conversation, (page, sequences[0]..=sequences[sequences.len() - 1]));
     }
-    // After a recovery with data loss, an inbox can list records that their cell does not have.
-    let mut first_records = missing.values().zip(&pages);
-    if first_records.any(|(&(sequence, _), page)| !page.view.contains_record(sequence)) {
-        return Err(ErrorCode::CursorExpired.into());
-    }
-    Ok(missing.into_keys().zip(pages).collect())
+    Ok(())
 }
 
-fn list_deletion_counts(state: &CellState, reader: AccountKey, missing: &MissingPages) -> Vec<u64> {
+fn list_deletion_counts(
+    state: &CellState,
+    reader: AccountKey,
+    missing: &MissingRecords,
+) -> Vec<u64> {
     let rows = missing.keys().map(|&key| state.messaging.inboxes.get_row(reader, key));
     rows.map(|row| row.map_or(0, |row| row.progress.deletion_count)).collect()
 }
 
-/// Returns the events before the first missing record, and the pages of all missing records.
+/// Returns the events before the first missing record or, if there are none, all that is missing.
 fn build_batch(
     service: &Service,
     subscription: &Subscription,
-    fetched: &FetchedPages,
-) -> Result<(EventBatch, MissingPages), Error> {
-    let caller = subscription.session.account;
-    let state = service.host.read_cell(caller.cell)?;
+    fetched: &Fetched,
+) -> Result<Result<EventBatch, Missing>, Error> {
+    let reader = subscription.session.account;
+    let state = service.host.read_cell(reader.cell)?;
     check_session(&state, subscription.session, &subscription.token_hash)?;
     let (inboxes, cache) = (&state.messaging.inboxes, service.messaging.record_cache.borrow());
-    let position = subscription.position.unwrap_or_else(|| inboxes.get_last_position(caller));
-    let mut batch = EventBatch { events: Vec::new(), position };
-    let mut missing = MissingPages::new();
-    for change in inboxes.list_changes(caller, position)?.take(MAX_BATCH_POSITIONS) {
-        let Change { position, conversation, kind, sequence } = change;
-        let is_message = kind == ChangeKind::Message;
-        let record =
-            is_message.then(|| find_record(&state, &cache, fetched, caller, change)).flatten();
-        if is_message && (record.is_none() || missing.contains_key(&conversation)) {
-            missing.entry(conversation).or_insert((sequence, 0)).1 += 1;
-        }
-        if missing.is_empty() {
-            let body =
-                build_body(Membership { service, caller, conversation }, change, record.as_ref())?;
-            let cursor = encrypt_cursor(service, caller, position);
-            batch.events.extend(body.map(|body| Event { cursor, body }));
-            batch.position = position;
-        }
-    }
-    Ok((batch, missing))
+    let start =
+        StreamPosition(subscription.position.unwrap_or_else(|| inboxes.get_last_position(reader)));
+    let changes: &mut dyn Iterator<Item = Change> =
+        match (inboxes.list_changes(reader, start.get_complete()), &fetched.changes) {
+            (Ok(changes), _) => &mut { changes },
+            (Err(_), Some(changes)) => &mut changes.iter().copied(),
+            (Err(_), None) => return Ok(Err(Missing::Changes(start))),
+        };
+    let changes: SmallVec<[_; 4]> = start
+        .select_undelivered(changes)
+        .take_while(|it| it.position <= start.get_last() + MAX_DISTANCE)
+        .collect();
+    let find_record = |change| find_record(&state, &cache, fetched, reader, change);
+    let (batch, missing) = build_events(service, reader, start, &changes, find_record)?;
+    let is_usable = missing.is_empty() || batch.position != start.0;
+    Ok(if is_usable { Ok(batch) } else { Err(Missing::Records(missing)) })
 }
 
-/// Returns a copy of the record that reflects every deletion that `reader` may have seen.
+/// `changes` are undelivered, and include all such changes up to the last position of `start`.
+fn build_events(
+    service: &Service,
+    caller: AccountKey,
+    start: StreamPosition,
+    changes: &[Change],
+    find_record: impl Fn(Change) -> Lookup,
+) -> Result<(EventBatch, MissingRecords), Error> {
+    let (mut events, mut position, mut missing) = (Vec::new(), start, MissingRecords::new());
+    // The first deferred change of each unreachable cell.
+    let mut deferred = Vec::<Change>::new();
+    let mut handled_count = 0;
+    for (index, &change) in changes.iter().enumerate() {
+        let (conversation, cell) = (change.conversation, change.conversation.get_home_cell());
+        if deferred.iter().any(|first| first.conversation.get_home_cell() == cell) {
+            continue;
+        }
+        handled_count += 1;
+        match find_record(change) {
+            _ if handled_count > MAX_BATCH_POSITIONS => break,
+            Lookup::Unreachable => deferred.push(change),
+            Lookup::Missing => missing.entry(conversation).or_default().push(change.sequence),
+            Lookup::Ready(record) if missing.is_empty() => {
+                let last = position.get_last().max(change.position);
+                let undelivered = deferred.iter().chain(&changes[index + 1..]);
+                let Some(next_position) = StreamPosition::new(last, undelivered) else { break };
+                position = next_position;
+                let membership = Membership { service, caller, conversation };
+                let cursor = encrypt_cursor(service, caller, position.0);
+                let body = build_body(membership, change, record.as_ref())?;
+                events.extend(body.map(|body| Event { cursor, body }));
+            }
+            // A page is consecutive, so it also covers the cached records between missing ones.
+            Lookup::Ready(record) => {
+                if let Some(sequences) = missing.get_mut(&conversation) {
+                    sequences.extend(record.map(|_| change.sequence));
+                }
+            }
+        }
+    }
+    let has_deferred_events = !deferred.is_empty();
+    Ok((EventBatch { events, position: position.0, has_deferred_events }, missing))
+}
+
+/// Looks for a copy of the record that reflects every deletion that `reader` may have seen.
 fn find_record(
     state: &CellState,
     cache: &RecordCache,
-    fetched: &FetchedPages,
+    fetched: &Fetched,
     reader: AccountKey,
-    change: Change,
-) -> Option<Record> {
-    let Change { conversation, sequence, .. } = change;
+    Change { conversation, kind, sequence, .. }: Change,
+) -> Lookup {
+    if kind != ChangeKind::Message {
+        return Lookup::Ready(None);
+    }
     if conversation.get_home_cell() == state.cell
         && let Some(record) = state.streams.get_tail_record(conversation.into(), sequence)
     {
-        return Some(record.into_owned());
+        return Lookup::Ready(Some(record.into_owned()));
     }
-    let row = state.messaging.inboxes.get_row(reader, conversation)?;
-    let deletion_count = row.progress.deletion_count;
-    let record = cache.get_record(conversation, sequence, deletion_count).or_else(|| {
-        let page = fetched.get(&conversation)?;
-        let index = page.records.binary_search_by_key(&sequence, |(sequence, _)| *sequence).ok()?;
-        (page.min_deletion_count >= deletion_count).then(|| &page.records[index].1)
-    });
-    record.cloned()
+    let row = state.messaging.inboxes.get_row(reader, conversation);
+    let deletion_count = row.map_or(0, |row| row.progress.deletion_count);
+    if let Some(record) = cache.get_record(conversation, sequence, deletion_count) {
+        return Lookup::Ready(Some(record.clone()));
+    }
+    match fetched.pages.get(&conversation).filter(|(_, sequences)| sequences.contains(&sequence)) {
+        Some((ListedPage::Found(page), _)) if page.min_deletion_count >= deletion_count => {
+            let index = page.records.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
+            Lookup::Ready(index.ok().map(|index| page.records[index].1.clone()))
+        }
+        Some((ListedPage::Lost, _)) => Lookup::Ready(None),
+        Some((ListedPage::Unreachable, _)) => Lookup::Unreachable,
+        _ => Lookup::Missing,
+    }
 }
 
-/// `record` is given for a message.
+/// `record` is given for a message, unless it is lost.
 fn build_body(
     membership: Membership<'_>,
     change: Change,

@@ -73,7 +73,7 @@ async fn run_stream(
     let subscription = Subscription { session, token_hash: token.hash_secret(), position };
     let mut poll = PollEvents { subscription, may_wait: false };
     loop {
-        let EventBatch { events, position } = match wait_for_batch(service, &poll).await {
+        let EventBatch { events, position, .. } = match wait_for_batch(service, &poll).await {
             Err(error) if error.code == ErrorCode::NotHolder => {
                 service.messaging.remote_poll_count.update(|count| count + 1);
                 Box::pin(poll_holder(service, &poll)).await?
@@ -113,11 +113,14 @@ async fn wait_for_batch(service: &Service, poll: &PollEvents) -> Result<EventBat
         if !poll.should_wait(&batch) {
             return Ok(batch);
         }
+        if batch.has_deferred_events {
+            return Box::pin(answer_poll(service, poll)).await;
+        }
         service.messaging.waiters.wait_for_change(poll.subscription.session.account).await?;
     }
 }
 
-/// Only the wait has a deadline, so that an unreachable conversation still closes the stream.
+/// Waits at most `POLL_DURATION` for a change.
 pub(super) async fn answer_poll(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
     let batch = read_batch(service, &poll.subscription).await?;
     if !poll.should_wait(&batch) {

@@ -5,6 +5,7 @@
 //! commits it ([`commit_view`]), or for a send an [intent](intents). So a user reads their own
 //! writes and never reads backward, on any device and across any handoff, without a consistency token.
 
+mod change_archive;
 mod conversations;
 mod event_batch;
 mod events;
@@ -12,7 +13,9 @@ mod groups;
 mod intents;
 mod messages;
 mod pages;
+mod reachability;
 mod record_cache;
+mod stream_position;
 #[cfg(test)]
 mod tests;
 mod waiters;
@@ -44,6 +47,8 @@ use pages::{Page, ReadPages};
 pub(crate) struct WorkerState {
     waiters: waiters::Waiters,
     intents: intents::WorkerState,
+    archiving_accounts: change_archive::ArchivingAccounts,
+    unreachable_cells: reachability::UnreachableCells,
     record_cache: RefCell<record_cache::RecordCache>,
     new_conversations: RateLimiter<AccountKey>,
     send_count: Cell<u64>,
@@ -61,7 +66,7 @@ define_requests! {
         FindMessage -> Option<View>,
         DeleteMessage -> View,
         ChangeGroup -> View,
-        ReadPages -> Vec<Page>,
+        ReadPages -> Vec<Option<Page>>,
         PollEvents -> EventBatch,
     }
 }
@@ -193,6 +198,9 @@ async fn commit_view(membership: Membership<'_>, view: &View) -> Result<(), Erro
 pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
     match effect {
         Effect::InboxChanged(index) => wake_streams(service, AccountKey { cell, index }),
+        Effect::ChangeLogFull(index) => {
+            change_archive::start_archiving(service, AccountKey { cell, index });
+        }
         Effect::IntentOpened => intents::watch_cell(service, cell),
     }
 }

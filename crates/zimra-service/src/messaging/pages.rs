@@ -5,10 +5,11 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{MessageRange, Role};
-use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
-use zimra_social::messaging::{View, get_view};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
+use zimra_social::messaging::{View, create_not_found_error, get_view};
 use zimra_social::streams::Record;
 
+use super::reachability::call_reachable_cells;
 use super::{Membership, commit_view};
 use crate::Service;
 
@@ -26,7 +27,8 @@ impl PageQuery {
     }
 }
 
-/// Asks for one page of each of several conversations that have the same home cell.
+/// Asks for one page of each of several conversations that have the same home cell. The result is
+/// `None` for one that `reader` has never been a member of.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadPages {
     reader: AccountKey,
@@ -46,31 +48,42 @@ pub struct Page {
     pub(super) has_more: bool,
 }
 
+/// The result of reading a conversation that the reader's inbox lists.
+pub(super) enum ListedPage {
+    Found(Page),
+    /// A forced recovery lost the group, or the reader's membership.
+    Lost,
+    /// The conversation's home cell or its archive does not answer.
+    Unreachable,
+}
+
 /// Reads records that the caller's inbox already lists, from their home cells in parallel. It leaves
 /// later records to their notices, which bring them to all members of a cell at once.
 pub(super) async fn read_pages(
     service: &Service,
     caller: AccountKey,
     queries: &[PageQuery],
-) -> Result<Vec<Page>, Error> {
+) -> Result<Vec<ListedPage>, Error> {
     let items = queries.iter().map(|query| (query.conversation.get_home_cell(), *query));
-    let mut pages =
-        service.call_cells(items, |queries| ReadPages { reader: caller, queries }).await?;
-    for page in &mut pages {
-        page.view.progress.last_sequence = page.records.last().map_or(0, |(sequence, _)| *sequence);
-    }
-    try_join_all(queries.iter().zip(&pages).map(|(&PageQuery { conversation, .. }, page)| {
-        commit_view(Membership { service, caller, conversation }, &page.view)
-    }))
-    .await?;
-    Ok(pages)
+    let build_call = |queries| ReadPages { reader: caller, queries };
+    let replies = call_reachable_cells(service, items, build_call).await?;
+    let pages = queries.iter().zip(replies).map(async |(query, reply)| match reply {
+        Some(Some(mut page)) => {
+            page.view.progress.last_sequence = page.records.last().map_or(0, |(it, _)| *it);
+            let membership = Membership { service, caller, conversation: query.conversation };
+            commit_view(membership, &page.view).await.map(|()| ListedPage::Found(page))
+        }
+        Some(None) => Ok(ListedPage::Lost),
+        None => Ok(ListedPage::Unreachable),
+    });
+    try_join_all(pages).await
 }
 
 /// Reads any page, and commits the conversation's current version to the caller's inbox.
 pub(super) async fn read_page(membership: Membership<'_>, query: PageQuery) -> Result<Page, Error> {
     let call = ReadPages { reader: membership.caller, queries: vec![query] };
     let mut pages = membership.service.call_cell(query.conversation.get_home_cell(), call).await?;
-    let page = pages.pop().ok_or(ErrorCode::Internal)?;
+    let page = pages.pop().flatten().ok_or_else(create_not_found_error)?;
     commit_view(membership, &page.view).await?;
     Ok(page)
 }
@@ -79,13 +92,16 @@ pub(super) async fn read_local_pages(
     service: &Service,
     cell: CellId,
     call: &ReadPages,
-) -> Result<Vec<Page>, Error> {
+) -> Result<Vec<Option<Page>>, Error> {
     let (mut pages, mut page_indexes, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
     {
         let state = service.host.read_cell(cell)?;
         let conversations = &state.messaging.conversations;
         for &PageQuery { conversation, range, limit, includes_members } in &call.queries {
-            let view = get_view(&state, conversation, call.reader)?;
+            let Ok(view) = get_view(&state, conversation, call.reader) else {
+                pages.push(None);
+                continue;
+            };
             let (page_ranges, has_more) = view.select_page(range, limit as u64);
             for sequences in page_ranges {
                 page_indexes.push(pages.len());
@@ -95,19 +111,28 @@ pub(super) async fn read_local_pages(
             let members =
                 includes_members.then(|| conversations.list_roles(conversation, call.reader));
             let (records, min_deletion_count) = (Vec::new(), view.progress.deletion_count);
-            pages.push(Page { view, title, members, records, min_deletion_count, has_more });
+            pages.push(Some(Page { view, title, members, records, min_deletion_count, has_more }));
         }
     }
     let results = service.read_ranges(cell, &ranges).await?;
     for (page_index, records) in page_indexes.into_iter().zip(results) {
-        pages[page_index].records.extend(records);
+        if let Some(page) = &mut pages[page_index] {
+            page.records.extend(records);
+        }
     }
     // A tombstone may stem from a deletion that was committed during an archive read.
-    if pages.iter().flat_map(|page| &page.records).any(|(_, it)| it.get_payload().is_none()) {
+    if pages
+        .iter()
+        .flatten()
+        .flat_map(|page| &page.records)
+        .any(|(_, it)| it.get_payload().is_none())
+    {
         let queries = call.queries.iter().map(|it| PageQuery::new(it.conversation, it.range, 0));
         let call = ReadPages { reader: call.reader, queries: queries.collect() };
         for (page, empty_page) in pages.iter_mut().zip(service.call_cell(cell, call).await?) {
-            page.view.progress.deletion_count = empty_page.view.progress.deletion_count;
+            if let Some((page, empty_page)) = page.as_mut().zip(empty_page) {
+                page.view.progress.deletion_count = empty_page.view.progress.deletion_count;
+            }
         }
     }
     Ok(pages)

@@ -69,8 +69,10 @@ pub(super) async fn read_local_posts(
             let head = state.publishing.get_head(post.author.index);
             let version = PostVersion { post, revision: head.revision };
             let body = service.publishing.cache.borrow_mut().get_post(version);
-            if body.is_none() && (1..=head.sequence).contains(&post.sequence) {
-                let author = service.get_local_summary(&state, post.author.index)?;
+            if body.is_none()
+                && state.streams.has_record(StreamKey::Posts(post.author), post.sequence.into())
+            {
+                let author = service.get_local_summary(&state, post.author.index);
                 misses.push((post, posts.len(), author));
             }
             posts.push(FetchedPost { version, body, head });

@@ -11,6 +11,7 @@ use zimra_protocol::api::{Page, PageQuery, Post};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode, PostKey};
+use zimra_social::CellState;
 use zimra_social::publishing::{AuthorHead, ReplyLink};
 use zimra_social::streams::StreamKey;
 
@@ -70,23 +71,38 @@ pub(super) async fn read_post_page(
 ) -> Result<PostPage, Error> {
     let limit = check_limit(limit)?;
     let mut head = read_head(service, author)?;
-    let mut next_sequence = last_sequence.min(head.sequence);
+    let find_post = build_post_finder(&*service.host.read_cell(author.cell)?, author);
+    let mut next_sequence = find_post(last_sequence);
     let mut items = Vec::new();
     for round in 0..MAX_SCAN_ROUNDS {
         if items.len() == limit || next_sequence == 0 {
             break;
         }
-        let sequences = (1..=next_sequence).rev().take(compute_round_length(limit, round) as usize);
+        let sequences = std::iter::successors(Some(next_sequence), |sequence| {
+            Some(find_post(sequence - 1)).filter(|&previous| previous > 0)
+        });
+        let sequences = sequences.take(compute_round_length(limit, round) as usize);
         let keys = sequences.map(|sequence| PostKey { author, sequence });
         for post in fetch_posts(service, keys).await? {
             head = std::cmp::max_by_key(head, post.head, AuthorHead::get_version);
             if items.len() < limit {
                 items.extend(post.body);
-                next_sequence -= 1;
+                next_sequence = find_post(next_sequence - 1);
             }
         }
     }
     Ok(PostPage { items, next_sequence, head })
+}
+
+/// Returns a function from a number to that of the newest post of `author` up to it, or to 0.
+fn build_post_finder(state: &CellState, author: AccountKey) -> impl Fn(u32) -> u32 + use<> {
+    let stream = StreamKey::Posts(author);
+    let last_sequence = state.streams.get_last_sequence(stream);
+    let gaps = Vec::from_iter(state.streams.gaps.list_sequences(stream));
+    move |sequence| {
+        let sequence = last_sequence.min(sequence.into());
+        gaps.iter().find(|gap| gap.contains(&sequence)).map_or(sequence, |gap| gap.start - 1) as u32
+    }
 }
 
 /// Returns the head of `author`, or `NotFound`, on the holder of its cell.

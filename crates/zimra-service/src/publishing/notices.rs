@@ -56,7 +56,7 @@ fn encode_new_posts(
             && let Some(content) = PostContent::from_record(&record)
         {
             let post = PostKey { author, sequence: sequence as u32 };
-            let summary = service.get_local_summary(state, author.index).ok()?;
+            let summary = service.get_local_summary(state, author.index);
             let body = encode_post(service, post, summary, content, record.created_at);
             bodies.push(PostVersion { post, revision }, body.as_bytes());
         }

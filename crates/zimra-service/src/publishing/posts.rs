@@ -61,7 +61,7 @@ fn encode_and_cache_post(
 ) -> Result<Encoded<Post>, Error> {
     let AccountKey { cell, index } = post.author;
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
-    let author = service.get_local_summary(&state, index)?;
+    let author = service.get_local_summary(&state, index);
     let body = encode_post(service, post, author, content, stored.record.created_at);
     let record = state.streams.get_tail_record(StreamKey::Posts(post.author), stored.sequence);
     if record.is_some_and(|record| record.get_payload().is_some()) {

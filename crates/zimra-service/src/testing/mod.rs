@@ -16,8 +16,8 @@ use futures::FutureExt;
 use futures::executor::LocalPool;
 use zimra_config::ClusterConfig;
 use zimra_protocol::api::{Request, Response};
-use zimra_protocol::{CellId, Error, Now, SatelliteId, WorkerAddress};
-use zimra_social::CellState;
+use zimra_protocol::{CellId, Error, Now, SatelliteId, StateMachine, WorkerAddress};
+use zimra_social::{CellState, Command};
 
 pub(crate) use world::{COMMIT_DELAY, LINK_DELAY, NetworkFaults};
 
@@ -120,6 +120,19 @@ impl TestCluster {
     /// Moves the lease as for a large cell. The caller supplies the previous holder's effects.
     pub(crate) fn move_lease_with_drain(&self, cell: CellId, drain_duration: Duration) {
         self.world.move_lease(cell, self.world.select_satellite(), drain_duration);
+    }
+
+    /// Returns a function that recovers `cell` by force from a replica with its present state.
+    pub(crate) fn prepare_forced_recovery(&self, cell: CellId) -> impl FnOnce() {
+        let chunks = self.get_state(cell).take_checkpoint();
+        move || {
+            let mut state = CellState::from_cell(cell);
+            chunks.for_each(|chunk| state.load_chunk(&chunk).unwrap());
+            state.execute_command(Command::SkipLostNumbers);
+            self.move_lease(cell);
+            self.world.cells.borrow_mut().get_mut(&cell).unwrap().state = state;
+            self.move_lease(cell);
+        }
     }
 
     /// Drops, or stops dropping, all calls between `satellite` and other satellites.

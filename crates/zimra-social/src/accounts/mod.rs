@@ -9,6 +9,8 @@ mod commands;
 mod recent_writes;
 mod token_bucket;
 
+use std::ops::Range;
+
 use zimra_protocol::import::ImportBatch;
 use zimra_protocol::{Error, ErrorCode, Timestamp};
 
@@ -44,9 +46,27 @@ pub struct Accounts {
 checkpoint_fields!(Accounts { accounts });
 
 impl Accounts {
-    /// Returns the number of accounts, which is also the next index.
+    /// Returns the number of accounts.
     pub fn get_account_count(&self) -> u32 {
         self.accounts.len()
+    }
+
+    pub(crate) fn get_next_index(&self) -> u32 {
+        self.accounts.get_next_index()
+    }
+
+    pub(crate) fn list_indexes(&self) -> impl Iterator<Item = u32> {
+        self.accounts.iter().map(|(index, _)| index)
+    }
+
+    pub(crate) fn set_index_gaps(&mut self, gaps: &[Range<u32>]) {
+        self.accounts.set_gaps(gaps);
+    }
+
+    pub(crate) fn skip_session_numbers(&mut self, index: u32, count: u32) {
+        if let Some(account) = self.accounts.get_mut(index) {
+            account.next_session_number = account.next_session_number.saturating_add(count);
+        }
     }
 
     /// Returns the account with `index`.
@@ -87,7 +107,7 @@ impl Accounts {
 
     fn create_account(&mut self, command: CreateAccount) -> u32 {
         let password = Some(Box::new(command.password));
-        let mut newest_indexes = (0..self.accounts.len()).rev().take(CREATION_WINDOW);
+        let mut newest_indexes = (0..self.get_next_index()).rev().take(CREATION_WINDOW);
         let original = newest_indexes
             .find(|&index| self.get(index).is_some_and(|account| account.password == password));
         original.unwrap_or_else(|| {
@@ -222,13 +242,14 @@ pub(crate) fn apply_command(
 
 pub(crate) fn import_batch(state: &mut CellState, batch: &ImportBatch) -> Result<(), Error> {
     for imported in &batch.accounts {
-        let (index, next_index) = (imported.index, state.accounts.get_account_count());
+        let (index, next_index) = (imported.index, state.accounts.get_next_index());
         if index > next_index {
             let detail = format!("index must be at most {next_index}, but is {index}");
             return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("index"));
         }
-        if let Some(existing) = state.accounts.get(index) {
-            if *existing.handle == imported.handle && existing.password.is_none() {
+        if index < next_index {
+            let existing = state.accounts.get(index);
+            if existing.is_some_and(|it| *it.handle == imported.handle && it.password.is_none()) {
                 continue;
             }
             let detail = format!("index {index} already belongs to another account");

@@ -3,6 +3,9 @@
 //! Every event has its own position: 1, 2, 3 and so on. Consecutive messages of one conversation
 //! share an entry, which then covers several positions. Only the last position is stored, so a
 //! reader finds its own by counting back from the end.
+//!
+//! The holder moves the oldest entries of a full log to a stream, and thereby to the archive. Entries
+//! expire only if it fails to.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -11,11 +14,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::Timestamp;
 
-/// The entries that are kept at any age.
+/// The length from which the holder archives entries.
+const FULL_ENTRY_COUNT: usize = 64;
+/// The entries that stay behind. They serve slow readers, and deduplicate notices of deletions.
+const RETAINED_ENTRY_COUNT: usize = 16;
+const MAX_SPLIT_ENTRY_COUNT: usize = 256;
+/// The entries that never expire.
 const MIN_ENTRY_COUNT: usize = 128;
 const MAX_ENTRY_COUNT: usize = 16_384;
-/// The least time for which an entry is kept, unless the log reaches `MAX_ENTRY_COUNT`. The log
-/// of a busy account grows for twice this time, and every handoff copies it.
+/// The least time for which an entry is kept, unless the log reaches `MAX_ENTRY_COUNT`.
 const RETENTION: Duration = Duration::from_secs(600);
 
 /// What happened to a conversation at one position.
@@ -73,6 +80,26 @@ impl ChangeLog {
 
     pub(super) fn get_last_position(&self) -> u64 {
         self.last_position
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.entries.len() >= FULL_ENTRY_COUNT
+    }
+
+    /// Moves the oldest entries of a full log to a log of their own.
+    pub(super) fn split_off_oldest(&mut self) -> Option<Self> {
+        let entry_count = self.is_full().then(|| self.entries.len() - RETAINED_ENTRY_COUNT)?;
+        let entries = self.entries.drain(..entry_count.min(MAX_SPLIT_ENTRY_COUNT)).collect();
+        self.entries.shrink_to(FULL_ENTRY_COUNT);
+        let retained_count: u64 = self.entries.iter().map(|it| u64::from(it.position_count)).sum();
+        Some(Self {
+            entries,
+            ..Self::from_position(self.last_position.checked_sub(retained_count)?)
+        })
+    }
+
+    pub(super) fn list_row_indexes(&self) -> impl Iterator<Item = u32> {
+        self.entries.iter().map(|entry| entry.row_index)
     }
 
     pub(super) fn prefetch_last_entry(&self) {

@@ -129,6 +129,15 @@ pub struct CloseIntent {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Barrier;
 
+/// Moves the oldest entries of an account's change log to a stream, if the log is full.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveChanges {
+    /// The account.
+    pub index: u32,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
 define_requests! {
     Messaging: Command -> Outcome {
         AppendMessage -> AppendOutcome,
@@ -141,5 +150,6 @@ define_requests! {
         OpenIntent -> (),
         CloseIntent -> (),
         Barrier -> (),
+        ArchiveChanges -> (),
     }
 }

@@ -159,8 +159,9 @@ impl Conversations {
         }
     }
 
-    pub(super) fn count_deletion(&mut self, conversation: ConversationKey) {
-        *self.deletion_counts.get_or_default(conversation) += 1;
+    pub(super) fn count_deletion(&mut self, conversation: ConversationKey, floor: u64) {
+        let count = self.deletion_counts.get_or_default(conversation);
+        *count = floor.max(*count) + 1;
     }
 
     /// Gives `account` the role. If it is not a member, it joins with the record `sequence`.

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
 
+use super::Messaging;
 use super::conversations::Conversations;
 use super::inbox::Update;
-use super::view::{Progress, Span, Spans};
-use super::{Effect, Messaging};
+use super::view::{Progress, Span, Spans, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
 use crate::{CellState, Effects};
 
@@ -89,13 +89,13 @@ pub(super) fn deliver_topic(
 ) {
     let Messaging { conversations, inboxes } = &mut state.messaging;
     let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
-    let account_count = state.accounts.get_account_count();
     let mut has_remote_recipient = false;
     topic.visit_recipients(conversations, |(account, spans)| {
         if account.cell != state.cell {
             has_remote_recipient = true;
-        } else if account.index < account_count && inboxes.merge_update(account, spans, &update) {
-            effects.push(crate::Effect::Messaging(Effect::InboxChanged(account.index)));
+        } else if state.accounts.get(account.index).is_some() {
+            let spans = exclude_gaps(spans, &state.streams.gaps, update.conversation);
+            inboxes.merge_update(account, &spans, &update, effects);
         }
     });
     if has_remote_recipient {
@@ -117,7 +117,10 @@ pub fn build_notices(
         if account.cell != state.cell {
             let create_notice = || Notice { update, recipients: SmallVec::new() };
             let notice = notices.entry(account.cell).or_insert_with(create_notice);
-            notice.recipients.push((account.index, spans.into()));
+            notice.recipients.push((
+                account.index,
+                exclude_gaps(spans, &state.streams.gaps, update.conversation),
+            ));
         }
     });
     notices
@@ -131,10 +134,8 @@ pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Ite
 pub(crate) fn apply_notice(state: &mut CellState, notice: Notice, effects: &mut Effects) {
     for (index, spans) in notice.recipients {
         let account = AccountKey { cell: state.cell, index };
-        if index < state.accounts.get_account_count()
-            && state.messaging.inboxes.merge_update(account, &spans, &notice.update)
-        {
-            effects.push(crate::Effect::Messaging(Effect::InboxChanged(index)));
+        if state.accounts.get(index).is_some() {
+            state.messaging.inboxes.merge_update(account, &spans, &notice.update, effects);
         }
     }
 }

@@ -2,6 +2,7 @@
 //! has members always has an admin.
 
 use zimra_protocol::api::Role;
+use zimra_protocol::hash::hash_integer;
 use zimra_protocol::limits::{MAX_GROUP_JOINS, MAX_GROUP_MEMBERS};
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
 
@@ -14,7 +15,8 @@ use crate::streams::Record;
 use crate::{CellState, Effects, Shared};
 
 /// The group's number is the first free one from its key's hash on, so a retry finds the group at
-/// any age without an index of keys.
+/// any age without an index of keys. Each forced recovery changes the hash, so that a key that is
+/// used again does not name a lost group.
 pub(super) fn create_group(
     state: &mut CellState,
     command: &CreateGroup,
@@ -22,14 +24,19 @@ pub(super) fn create_group(
 ) -> Result<ConversationKey, Error> {
     let creator = AccountKey { cell: state.cell, index: command.index };
     let groups = &mut state.messaging.conversations.groups;
-    let mut number = u64::from_le_bytes(command.write.key_hash) as u32;
-    while let Some(group) = groups.get(&ConversationKey::Group { creator, number }) {
-        if let Some(creation) = &group.creation
-            && command.write.is_repeat_of(creation)?
-        {
-            return Ok(ConversationKey::Group { creator, number });
+    let first_hash = u64::from_le_bytes(command.write.key_hash);
+    let hashes = std::iter::successors(Some(first_hash), |&hash| Some(hash_integer(hash)));
+    let mut number = 0;
+    for hash in hashes.take(1 + state.streams.gaps.count_recoveries() as usize) {
+        number = hash as u32;
+        while let Some(group) = groups.get(&ConversationKey::Group { creator, number }) {
+            if let Some(creation) = &group.creation
+                && command.write.is_repeat_of(creation)?
+            {
+                return Ok(ConversationKey::Group { creator, number });
+            }
+            number = number.wrapping_add(1);
         }
-        number = number.wrapping_add(1);
     }
     let is_blocked = |&member| state.publishing.is_blocked_between(creator.index, member);
     if command.members.iter().any(is_blocked) {

@@ -5,18 +5,22 @@
 //! whichever updates were lost, repeated or reordered before it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_LISTED_CONVERSATIONS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
 
-use super::change_log::{ChangeKind, ChangeLog};
+use super::Effect;
+use super::change_log::{ChangeKind, ChangeLog, LoggedChange};
 use super::commands::MarkRead;
 use super::view::{Progress, Span};
 use crate::accounts::RecentWrites;
 use crate::checkpoint::checkpoint_fields;
-use crate::{DenseTable, PrefetchBatch, prefetch_value};
+use crate::recovery::SKIPPED_POSITION_COUNT;
+use crate::{DenseTable, Effects, PrefetchBatch, prefetch_value};
 
 /// A conversation's key without the inbox's owner, which saves about 7 bytes a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,6 +85,34 @@ pub struct Change {
     pub kind: ChangeKind,
     /// The sequence number that `kind` refers to.
     pub sequence: u64,
+}
+
+impl Change {
+    fn new(change: LoggedChange, key: RowKey, owner: AccountKey) -> Self {
+        let LoggedChange { position, kind, sequence, .. } = change;
+        Self { position, conversation: key.to_conversation(owner), kind, sequence }
+    }
+}
+
+/// Consecutive changes that have left a log: one record of a [`crate::streams::StreamKey::Changes`].
+#[derive(Serialize, Deserialize)]
+pub struct OldChanges {
+    /// By the row indexes of `log`.
+    keys: BTreeMap<u32, RowKey>,
+    log: ChangeLog,
+}
+
+impl OldChanges {
+    /// Returns the position of the last change.
+    pub fn get_last_position(&self) -> u64 {
+        self.log.get_last_position()
+    }
+
+    /// Lists the changes after `position`, or none unless the first of those is among these.
+    pub fn list_changes(&self, owner: AccountKey, position: u64) -> impl Iterator<Item = Change> {
+        let changes = self.log.list_changes(position).into_iter().flatten();
+        changes.map_while(move |it| Some(Change::new(it, *self.keys.get(&it.row_index)?, owner)))
+    }
 }
 
 /// Which rows a page of the conversation list holds.
@@ -151,12 +183,7 @@ impl Inboxes {
     ) -> Result<impl Iterator<Item = Change>, Error> {
         let inbox = self.get_inbox(owner);
         let changes = inbox.log.list_changes(position).ok_or(ErrorCode::CursorExpired)?;
-        Ok(changes.map(move |change| Change {
-            position: change.position,
-            conversation: inbox.rows[change.row_index as usize].key.to_conversation(owner),
-            kind: change.kind,
-            sequence: change.sequence,
-        }))
+        Ok(changes.map(move |it| Change::new(it, inbox.rows[it.row_index as usize].key, owner)))
     }
 
     /// Starts loading what [`Self::merge_update`] accesses for each account of `indexes`.
@@ -168,19 +195,20 @@ impl Inboxes {
         }
     }
 
-    /// Merges `update` into the inbox of an existing account. Returns whether anything changed.
+    /// Merges `update` into the inbox of an existing account.
     pub(super) fn merge_update(
         &mut self,
         owner: AccountKey,
         spans: &[Span],
         update: &Update,
-    ) -> bool {
+        effects: &mut Effects,
+    ) {
         // An update from before the account joined must not create its row.
         let has_joined = spans.first().is_some_and(|span| {
             span.previous_sequence == 0 || span.previous_sequence < update.progress.last_sequence
         });
         let Some(key) = RowKey::new(owner, update.conversation).filter(|_| has_joined) else {
-            return false;
+            return;
         };
         let inbox = self.inboxes.get_or_default(owner.index);
         inbox.log.remove_expired_entries(update.now);
@@ -197,7 +225,30 @@ impl Inboxes {
         if is_own_record {
             inbox.raise_read_sequence(row_index, last_sequence);
         }
-        inbox.log.get_last_position() > previous_position
+        if inbox.log.get_last_position() > previous_position {
+            effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
+        }
+        if inbox.log.is_full() {
+            effects.push(crate::Effect::Messaging(Effect::ChangeLogFull(owner.index)));
+        }
+    }
+
+    /// Removes and returns the oldest changes of the account `index`, if its log is full.
+    pub(super) fn take_old_changes(&mut self, index: u32) -> Option<OldChanges> {
+        let Inbox { rows, log, .. } = self.inboxes.get_mut(index)?;
+        let log = log.split_off_oldest()?;
+        let keys = log.list_row_indexes().map(|index| (index, rows[index as usize].key)).collect();
+        Some(OldChanges { keys, log })
+    }
+
+    pub(crate) fn set_index_gaps(&mut self, gaps: &[Range<u32>]) {
+        self.inboxes.set_gaps(gaps);
+    }
+
+    /// Restarts the log of the account `index` at a higher position, which expires every cursor.
+    pub(crate) fn skip_positions(&mut self, index: u32) {
+        let log = &mut self.inboxes.get_or_default(index).log;
+        *log = ChangeLog::from_position(log.get_last_position() + SKIPPED_POSITION_COUNT);
     }
 
     pub(super) fn mark_read(&mut self, owner: AccountKey, command: &MarkRead) -> Result<(), Error> {
@@ -339,7 +390,7 @@ mod tests {
                 sender: None,
                 now: Timestamp(0),
             };
-            inboxes.merge_update(owner, &[Span::ALL], &update);
+            inboxes.merge_update(owner, &[Span::ALL], &update, &mut Effects::new());
         }
         let changes = inboxes.list_changes(owner, 0).unwrap();
         assert_eq!(changes.filter(|change| change.kind == ChangeKind::Deleted).count(), 1);
@@ -358,7 +409,7 @@ mod tests {
             let now = Timestamp(0);
             let update =
                 Update { conversation, progress, deleted_sequence: None, sender: None, now };
-            inboxes.merge_update(owner, &[Span::ALL], &update);
+            inboxes.merge_update(owner, &[Span::ALL], &update, &mut Effects::new());
         }
         assert_eq!(inboxes.get_inbox(owner).rows.len(), MAX_LISTED_CONVERSATIONS);
         assert!(inboxes.get_row(owner, to_group(1)).is_none());

@@ -17,25 +17,25 @@ mod view;
 
 use smallvec::smallvec;
 use zimra_protocol::import::ImportBatch;
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, codec};
 
 pub use change_log::ChangeKind;
 pub use commands::{
-    AppendMessage, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup, EraseMessage,
-    GroupChange, MarkRead, MergeView, OpenDirect, OpenIntent, Outcome,
+    AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
+    EraseMessage, GroupChange, MarkRead, MergeView, OpenDirect, OpenIntent, Outcome,
 };
 pub use content::{Content, decode_content, encode_text};
 pub use conversations::Conversations;
 pub use delivery::{Notice, Topic, build_notices};
 pub(crate) use delivery::{apply_notice, prefetch_notices};
 pub use groups::check_member_count;
-pub use inbox::{Change, Inboxes, Row, RowRange};
+pub use inbox::{Change, Inboxes, OldChanges, Row, RowRange};
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use view::{Progress, View};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::command::SendTarget;
-use crate::streams::{Append, AppendOutcome, Record, StreamKey};
+use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey};
 use crate::{CellState, Effects, PrefetchBatch, Shared};
 use conversations::Group;
 use delivery::deliver_topic;
@@ -59,6 +59,8 @@ pub enum Effect {
     InboxChanged(u32),
     /// The cell has a new open intent.
     IntentOpened,
+    /// The account with this index needs an [`ArchiveChanges`].
+    ChangeLogFull(u32),
 }
 
 impl From<ConversationKey> for StreamKey {
@@ -86,7 +88,7 @@ pub fn get_view(
             .unwrap_or_else(|| state.streams.get_last_sequence(conversation.into())),
         deletion_count: conversations.get_deletion_count(conversation),
     };
-    Ok(View { progress, spans: spans.into() })
+    Ok(View { progress, spans: view::exclude_gaps(spans, &state.streams.gaps, conversation) })
 }
 
 pub(crate) fn apply_command(
@@ -133,6 +135,19 @@ pub(crate) fn apply_command(
             Ok(Outcome::CloseIntent(()))
         }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
+        Command::ArchiveChanges(command) => {
+            archive_changes(state, command);
+            Ok(Outcome::ArchiveChanges(()))
+        }
+    }
+}
+
+fn archive_changes(state: &mut CellState, ArchiveChanges { index, now }: ArchiveChanges) {
+    let sender = AccountKey { cell: state.cell, index };
+    while let Some(changes) = state.messaging.inboxes.take_old_changes(index) {
+        let body = Body::Payload(codec::encode(&changes));
+        let record = Record { sender, idempotency_key: None, created_at: now, body };
+        state.streams.push_record(StreamKey::Changes(sender), &record);
     }
 }
 
@@ -194,7 +209,8 @@ fn check_sender(
 fn erase_message(state: &mut CellState, command: &EraseMessage, effects: &mut Effects) {
     let EraseMessage { conversation, sequence, now } = *command;
     if state.streams.delete_record(conversation.into(), sequence) {
-        state.messaging.conversations.count_deletion(conversation);
+        let floor = state.streams.gaps.get_floor(conversation.into());
+        state.messaging.conversations.count_deletion(conversation, floor);
         deliver_topic(state, Topic::Deletion(conversation, sequence), sequence, None, now, effects);
     }
 }

@@ -4,7 +4,10 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use zimra_protocol::ConversationKey;
 use zimra_protocol::api::MessageRange;
+
+use crate::Gaps;
 
 /// The records of one period of membership, from joining to leaving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +35,22 @@ impl Span {
 
 /// One account's spans, oldest first.
 pub(super) type Spans = SmallVec<[Span; 1]>;
+
+/// Divides `spans` at the numbers that `conversation` skipped, so that no reader expects those.
+#[inline]
+pub(super) fn exclude_gaps(spans: &[Span], gaps: &Gaps, conversation: ConversationKey) -> Spans {
+    let mut spans = Spans::from_slice(spans);
+    if gaps.is_empty() {
+        return spans;
+    }
+    for gap in gaps.list_sequences(conversation.into()) {
+        if let Some(index) = spans.iter().position(|span| span.contains_record(gap.start)) {
+            spans.insert(index + 1, Span { previous_sequence: gap.end - 1, ..spans[index] });
+            spans[index].last_sequence = Some(gap.start - 1);
+        }
+    }
+    spans
+}
 
 /// The version of a conversation. Both numbers only rise, so copies merge by maximum.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

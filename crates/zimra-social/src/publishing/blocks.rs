@@ -54,7 +54,7 @@ pub struct Blocks {
     /// An unblock stays, so that its version rejects a late copy of the block.
     incoming: Table<(u32, AccountKey), IncomingBlock>,
     /// Rises with every block and unblock by a local account.
-    version: u64,
+    pub(super) version: u64,
 }
 
 checkpoint_fields!(Blocks { outgoing, ended, incoming, version });

@@ -5,8 +5,8 @@
 //! sources, which takes about one byte.
 //!
 //! Invariant: a source's entries, newest first, are its posts `sequence`, `sequence - 1` and so on.
-//! The one operation that skips sequence numbers, following an author again, hides all of that
-//! author's earlier entries. So the ring holds a post at most once, and entries never move.
+//! Following an author again and the author's forced recovery break that order, so each hides all of
+//! the author's earlier entries. So the ring shows a post at most once, and entries never move.
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -15,6 +15,7 @@ use zimra_protocol::{AccountKey, CellId, PostKey};
 
 use super::head::AuthorHead;
 use super::packed_rows::PackedRows;
+use crate::recovery::SKIPPED_POSITION_COUNT;
 
 /// The number of an author's latest posts that a follow brings into the feed.
 pub const BACKFILL_POST_COUNT: u32 = 20;
@@ -41,6 +42,10 @@ impl Source {
             sequence: sequence as u32,
             revision: revision as u32,
         }
+    }
+
+    fn is_ahead_of(self, head: &AuthorHead) -> bool {
+        head.sequence < self.sequence || head.revision < self.revision
     }
 
     fn to_row(self) -> [u64; 5] {
@@ -80,6 +85,15 @@ pub struct FeedPage {
     pub newer_boundary: u64,
     /// Whether more entries follow in the direction of the request.
     pub has_more: bool,
+}
+
+/// What a follow does with the entries that an earlier follow of the same author left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FormerEntries {
+    /// Delivers the latest posts as new entries, which no cursor has passed.
+    Replace,
+    /// Shows the entries again, unless many posts have been missed since.
+    Restore,
 }
 
 struct Entry {
@@ -148,13 +162,24 @@ impl Feed {
 
     /// Activates `author`, which is not an active source, delivers its latest posts, and returns
     /// its slot.
-    pub(super) fn activate_source(&mut self, author: AccountKey, head: &AuthorHead) -> u16 {
+    pub(super) fn activate_source(
+        &mut self,
+        author: AccountKey,
+        head: &AuthorHead,
+        former_entries: FormerEntries,
+    ) -> u16 {
         let (slot, mut source) = self.find_source(author).unwrap_or_else(|| {
             (self.allocate_slot(), Source { author, is_active: false, sequence: 0, revision: 0 })
         });
+        let should_replace = former_entries == FormerEntries::Replace;
+        let head = if should_replace && source.is_ahead_of(head) {
+            &self.reconstruct_head(source)
+        } else {
+            head
+        };
         let last_skipped = head.sequence.saturating_sub(BACKFILL_POST_COUNT);
         let has_entries = self.list_entries(0).any(|entry| entry.slot == usize::from(slot));
-        if source.sequence < last_skipped || !has_entries {
+        if should_replace || source.sequence < last_skipped || !has_entries {
             self.hide_entries(slot.into(), |_| true);
             source = Source { sequence: last_skipped, revision: 0, ..source };
         }
@@ -178,17 +203,42 @@ impl Feed {
             return;
         }
         let source = Source::from_row(self.sources.get(slot));
-        let is_stale = head.sequence < source.sequence || head.revision < source.revision;
-        if source.author != author || !source.is_active || is_stale {
+        if source.author != author || !source.is_active || source.is_ahead_of(head) {
             return;
         }
         let AuthorHead { sequence, revision, .. } = *head;
         self.sources.set(slot, Source { sequence, revision, ..source }.to_row());
-        self.append_entries(slot, u64::from(sequence - source.sequence));
+        let floor = head.get_sequence_floor();
+        if source.sequence < floor {
+            self.hide_entries(slot, |_| true);
+        }
+        self.append_entries(slot, u64::from(sequence - source.sequence.max(floor)));
         // Every deletion raises the revision, so an unchanged revision has no new deletion.
         if revision > source.revision && !head.deleted_sequences.is_empty() {
             self.hide_entries(slot, |age| head.is_deleted(sequence.wrapping_sub(age)));
         }
+    }
+
+    /// Moves all entries to higher positions, so that every earlier cursor is expired.
+    pub(super) fn skip_positions(&mut self) {
+        const { assert!(SKIPPED_POSITION_COUNT.is_multiple_of(RING_CAPACITY)) };
+        let entry_count = self.entries.len();
+        self.sources.grow_to(1);
+        self.entries.grow_to(MAX_FEED_ENTRIES);
+        (entry_count..MAX_FEED_ENTRIES).for_each(|index| self.entries.set(index, [0, 1]));
+        self.newest_position += SKIPPED_POSITION_COUNT;
+    }
+
+    /// Returns the head that `source` received last. A post without an entry counts as deleted.
+    fn reconstruct_head(&self, source: Source) -> AuthorHead {
+        let Source { author, sequence, revision, .. } = source;
+        let mut entries = (self.list_entries(0))
+            .filter(|entry| Source::from_row(self.sources.get(entry.slot)).author == author);
+        let latest = (1..=sequence).rev().take(BACKFILL_POST_COUNT as usize);
+        let mut deleted_sequences =
+            Vec::from_iter(latest.filter(|_| entries.next().is_none_or(|entry| entry.is_hidden)));
+        deleted_sequences.reverse();
+        AuthorHead { sequence, revision, deleted_sequences }
     }
 
     /// Starts loading what a refresh or a full page reads into the processor's cache.

@@ -3,12 +3,14 @@
 //! The order of the follower index differs between replicas. No replicated state depends on it: a
 //! command delivers either to all followers of an author or to those that it lists.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::AccountKey;
 use zimra_protocol::codec::{self, DecodeError};
 
+use super::feed::FormerEntries;
 use super::follower_index::FollowerIndex;
 use super::{AuthorHead, Effect, Feed, Follower, Publishing};
 use crate::checkpoint::{Encoder, Section};
@@ -69,6 +71,14 @@ impl Feeds {
         self.followers.list_followers(author)
     }
 
+    pub(crate) fn set_index_gaps(&mut self, gaps: &[Range<u32>]) {
+        self.feeds.set_gaps(gaps);
+    }
+
+    pub(crate) fn skip_positions(&mut self, index: u32) {
+        self.feeds.get_or_default(index).skip_positions();
+    }
+
     /// Delivers `head` to one feed, first making `author` an active source if it is not. Returns
     /// whether it was not.
     pub(super) fn activate_source(
@@ -76,13 +86,14 @@ impl Feeds {
         index: u32,
         author: AccountKey,
         head: &AuthorHead,
+        former_entries: FormerEntries,
     ) -> bool {
         let feed = self.feeds.get_or_default(index);
         if let Some((slot, _)) = feed.find_active_source(author) {
             feed.deliver_head(slot, author, head);
             return false;
         }
-        let slot = feed.activate_source(author, head);
+        let slot = feed.activate_source(author, head, former_entries);
         self.followers.extend([(author, Follower { index, slot })].into_iter());
         true
     }
@@ -134,7 +145,7 @@ impl Section for Feeds {
         if self.feeds.is_empty() {
             self.followers = FollowerIndex::with_capacity(codec::decode_next(input)?);
         }
-        self.insert_feed(self.feeds.len(), codec::decode_next(input)?);
+        self.insert_feed(self.feeds.get_next_index(), codec::decode_next(input)?);
         Ok(())
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, Timestamp};
 
+use super::feed::FormerEntries;
 use super::{AuthorHead, Topic, is_local_account, publish_topic};
 use crate::CellState;
 use crate::accounts::WriteFingerprint;
@@ -27,6 +28,10 @@ pub struct SetFollowing {
     pub now: Timestamp,
 }
 
+/// [`SetFollowing`] as version 0.1.0 logged and applied it. Only replay uses it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetFollowingV1(pub SetFollowing);
+
 /// The number of an author's followers in one cell.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FollowerCount {
@@ -42,13 +47,17 @@ pub struct FollowerCount {
     pub head_version: u64,
 }
 
-pub(super) fn set_following(state: &mut CellState, command: SetFollowing) -> Result<(), Error> {
+pub(super) fn set_following(
+    state: &mut CellState,
+    command: SetFollowing,
+    former_entries: FormerEntries,
+) -> Result<(), Error> {
     let SetFollowing { follower_index, author, head, fingerprint, now } = command;
     if state.accounts.is_repeated_write(follower_index, fingerprint)? {
         return Ok(());
     }
     match head {
-        Some(head) => add_follow(state, follower_index, author, &head)?,
+        Some(head) => add_follow(state, follower_index, author, &head, former_entries)?,
         None => remove_follow(state, follower_index, author),
     }
     state.accounts.record_write(follower_index, fingerprint, now);
@@ -60,6 +69,7 @@ fn add_follow(
     index: u32,
     author: AccountKey,
     head: &AuthorHead,
+    former_entries: FormerEntries,
 ) -> Result<(), Error> {
     let publishing = &mut state.publishing;
     if publishing.is_blocked_between(index, author) {
@@ -71,7 +81,7 @@ fn add_follow(
         let detail = format!("an account can follow at most {MAX_FOLLOWED_ACCOUNTS} accounts");
         return Err(Error::new(ErrorCode::LimitExceeded, detail));
     }
-    if publishing.feeds.activate_source(index, author, head) {
+    if publishing.feeds.activate_source(index, author, head, former_entries) {
         publishing.authors.get_or_default(index).following_count += 1;
         publishing.follow_version += 1;
         publish_topic(state, Topic::FollowerCount { author }, head.get_version());

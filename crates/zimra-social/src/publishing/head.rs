@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FEED_ENTRIES;
 
+use crate::recovery::POST_NUMBER_BITS;
+
 /// A complete summary of an author's recent posts. A later head supersedes every earlier one, so
 /// heads may be lost, repeated or reordered on their way to a feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,16 @@ impl AuthorHead {
     /// Returns a number that rises with every change of the head.
     pub fn get_version(&self) -> u64 {
         u64::from(self.sequence) + u64::from(self.revision)
+    }
+
+    /// Returns the number after which `sequence` has risen without a gap.
+    pub(super) fn get_sequence_floor(&self) -> u32 {
+        self.sequence >> POST_NUMBER_BITS << POST_NUMBER_BITS
+    }
+
+    /// Makes the head supersede those that a forced recovery lost, which are below `floor`.
+    pub(super) fn raise_to_floor(&mut self, floor: u32) {
+        (self.sequence, self.revision) = (self.sequence.max(floor), self.revision.max(floor));
     }
 
     /// Returns whether `deleted_sequences` contains `sequence`.

@@ -12,7 +12,7 @@ use crate::streams::{Record, StreamKey};
 pub(crate) fn import_batch(state: &mut CellState, batch: &ImportBatch) -> Result<(), Error> {
     for account in &batch.accounts {
         // Accounts are imported in ascending order, so a lower index is a repeat.
-        if account.index >= state.publishing.authors.len() {
+        if account.index >= state.publishing.authors.get_next_index() {
             import_account(state, account, batch.created_at)?;
         }
     }

@@ -23,7 +23,7 @@ pub use blocks::{BlockNotice, Blocks, SetBlocked};
 pub use feed::{BACKFILL_POST_COUNT, Feed, FeedPage, FeedRange, PostVersion, Source};
 pub use feeds::{DeliverHead, Feeds, FinishExpansion, PendingExpansion};
 pub use follower_index::Follower;
-pub use follows::{FollowerCount, SetFollowing};
+pub use follows::{FollowerCount, SetFollowing, SetFollowingV1};
 pub use head::AuthorHead;
 pub(crate) use import::import_batch;
 pub(crate) use posts::handle_display_name_changed;
@@ -31,8 +31,10 @@ pub use posts::{AppendReplyLink, CreatePost, DeletePost, FinishReplyLink, PostCo
 
 use crate::checkpoint::checkpoint_fields;
 use crate::outbox::DeliveryClass;
+use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::streams::AppendOutcome;
 use crate::{CellState, DenseTable, Effects, Table, define_requests};
+use feed::FormerEntries;
 
 /// The publishing state of one cell. Tables by account index end at the last account that wrote.
 #[derive(Default)]
@@ -100,6 +102,11 @@ impl Publishing {
     pub fn is_blocked_between(&self, index: u32, other: AccountKey) -> bool {
         self.blocks.is_blocking(index, other) || self.blocks.is_blocked_by(index, other)
     }
+
+    pub(crate) fn skip_versions(&mut self) {
+        self.follow_version += SKIPPED_POSITION_COUNT;
+        self.blocks.version += SKIPPED_POSITION_COUNT;
+    }
 }
 
 define_requests! {
@@ -108,10 +115,11 @@ define_requests! {
         DeletePost -> (),
         AppendReplyLink -> AppendOutcome,
         FinishReplyLink -> (),
-        SetFollowing -> (),
+        SetFollowingV1 -> (),
         SetBlocked -> (),
         DeliverHead -> (),
         FinishExpansion -> (),
+        SetFollowing -> (),
     }
 }
 
@@ -131,7 +139,10 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
             Outcome::AppendReplyLink(state.streams.append_record(append, Ok(()))?)
         }
         Command::SetFollowing(command) => {
-            follows::set_following(state, command).map(Outcome::SetFollowing)?
+            Outcome::SetFollowing(follows::set_following(state, command, FormerEntries::Replace)?)
+        }
+        Command::SetFollowingV1(SetFollowingV1(command)) => {
+            Outcome::SetFollowingV1(follows::set_following(state, command, FormerEntries::Restore)?)
         }
         Command::SetBlocked(command) => {
             blocks::set_blocked(state, command).map(Outcome::SetBlocked)?
@@ -238,5 +249,5 @@ pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects
 }
 
 fn is_local_account(state: &CellState, account: AccountKey) -> bool {
-    account.cell == state.cell && account.index < state.get_account_count()
+    account.cell == state.cell && state.accounts.get(account.index).is_some()
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, PostKey, Timestamp, codec};
 
+use super::feed::FormerEntries;
 use super::{Author, Effect, Topic, publish_topic};
 use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey};
 use crate::{CellState, Effects};
@@ -85,6 +86,7 @@ pub(super) fn create_post(
     CreatePost { append, is_parent_missing }: CreatePost,
 ) -> Result<AppendOutcome, Error> {
     let Record { sender, created_at, .. } = append.record;
+    state.accounts.require_account(sender.index)?;
     let reply_to = PostContent::from_record(&append.record).and_then(|content| content.reply_to);
     let permission = match reply_to {
         Some(_) if is_parent_missing => {
@@ -129,11 +131,12 @@ pub(crate) fn handle_display_name_changed(state: &mut CellState, index: u32) {
 
 /// Changes an author's head, delivers it to the author's own feed, and publishes it.
 fn update_author(state: &mut CellState, index: u32, change_author: impl FnOnce(&mut Author)) {
+    let key = AccountKey { cell: state.cell, index };
     let author = state.publishing.authors.get_or_default(index);
+    author.head.raise_to_floor(state.streams.gaps.get_floor(StreamKey::Posts(key)) as u32);
     let first_unsent_sequence = u64::from(author.head.sequence) + 1;
     change_author(author);
-    let key = AccountKey { cell: state.cell, index };
-    state.publishing.feeds.activate_source(index, key, &author.head);
+    state.publishing.feeds.activate_source(index, key, &author.head, FormerEntries::Replace);
     if author.follower_cells.len() > 0 {
         publish_topic(state, Topic::Head { author_index: index }, first_unsent_sequence);
     }

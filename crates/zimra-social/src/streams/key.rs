@@ -13,7 +13,7 @@ const FIRST_PARTITION_ACCOUNTS: u32 = 2048;
 const PARTITION_ACCOUNTS: u32 = 32_768;
 
 const KIND_BITS: u32 = 2;
-const POSTS_KIND: u64 = 0;
+const ACCOUNT_KIND: u64 = 0;
 const REPLIES_KIND: u64 = 1;
 const GROUP_KIND: u64 = 2;
 const DIRECT_KIND: u64 = 3;
@@ -27,6 +27,8 @@ pub enum StreamKey {
     Posts(AccountKey),
     /// The references to the replies to a post.
     Replies(PostKey),
+    /// The old entries of an account's change log.
+    Changes(AccountKey),
 }
 
 impl StreamKey {
@@ -34,14 +36,16 @@ impl StreamKey {
     pub fn get_home_cell(self) -> CellId {
         match self {
             Self::Conversation(conversation) => conversation.get_home_cell(),
-            Self::Posts(author) | Self::Replies(PostKey { author, .. }) => author.cell,
+            Self::Posts(account) | Self::Changes(account) => account.cell,
+            Self::Replies(post) => post.author.cell,
         }
     }
 
     /// Returns the stream's name within its home cell.
     pub fn to_id(self) -> StreamId {
         let (owner, kind, value) = match self {
-            Self::Posts(author) => (author, POSTS_KIND, 0),
+            Self::Posts(author) => (author, ACCOUNT_KIND, 0),
+            Self::Changes(account) => (account, ACCOUNT_KIND, 1),
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
             Self::Conversation(ConversationKey::Group { creator, number }) => {
                 (creator, GROUP_KIND, number.into())
@@ -104,7 +108,7 @@ impl StreamId {
 
     /// Returns whether the stream holds an author's posts.
     pub fn is_post_list(self) -> bool {
-        self.discriminator == POSTS_KIND
+        self.discriminator == ACCOUNT_KIND
     }
 
     pub(super) fn is_reply_list(self) -> bool {

@@ -26,8 +26,8 @@ pub use partition::{
 };
 pub use record::{Body, Record, RecordRef};
 
-use crate::Table;
 use crate::checkpoint::checkpoint_fields;
+use crate::{Gaps, Table};
 use refusals::Refusals;
 use tail::{Tail, Tails};
 
@@ -64,6 +64,8 @@ pub struct Streams {
     erasures: Table<RecordId, ()>,
     partitions: Table<u32, Partition>,
     refusals: Refusals,
+    /// The numbers that were skipped. The cell checkpoints them apart from the streams.
+    pub gaps: Gaps,
 }
 
 checkpoint_fields!(Streams { tails, erasures, partitions, refusals });
@@ -76,6 +78,7 @@ impl Streams {
             erasures: Table::default(),
             partitions: Table::default(),
             refusals: Refusals::default(),
+            gaps: Gaps::default(),
         }
     }
 
@@ -87,6 +90,23 @@ impl Streams {
     /// Returns the sequence number of the last record that is only in the archive, or 0.
     pub fn get_archived_sequence(&self, stream: StreamKey) -> u64 {
         self.get_tail(stream).map_or(0, Tail::get_archived_sequence)
+    }
+
+    /// Returns whether `stream` has the record `sequence` or its tombstone.
+    pub fn has_record(&self, stream: StreamKey, sequence: u64) -> bool {
+        (1..=self.get_last_sequence(stream)).contains(&sequence)
+            && !self.gaps.contains_sequence(stream, sequence)
+    }
+
+    /// Lists the records within `sequences` that are only in the archive.
+    pub fn list_archived_ids(
+        &self,
+        stream: StreamKey,
+        sequences: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = RecordId> {
+        (1.max(*sequences.start())..=self.get_archived_sequence(stream).min(*sequences.end()))
+            .filter(move |&sequence| !self.gaps.contains_sequence(stream, sequence))
+            .map(move |sequence| (stream.to_id(), sequence))
     }
 
     /// Returns a record, unless it is archived or does not exist.
@@ -154,7 +174,11 @@ impl Streams {
     pub fn push_record(&mut self, stream: StreamKey, record: &Record) -> u64 {
         debug_assert_eq!(stream.get_home_cell(), self.cell, "the stream belongs to another cell");
         let id = self.resolve_key(stream);
-        let (sequence, size_bytes) = self.tails.push_record(id, record);
+        let floor = self.gaps.get_floor(stream);
+        if floor > 0 && self.get_last_sequence(stream) < floor {
+            self.gaps.insert_sequences(id, self.get_last_sequence(stream) + 1..floor + 1);
+        }
+        let (sequence, size_bytes) = self.tails.push_record(id, record, floor);
         self.partitions.get_or_default(id.get_partition()).tail_bytes += size_bytes;
         sequence
     }

@@ -133,7 +133,12 @@ impl Streams {
         };
         // Holders' clocks differ, so an old record can follow a recent one. Only a prefix leaves.
         let old_records = self.tails.list_tails(first..=last).flat_map(|tail| {
+            // A range cannot span the gap of a forced recovery.
+            let mut next_sequence = None;
             (tail.list_records(0..=u64::MAX))
+                .take_while(move |(it, _)| {
+                    next_sequence.replace(it + 1).is_none_or(|next| next == *it)
+                })
                 .take_while(move |(_, record)| record.created_at <= cutoff)
                 .map(move |(sequence, record)| ((tail.stream, sequence), record))
         });

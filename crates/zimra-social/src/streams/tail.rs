@@ -58,11 +58,18 @@ impl Tails {
         PrefetchBatch::from_iter(blocks).into_iter().for_each(Block::prefetch_end);
     }
 
-    /// Appends `record`, and returns its sequence number and its size in bytes.
-    pub(super) fn push_record(&mut self, stream: StreamId, record: &Record) -> (u64, usize) {
+    /// Appends `record` above `floor`, and returns its sequence number and its size in bytes.
+    pub(super) fn push_record(
+        &mut self,
+        stream: StreamId,
+        record: &Record,
+        floor: u64,
+    ) -> (u64, usize) {
         let header = self.headers.get_or_default(stream);
-        let sequence = header.get_last_sequence() + 1;
-        let closed_block = header.open_block.take_if(|block| block.is_full());
+        let sequence = header.get_last_sequence().max(floor) + 1;
+        let closed_block = header
+            .open_block
+            .take_if(|block| block.is_full() || block.get_sequences().end < sequence);
         let create_block = || Shared::new(Block::new(sequence, closed_block.as_deref()));
         let size_bytes = header.open_block.get_or_insert_with(create_block).push_record(record);
         if let Some(block) = closed_block {

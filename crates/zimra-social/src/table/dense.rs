@@ -4,6 +4,7 @@
 //! overlay. Writes touch random accounts, so copying pages would copy a large cell's whole table in
 //! the first moments of each checkpoint.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -21,6 +22,8 @@ pub struct DenseTable<V> {
     /// The values after the last page, which are fewer than `PAGE_CAPACITY`.
     remainder: Arc<Vec<V>>,
     len: u32,
+    /// The ascending ranges of indexes that have no value and take no space.
+    gaps: Box<[Range<u32>]>,
 }
 
 #[derive(Clone, Debug)]
@@ -82,7 +85,7 @@ impl<V: Clone> Page<V> {
 
 impl<V> Default for DenseTable<V> {
     fn default() -> Self {
-        Self { pages: Vec::new(), remainder: Arc::default(), len: 0 }
+        Self { pages: Vec::new(), remainder: Arc::default(), len: 0, gaps: Box::default() }
     }
 }
 
@@ -95,6 +98,19 @@ impl<V: Clone> DenseTable<V> {
     /// Returns whether there are no values.
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    /// Returns the index that the next [`Self::push`] assigns.
+    pub fn get_next_index(&self) -> u32 {
+        let skip_gap = |index: u32, gap: &Range<u32>| {
+            index.saturating_add(if gap.start <= index { gap.len() as u32 } else { 0 })
+        };
+        self.gaps.iter().fold(self.len, skip_gap)
+    }
+
+    /// Replaces the gaps. No new gap may precede a value.
+    pub(crate) fn set_gaps(&mut self, gaps: &[Range<u32>]) {
+        self.gaps = gaps.into();
     }
 
     /// Returns the value at `index`.
@@ -126,12 +142,12 @@ impl<V: Clone> DenseTable<V> {
     }
 
     /// Returns the value at `index` after filling the table with default values up to it. The
-    /// caller bounds `index`, for example by the number of accounts.
+    /// caller checks that `index` is that of an account, so it is bounded and in no gap.
     pub fn get_or_default(&mut self, index: u32) -> &mut V
     where
         V: Default,
     {
-        while self.len <= index {
+        while self.get_next_index() <= index {
             self.push(V::default());
         }
         self.get_mut(index).expect("the table extends past index")
@@ -139,6 +155,7 @@ impl<V: Clone> DenseTable<V> {
 
     /// Appends `value` and returns its index.
     pub fn push(&mut self, value: V) -> u32 {
+        let index = self.get_next_index();
         let remainder = Arc::make_mut(&mut self.remainder);
         remainder.push(value);
         if remainder.len() == PAGE_CAPACITY {
@@ -146,19 +163,23 @@ impl<V: Clone> DenseTable<V> {
             self.pages.push(Page::new(values));
         }
         self.len += 1;
-        self.len - 1
+        index
     }
 
     /// Iterates over the indexes and values in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &V)> {
-        (0..self.len).filter_map(|index| Some((index, self.get(index)?)))
+        (0..self.get_next_index()).filter_map(|index| Some((index, self.get(index)?)))
     }
 
-    /// Returns the page index and the offset of `index`, if it is below the length.
+    /// Returns the page index and the offset of `index`, if it has a value.
     #[inline]
     fn locate_value(&self, index: u32) -> Option<(usize, usize)> {
-        (index < self.len)
-            .then_some((index as usize / PAGE_CAPACITY, index as usize % PAGE_CAPACITY))
+        let mut position = index as usize;
+        for gap in self.gaps.iter().take_while(|gap| gap.start <= index) {
+            position = position.checked_sub(gap.len()).filter(|_| gap.end <= index)?;
+        }
+        (position < self.len as usize)
+            .then_some((position / PAGE_CAPACITY, position % PAGE_CAPACITY))
     }
 }
 

@@ -49,8 +49,14 @@ impl From<api::Member> for Member {
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum ConversationKind {
-    Direct { peer: Account },
-    Group { title: String },
+    Direct {
+        peer: Account,
+    },
+    Group {
+        title: String,
+    },
+    /// In a list: the peer, title or last message is temporarily unreachable.
+    Unavailable,
 }
 
 /// A conversation as the caller sees it.
@@ -81,6 +87,7 @@ impl From<api::Conversation> for Conversation {
                     ConversationKind::Direct { peer: peer.into() }
                 }
                 api::ConversationKind::Group { title } => ConversationKind::Group { title },
+                api::ConversationKind::Unavailable => ConversationKind::Unavailable,
             },
             last_message: conversation.last_message.map(Message::from),
             last_sequence: conversation.last_sequence,

@@ -118,6 +118,7 @@ pub(crate) fn list_texts(page: &Value) -> Vec<String> {
 pub(crate) struct Conversation {
     path: String,
     acknowledged_texts: Vec<String>,
+    last_sequence: u64,
 }
 
 impl Conversation {
@@ -125,7 +126,13 @@ impl Conversation {
     pub(crate) fn create(creator: &User, member: &User) -> Self {
         let body = json!({"member_ids": [member.account_id], "title": "test"});
         let id = get_text(&creator.post("/v1/conversations", "group", body), "conversation_id");
-        Self { path: format!("/v1/conversations/{id}/messages"), acknowledged_texts: Vec::new() }
+        let path = format!("/v1/conversations/{id}/messages");
+        Self { path, acknowledged_texts: Vec::new(), last_sequence: 0 }
+    }
+
+    /// Expects the next message to follow `sequence`, as after a forced recovery.
+    pub(crate) fn skip_sequences_through(&mut self, sequence: u64) {
+        self.last_sequence = sequence;
     }
 
     /// Sends the next message, which must succeed at once, and returns it.
@@ -140,19 +147,18 @@ impl Conversation {
 
     /// Asserts that `reader` sees exactly the acknowledged messages, in order.
     pub(crate) fn check_history(&self, reader: &User) {
-        let mut texts = Vec::new();
+        let (mut texts, mut after) = (Vec::new(), json!(0));
         loop {
-            let page = list_texts(&reader.get(&format!("{}?after={}", self.path, texts.len())));
-            if page.is_empty() {
-                break;
-            }
-            texts.extend(page);
+            let page = reader.get(&format!("{}?after={after}", self.path));
+            let Some(last_message) = page["items"].as_array().unwrap().last() else { break };
+            after = last_message["sequence"].clone();
+            texts.extend(list_texts(&page));
         }
         assert_eq!(texts, self.acknowledged_texts);
     }
 
     fn try_send_message(&mut self, sender: &User) -> Result<Value, Value> {
-        let sequence = self.acknowledged_texts.len() + 1;
+        let sequence = self.last_sequence + 1;
         let text = format!("message-{sequence}");
         let (status, reply) = sender.send_request("POST", &self.path, &text, json!({"text": text}));
         if status == 503 {
@@ -161,6 +167,7 @@ impl Conversation {
         assert_eq!(reply["sequence"], sequence, "{status}: {reply}");
         assert!(reply["receipt"]["stored_on"].as_array().unwrap().len() >= 2, "{reply}");
         self.acknowledged_texts.push(text);
+        self.last_sequence = sequence;
         Ok(reply)
     }
 }

@@ -135,6 +135,7 @@ fn cell_that_lost_two_replicas_serves_again_after_an_explicit_override() {
     });
     environment.expect_error(&recover, "--accept-data-loss");
     environment.expect_success(&format!("{recover} --accept-data-loss"));
+    conversation.skip_sequences_through(1_000_000_000);
     conversation.send_message_with_retries(user);
     conversation.check_history(user);
 }

@@ -1,6 +1,7 @@
 //! Live delivery and resumption.
 
 use futures::future::join_all;
+use zimra_protocol::StateMachine;
 use zimra_protocol::api::MessageContent;
 use zimra_social::Effect;
 use zimra_social::messaging::Effect::InboxChanged;
@@ -104,6 +105,28 @@ fn device_resumes_after_thousands_of_interleaved_messages() {
     for conversation_id in ids {
         let messages = messages.iter().filter(|message| message.conversation_id == conversation_id);
         assert!(messages.map(|message| message.sequence).eq(1..=1500));
+    }
+}
+
+#[test]
+fn cursor_of_any_age_resumes_while_the_cell_stays_small() {
+    let cluster = create_cluster();
+    let (near, far, direct_id) = create_far_pair(&cluster);
+    let ids = [direct_id, near.create_conversation(&[far], Some("Group")).unwrap()];
+    cluster.advance_time(DELIVERY_TIME);
+    let live_stream = far.subscribe(None);
+    for conversation_id in ids.into_iter().cycle().take(2500) {
+        near.send_text(conversation_id, "hello").unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+    }
+    cluster.advance_time(Duration::from_secs(900));
+    let chunks = cluster.get_state(far.key.cell).take_checkpoint();
+    assert!(chunks.map(|chunk| chunk.len()).sum::<usize>() < 1024);
+    let events = live_stream.take_events();
+    for index in [0, 47, 48, 1234, 2400] {
+        let stream = far.subscribe_at(cluster.get_access_service(), Some(events[index].cursor));
+        cluster.advance_time(Duration::from_secs(20));
+        assert_eq!(stream.take_events(), events[index + 1..]);
     }
 }
 

@@ -5,7 +5,9 @@ mod groups;
 mod intents;
 mod lists;
 mod model;
+mod recovery;
 mod sending;
+mod unreachable;
 
 use std::time::Duration;
 

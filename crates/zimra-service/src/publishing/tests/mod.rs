@@ -4,6 +4,7 @@ mod fan_out;
 mod feeds;
 mod model;
 mod posts;
+mod recovery;
 mod relations;
 
 use std::time::Duration;

@@ -95,17 +95,13 @@ impl Simulation<'_> {
         }
     }
 
-    /// Entries from an earlier follow stay only if no post between them and the new ones is missing.
+    /// The latest posts replace the entries from an earlier follow.
     fn backfill_feed(&mut self, reader: usize, author: usize) {
         let post_count = self.accounts[author].posts.len();
         let first_index = post_count.saturating_sub(BACKFILL_POST_COUNT as usize);
         let feed = &mut self.accounts[reader].feed;
-        let newest_index = feed.iter().find(|entry| entry.0 == author).and_then(|entry| entry.1);
-        let next_index = newest_index.map_or(0, |index| index + 1);
-        if next_index < first_index {
-            feed.iter_mut().filter(|entry| entry.0 == author).for_each(|entry| entry.1 = None);
-        }
-        for post_index in next_index.max(first_index)..post_count {
+        feed.iter_mut().filter(|entry| entry.0 == author).for_each(|entry| entry.1 = None);
+        for post_index in first_index..post_count {
             self.deliver_post(reader, author, post_index);
         }
     }

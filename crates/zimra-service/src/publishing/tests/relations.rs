@@ -1,7 +1,8 @@
 //! Follows and blocks.
 
+use zimra_protocol::codec;
 use zimra_social::outbox::{self, ApplyNotices};
-use zimra_social::publishing::{SetFollowing, Topic, build_notice};
+use zimra_social::publishing::{SetFollowing, SetFollowingV1, Topic, build_notice};
 
 use super::*;
 use crate::testing::NetworkFaults;
@@ -29,7 +30,56 @@ fn follow_brings_in_the_latest_posts_once() {
     assert!(load_feed(bob).is_empty());
     create_posts(alice, 25..28);
     set_following(bob, alice, true).unwrap();
-    assert_eq!(load_feed(bob), format_numbers((5..28).rev()));
+    assert_eq!(load_feed(bob), format_numbers((8..28).rev()));
+}
+
+#[test]
+fn second_follow_delivers_the_latest_posts_through_since() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    create_posts(alice, 0..3);
+    [true, false].into_iter().for_each(|value| set_following(bob, alice, value).unwrap());
+    let cursor = load_page(bob, SyncPosition::Newest, 20).unwrap().since_cursor;
+    set_following(bob, alice, true).unwrap();
+    let page = load_page(bob, SyncPosition::Since(cursor), 20).unwrap();
+    assert_eq!([list_texts(&page.items), load_feed(bob)], [["2", "1", "0"]; 2]);
+}
+
+/// Returns a follow from the present head of `author`.
+fn build_follow(user: TestUser, author: TestUser) -> SetFollowing {
+    let head = Some(user.cluster.get_state(author.key.cell).publishing.get_head(author.key.index));
+    let (follower_index, now) = (user.key.index, user.cluster.get_time().wall);
+    SetFollowing { follower_index, author: author.key, head, fingerprint: None, now }
+}
+
+#[test]
+fn second_follow_from_a_stale_head_restores_no_deleted_post() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let post_ids = create_posts(alice, 0..3);
+    let command = build_follow(bob, alice);
+    set_following(bob, alice, true).unwrap();
+    load_feed(bob);
+    delete_post(alice, post_ids[1]).unwrap();
+    wait_for_delivery(&cluster);
+    set_following(bob, alice, false).unwrap();
+    let cell = bob.key.cell;
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, command)).unwrap();
+    assert_eq!(load_feed(bob), ["2", "0"]);
+}
+
+#[test]
+fn second_follow_in_a_log_of_version_0_1_0_adds_no_entry() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    create_post(alice, "text");
+    set_following(bob, alice, true).unwrap();
+    let page = load_page(bob, SyncPosition::Newest, 20);
+    set_following(bob, alice, false).unwrap();
+    let (cell, command) = (bob.key.cell, SetFollowingV1(build_follow(bob, alice)));
+    assert_eq!(codec::encode(&zimra_social::Command::from(command.clone()))[..2], [2, 4]);
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, command)).unwrap();
+    assert_eq!(load_page(bob, SyncPosition::Newest, 20), page);
 }
 
 #[test]
@@ -37,17 +87,10 @@ fn follow_from_a_stale_head_receives_what_it_missed() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
     let deleted_id = create_post(alice, "deleted");
-    let head = Some(cluster.get_state(alice.key.cell).publishing.get_head(alice.key.index));
+    let command = build_follow(bob, alice);
     delete_post(alice, deleted_id).unwrap();
     create_post(alice, "missed");
 
-    let command = SetFollowing {
-        follower_index: bob.key.index,
-        author: alice.key,
-        head,
-        fingerprint: None,
-        now: cluster.get_time().wall,
-    };
     cluster
         .block_on(cluster.get_holder(bob.key.cell).propose_command(bob.key.cell, command))
         .unwrap();

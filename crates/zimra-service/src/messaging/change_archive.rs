@@ -1,0 +1,97 @@
+//! Moves old entries of change logs to the archive, and reads them back. So an event stream resumes
+//! from a cursor of any age, while a handoff carries only a few entries of each account.
+
+use std::cell::RefCell;
+use std::ops::RangeInclusive;
+
+use rustc_hash::FxHashSet;
+use zimra_protocol::{AccountKey, Error, ErrorCode, codec};
+use zimra_social::messaging::{ArchiveChanges, Change, OldChanges};
+use zimra_social::streams::StreamKey;
+
+use crate::Service;
+
+/// The records that one round trip of a search reads.
+const SAMPLE_COUNT: u64 = 32;
+
+/// The accounts whose [`ArchiveChanges`] is in flight.
+#[derive(Default)]
+pub(super) struct ArchivingAccounts(RefCell<FxHashSet<AccountKey>>);
+
+pub(super) fn start_archiving(service: &Service, account: AccountKey) {
+    if service.messaging.archiving_accounts.0.borrow_mut().insert(account) {
+        service.spawn_task(async move |service| {
+            let command =
+                ArchiveChanges { index: account.index, now: service.host.get_time().wall };
+            // The account's next change repeats a command that fails.
+            let _ = service.propose_in_background(account.cell, command).await;
+            service.messaging.archiving_accounts.0.borrow_mut().remove(&account);
+        });
+    }
+}
+
+/// Returns the changes of `owner` after `position` and up to `last_position`, or `CursorExpired` if
+/// any of them is neither in the log nor in the archive.
+pub(super) async fn read_changes(
+    service: &Service,
+    owner: AccountKey,
+    mut position: u64,
+    last_position: u64,
+) -> Result<Vec<Change>, Error> {
+    let is_requested = |change: &Change| change.position <= last_position;
+    let mut changes = Vec::new();
+    while position < last_position {
+        let last_sequence = {
+            let state = service.host.read_cell(owner.cell)?;
+            if let Ok(recent_changes) = state.messaging.inboxes.list_changes(owner, position) {
+                changes.extend(recent_changes.take_while(is_requested));
+                break;
+            }
+            state.streams.get_last_sequence(StreamKey::Changes(owner))
+        };
+        let previous_position = position;
+        for (_, old_changes) in search_records(service, owner, position, last_sequence).await? {
+            changes.extend(old_changes.list_changes(owner, position).take_while(is_requested));
+            position = changes.last().map_or(position, |change| change.position);
+        }
+        if position == previous_position {
+            return Err(ErrorCode::CursorExpired.into());
+        }
+    }
+    Ok(changes)
+}
+
+/// Returns consecutive records that include the first one to end after `position`, and its successors.
+async fn search_records(
+    service: &Service,
+    owner: AccountKey,
+    position: u64,
+    last_sequence: u64,
+) -> Result<Vec<(u64, OldChanges)>, Error> {
+    let (mut first, mut last) = (1, last_sequence);
+    while first + SAMPLE_COUNT < last {
+        let samples = (first..last).step_by((last - first).div_ceil(SAMPLE_COUNT) as usize);
+        for (sequence, changes) in read_records(service, owner, samples.map(|it| it..=it)).await? {
+            if changes.get_last_position() <= position {
+                first = sequence + 1;
+            } else {
+                last = last.min(sequence);
+            }
+        }
+    }
+    read_records(service, owner, [first..=last + SAMPLE_COUNT]).await
+}
+
+async fn read_records(
+    service: &Service,
+    owner: AccountKey,
+    ranges: impl IntoIterator<Item = RangeInclusive<u64>>,
+) -> Result<Vec<(u64, OldChanges)>, Error> {
+    let ranges = Vec::from_iter(ranges.into_iter().map(|it| (StreamKey::Changes(owner), it)));
+    let records = service.read_ranges(owner.cell, &ranges).await?.into_iter().flatten();
+    let changes = records.map(|(sequence, record)| {
+        let changes = codec::decode(record.get_payload().unwrap_or_default());
+        Ok((sequence, changes.map_err(|it| Error::new(ErrorCode::Internal, it.to_string()))?))
+    });
+    changes.collect()
+}

@@ -1,0 +1,73 @@
+//! [`StreamPosition`]: which changes an event stream has delivered, in the 64 bits of a cursor.
+//!
+//! A stream that cannot fetch a record defers that change and all later ones of the same home cell,
+//! which keeps each conversation in order, and goes on with the other cells. So one position for
+//! each deferred cell describes exactly what is undelivered, and the change there names the cell.
+
+use smallvec::SmallVec;
+use zimra_protocol::CellId;
+use zimra_social::messaging::Change;
+
+const POSITION_BITS: usize = 34;
+/// A deferred position is stored as its distance from the last delivered one; 0 stands for none.
+const DISTANCE_BITS: usize = 10;
+/// How far a stream can advance past a deferred change.
+pub(super) const MAX_DISTANCE: u64 = (1 << DISTANCE_BITS) - 1;
+const MAX_DEFERRED_CELLS: usize = (u64::BITS as usize - POSITION_BITS) / DISTANCE_BITS;
+
+/// Without deferred changes, it equals the last delivered position.
+#[derive(Clone, Copy)]
+pub(super) struct StreamPosition(pub(super) u64);
+
+impl StreamPosition {
+    /// Describes a stream that has delivered the changes up to `last` except those of the ascending
+    /// `undelivered`. Returns `None` if these have too many cells or begin too early.
+    pub(super) fn new<'a>(
+        last: u64,
+        undelivered: impl Iterator<Item = &'a Change>,
+    ) -> Option<Self> {
+        let (mut bits, mut cells) = (last, SmallVec::<[CellId; MAX_DEFERRED_CELLS]>::new());
+        for change in undelivered.take_while(|change| change.position < last) {
+            let (cell, distance) = (change.conversation.get_home_cell(), last - change.position);
+            if !cells.contains(&cell) {
+                if cells.len() == MAX_DEFERRED_CELLS || distance > MAX_DISTANCE {
+                    return None;
+                }
+                bits |= distance << (POSITION_BITS + DISTANCE_BITS * cells.len());
+                cells.push(cell);
+            }
+        }
+        Some(Self(bits))
+    }
+
+    /// Returns the highest delivered position.
+    pub(super) fn get_last(self) -> u64 {
+        self.0 % (1 << POSITION_BITS)
+    }
+
+    /// Returns the position up to which every change is delivered.
+    pub(super) fn get_complete(self) -> u64 {
+        self.list_deferred().next().map_or(self.get_last(), |first| first.saturating_sub(1))
+    }
+
+    /// Selects the undelivered changes from all `changes` after [`Self::get_complete`].
+    pub(super) fn select_undelivered(
+        self,
+        changes: impl Iterator<Item = Change>,
+    ) -> impl Iterator<Item = Change> {
+        let mut cells = SmallVec::<[CellId; MAX_DEFERRED_CELLS]>::new();
+        changes.filter(move |change| {
+            let cell = change.conversation.get_home_cell();
+            cells.extend(self.list_deferred().find(|&it| it == change.position).map(|_| cell));
+            change.position > self.get_last() || cells.contains(&cell)
+        })
+    }
+
+    /// Lists the first deferred position of each cell, in ascending order.
+    fn list_deferred(self) -> impl Iterator<Item = u64> {
+        (0..MAX_DEFERRED_CELLS)
+            .map(move |index| (self.0 >> (POSITION_BITS + DISTANCE_BITS * index)) & MAX_DISTANCE)
+            .take_while(|&distance| distance > 0)
+            .map(move |distance| self.get_last().saturating_sub(distance))
+    }
+}

@@ -1,0 +1,146 @@
+//! Accounts and conversations after a forced recovery that lost acknowledged writes.
+
+use zimra_protocol::api::{AccountRequest, ConversationKind, MessageContent};
+
+use super::*;
+use crate::testing::user::{PASSWORD, build_sign_in, build_sign_up};
+
+const ARCHIVING_TIME: Duration = Duration::from_secs(1800);
+
+#[test]
+fn new_account_inherits_nothing_from_a_lost_one() {
+    let cluster = create_cluster();
+    let survivor = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let friend = TestUser::sign_up(&cluster, "bashir", DHAKA);
+    for round in 0..2 {
+        let recover_cell = cluster.prepare_forced_recovery(survivor.key.cell);
+        let handle = &format!("lost{round}");
+        let lost = TestUser::sign_up(&cluster, handle, LAGOS);
+        let group_id = friend.create_conversation(&[lost], Some("Private")).unwrap();
+        friend.send_text(group_id, "secret").unwrap();
+        recover_cell();
+
+        let newcomer = TestUser::sign_up(&cluster, &format!("newcomer{round}"), LAGOS);
+        friend.send_text(group_id, "another secret").unwrap();
+        let direct_id = friend.create_conversation(&[newcomer], None).unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        cluster.move_lease(newcomer.key.cell);
+        assert_ne!(newcomer.id, lost.id);
+        assert_eq!(newcomer.get_conversation(group_id), Err(ErrorCode::NotFound));
+        let rows = newcomer.list_conversations(SyncPosition::Newest, 20).items;
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.conversation_id)), [direct_id]);
+        assert_eq!(newcomer.send_text(direct_id, "hello").unwrap().sequence, 1);
+        assert_eq!(lost.execute(AccountRequest::ListSessions), Err(ErrorCode::Unauthenticated));
+        let requests = [build_sign_in(handle, PASSWORD), build_sign_up(handle, PASSWORD, LAGOS)];
+        assert_eq!(
+            requests.map(|request| TestUser::open_session(&cluster, &request).err()),
+            [Some(ErrorCode::InvalidCredentials), Some(ErrorCode::HandleTaken)]
+        );
+    }
+    assert_eq!(cluster.get_state(survivor.key.cell).get_account_count(), 3);
+}
+
+#[test]
+fn new_session_and_group_get_new_ids() {
+    let cluster = create_cluster();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let (member_ids, title) = (Vec::new(), Some("Group".into()));
+    let creation =
+        user.build_request(ConversationRequest::CreateConversation { member_ids, title });
+    let create_ids = || {
+        let device = TestUser::open_session(&cluster, &build_sign_in("amara", PASSWORD)).unwrap();
+        let group = to_conversation(cluster.execute_request(&creation).unwrap());
+        (device.token.session_id, group.conversation_id)
+    };
+    let recover_cell = cluster.prepare_forced_recovery(user.key.cell);
+    let (lost_session_id, lost_group_id) = create_ids();
+    recover_cell();
+    let (session_id, group_id) = create_ids();
+    assert!(session_id != lost_session_id && group_id != lost_group_id);
+    cluster.prepare_forced_recovery(user.key.cell)();
+    assert_eq!(create_ids().1, group_id, "a retry finds a group that survived");
+}
+
+#[test]
+fn list_and_stream_pass_over_a_lost_account_and_group() {
+    let cluster = create_cluster();
+    let survivor = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let reader = TestUser::sign_up(&cluster, "bashir", DHAKA);
+    let cursor = reader.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    let recover_cell = cluster.prepare_forced_recovery(survivor.key.cell);
+    let lost = TestUser::sign_up(&cluster, "lost", LAGOS);
+    lost.create_conversation(&[reader], None).unwrap();
+    let lost_group_id = survivor.create_conversation(&[reader], Some("Lost")).unwrap();
+    survivor.send_text(lost_group_id, "lost").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let group_id = reader.create_conversation(&[lost], Some("Kept")).unwrap();
+    let message = reader.send_text(group_id, "kept").unwrap();
+    recover_cell();
+    cluster.move_lease(reader.key.cell);
+
+    let rows = reader.list_conversations(SyncPosition::Newest, 20).items;
+    let [_, Conversation { kind: ConversationKind::Direct { peer }, .. }] = &rows[..] else {
+        panic!("expected a group and a direct conversation, got {rows:?}");
+    };
+    assert_eq!((peer.account_id, peer.handle.as_str()), (lost.id, ""));
+    assert_eq!(reader.get_conversation(group_id).unwrap().members.unwrap().len(), 2);
+    let mut stream = reader.subscribe(Some(cursor));
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(
+        (select_messages(&stream.take_events()), stream.take_error()),
+        (vec![message], None)
+    );
+}
+
+#[test]
+fn new_message_is_numbered_and_delivered_above_the_lost_ones() {
+    for surviving_count in [0, 2] {
+        let cluster = create_cluster();
+        let (near, far, conversation_id) = create_far_pair(&cluster);
+        let send_text = |user: TestUser| user.send_text(conversation_id, "hello").unwrap().sequence;
+        let mut expected = Vec::from_iter((0..surviving_count).map(|_| send_text(near)));
+        let recover_cell = cluster.prepare_forced_recovery(near.key.cell);
+        let lost_sequence = [near, far].map(send_text)[1];
+        let lost_cursor = near.list_conversations(SyncPosition::Newest, 20).since_cursor;
+        cluster.advance_time(ARCHIVING_TIME);
+        let stream = far.subscribe(None);
+        recover_cell();
+
+        let sequences = [far, near, near].map(send_text);
+        assert!(sequences[0] > lost_sequence);
+        cluster.advance_time(DELIVERY_TIME);
+        assert_eq!(list_sequences(&select_messages(&stream.take_events())), sequences);
+        assert_eq!(far.get_conversation(conversation_id).unwrap().unread_count, 2);
+        assert_eq!(near.subscribe(Some(lost_cursor)).take_error(), Some(ErrorCode::CursorExpired));
+        expected.extend(sequences);
+        for _ in ["in the cell", "in the archive"] {
+            assert_eq!(list_sequences(&far.list_history(conversation_id)), expected);
+            let sequence = lost_sequence;
+            let deletion = ConversationRequest::DeleteMessage { conversation_id, sequence };
+            assert_eq!(far.execute(deletion), Err(ErrorCode::NotFound));
+            cluster.move_lease(near.key.cell);
+            cluster.advance_time(ARCHIVING_TIME);
+        }
+        let stream = ConversationKey::from_pair(near.key, far.key).into();
+        let streams = &cluster.get_state(near.key.cell).streams;
+        assert_eq!(streams.get_archived_sequence(stream), sequences[2]);
+    }
+}
+
+#[test]
+fn new_deletion_changes_a_list_that_counted_a_lost_one() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let delete_message = |sequence| {
+        near.execute(ConversationRequest::DeleteMessage { conversation_id, sequence }).unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+    };
+    (0..2).for_each(|_| drop(near.send_text(conversation_id, "hello").unwrap()));
+    let recover_cell = cluster.prepare_forced_recovery(near.key.cell);
+    delete_message(1);
+    recover_cell();
+    let cursor = far.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    delete_message(2);
+    let row = far.list_conversations(SyncPosition::Since(cursor), 20).items.pop();
+    assert_eq!(row.unwrap().last_message.unwrap().content, MessageContent::Deleted);
+}

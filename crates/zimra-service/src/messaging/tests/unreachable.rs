@@ -1,0 +1,121 @@
+//! Lists and event streams while the home cells of some conversations do not answer.
+
+use zimra_protocol::Cursor;
+use zimra_protocol::api::ConversationKind;
+
+use super::*;
+
+/// A reader, and groups with it that each have their own creator and home cell.
+struct Fixture<'a> {
+    reader: TestUser<'a>,
+    groups: Vec<(TestUser<'a>, ConversationId)>,
+    cursor: Cursor,
+}
+
+impl<'a> Fixture<'a> {
+    fn new(cluster: &'a TestCluster, group_count: u32) -> Self {
+        let reader = TestUser::sign_up(cluster, "reader", LAGOS);
+        let groups = Vec::from_iter((0..group_count).map(|index| {
+            let home = (DHAKA.0, DHAKA.1 + f64::from(index));
+            let creator = TestUser::sign_up(cluster, &format!("creator{index}"), home);
+            (creator, creator.create_conversation(&[reader], Some("Group")).unwrap())
+        }));
+        cluster.advance_time(DELIVERY_TIME);
+        Self {
+            reader,
+            groups,
+            cursor: reader.list_conversations(SyncPosition::Newest, 1).since_cursor,
+        }
+    }
+
+    /// Sends to the groups with these indexes. The reader's holder then has none of the records.
+    fn send_messages(&self, indexes: impl IntoIterator<Item = usize>) {
+        for (creator, conversation_id) in indexes.into_iter().map(|index| self.groups[index]) {
+            creator.send_text(conversation_id, "hello").unwrap();
+            self.reader.cluster.advance_time(DELIVERY_TIME / 4);
+        }
+        self.reader.cluster.move_lease(self.reader.key.cell);
+    }
+
+    fn set_reachable(&self, index: usize, is_reachable: bool) {
+        let (cluster, cell) = (self.reader.cluster, self.groups[index].0.key.cell);
+        cluster.set_reachable(cluster.get_holder(cell).address.satellite, is_reachable);
+    }
+
+    /// Returns the group index and sequence number of each message.
+    fn identify_messages(&self, events: &[Event]) -> Vec<(usize, u64)> {
+        let find_group = |id| self.groups.iter().position(|group| group.1 == id).unwrap();
+        let messages = select_messages(events).into_iter();
+        messages.map(|message| (find_group(message.conversation_id), message.sequence)).collect()
+    }
+
+    fn read_events(&self, cursor: Cursor) -> Vec<Event> {
+        let cluster = self.reader.cluster;
+        let mut stream = self.reader.subscribe_at(cluster.get_access_service(), Some(cursor));
+        cluster.advance_time(10 * DELIVERY_TIME);
+        assert_eq!(stream.take_error(), None);
+        stream.take_events()
+    }
+}
+
+#[test]
+fn list_reports_the_numbers_of_an_unreachable_conversation_and_waits_for_it_once() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 2);
+    fixture.send_messages([0, 0, 1]);
+    let list_rows = || fixture.reader.list_conversations(SyncPosition::Newest, 20).items;
+    let complete_rows = list_rows();
+    let mut expected = complete_rows.clone();
+    (expected[1].kind, expected[1].last_message) = (ConversationKind::Unavailable, None);
+    fixture.set_reachable(0, false);
+    assert_eq!(list_rows(), expected);
+    let start = cluster.get_time().monotonic;
+    assert_eq!(list_rows(), expected);
+    assert!(cluster.get_time().monotonic - start < DELIVERY_TIME / 4);
+    fixture.set_reachable(0, true);
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(list_rows(), complete_rows);
+}
+
+#[test]
+fn stream_defers_only_unreachable_cells_and_resumes_exactly_from_every_event() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 3);
+    fixture.send_messages([0, 1, 2, 1, 0, 2]);
+    (0..2).for_each(|index| fixture.set_reachable(index, false));
+    let (stream, mut events) = (fixture.reader.subscribe(Some(fixture.cursor)), Vec::new());
+    for index in [2, 1, 0] {
+        fixture.set_reachable(index, true);
+        cluster.advance_time(3 * DELIVERY_TIME);
+        let new_events = stream.take_events();
+        assert_eq!(fixture.identify_messages(&new_events), [(index, 1), (index, 2)]);
+        events.extend(new_events);
+    }
+    for (index, event) in events.iter().enumerate() {
+        let [mut actual, mut expected] = [&fixture.read_events(event.cursor), &events[index + 1..]]
+            .map(|events| fixture.identify_messages(events));
+        actual.sort_by_key(|(group_index, _)| *group_index);
+        expected.sort_unstable();
+        assert_eq!(actual, expected);
+    }
+    let changed = fixture.reader.list_conversations(SyncPosition::Since(events[1].cursor), 20);
+    assert_eq!(changed.items.len(), 3);
+}
+
+#[test]
+fn stream_waits_without_a_gap_once_its_cursor_cannot_describe_the_deferred_events() {
+    let too_many_cells = (vec![0, 1, 2, 3, 4], 0);
+    let too_many_events = ([vec![0], vec![4; 1100]].concat(), 1023);
+    for (indexes, expected_count) in [too_many_cells, too_many_events] {
+        let cluster = create_cluster();
+        let fixture = Fixture::new(&cluster, 5);
+        fixture.send_messages(indexes.iter().copied());
+        (0..4).for_each(|index| fixture.set_reachable(index, false));
+        let mut events = fixture.read_events(fixture.cursor);
+        assert_eq!(events.len(), expected_count);
+        (0..4).for_each(|index| fixture.set_reachable(index, true));
+        events.extend(fixture.read_events(events.last().map_or(fixture.cursor, |it| it.cursor)));
+        let messages = std::collections::BTreeSet::from_iter(fixture.identify_messages(&events));
+        assert_eq!([events.len(), messages.len()], [indexes.len(); 2]);
+    }
+}

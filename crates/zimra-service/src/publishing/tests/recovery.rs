@@ -1,0 +1,84 @@
+//! Posts, feeds and relations after a forced recovery that lost acknowledged writes.
+
+use super::*;
+
+#[test]
+fn new_post_gets_a_new_id_and_reaches_followers_that_saw_a_lost_one() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    create_posts(alice, 0..10);
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    let post_id = create_post(alice, "lost");
+    wait_for_delivery(&cluster);
+    let cursors =
+        [alice, bob].map(|it| load_page(it, SyncPosition::Newest, 1).unwrap().since_cursor);
+    recover_cell();
+
+    assert!(!create_posts(alice, 10..12).contains(&post_id));
+    wait_for_delivery(&cluster);
+    let refresh_feed = |user, cursor| {
+        load_page(user, SyncPosition::Since(cursor), 20).map(|it| list_texts(&it.items))
+    };
+    assert_eq!(refresh_feed(alice, cursors[0]), Err(ErrorCode::CursorExpired));
+    assert_eq!(refresh_feed(bob, cursors[1]).unwrap(), ["11", "10"]);
+    set_following(carol, alice, true).unwrap();
+    for _ in ["in the cell", "in the archive"] {
+        assert_eq!([alice, bob, carol].map(load_feed), [["11", "10"]; 3]);
+        assert_eq!(load_posts(bob, Some(alice.id)), format_numbers((0..12).rev()));
+        assert_eq!(bob.execute(PostRequest::GetPost { post_id }), Err(ErrorCode::NotFound));
+        assert_eq!(delete_post(alice, post_id), Err(ErrorCode::NotFound));
+        (0..2).for_each(|_| wait_for_archiving(&cluster));
+    }
+}
+
+#[test]
+fn deletion_of_a_surviving_post_supersedes_a_lost_head() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    let post_ids = create_posts(alice, 0..2);
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    create_post(alice, "lost");
+    wait_for_delivery(&cluster);
+    assert_eq!(load_feed(bob).len(), 3);
+    recover_cell();
+    delete_post(alice, post_ids[1]).unwrap();
+    wait_for_delivery(&cluster);
+    assert!(!load_feed(bob).contains(&"1".to_owned()));
+    assert_eq!(load_posts(bob, Some(alice.id)), ["0"]);
+}
+
+#[test]
+fn new_follow_and_block_supersede_lost_ones_in_other_cells() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    create_post(alice, "kept");
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    for is_set in [true, false] {
+        set_following(alice, bob, is_set).unwrap();
+        set_blocked(alice, carol, is_set).unwrap();
+    }
+    wait_for_delivery(&cluster);
+    recover_cell();
+    let newcomer = TestUser::sign_up(&cluster, "newcomer", LAGOS);
+    [alice, newcomer].into_iter().for_each(|user| set_following(user, bob, true).unwrap());
+    set_blocked(alice, carol, true).unwrap();
+    cluster.move_lease(alice.key.cell);
+    create_post(bob, "new");
+    wait_for_delivery(&cluster);
+    assert_eq!([alice, newcomer].map(load_feed), [vec!["new", "kept"], vec!["new"]]);
+    assert_eq!(set_following(carol, alice, true), Err(ErrorCode::Blocked));
+}
+
+#[test]
+fn following_list_keeps_a_lost_account_without_its_handle() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    for author in [alice, TestUser::sign_up(&cluster, "lost", LAGOS)] {
+        set_following(bob, author, true).unwrap();
+    }
+    recover_cell();
+    assert_eq!(load_list(bob, 20, |page| PostRequest::ListFollowing { page }), ["alice", ""]);
+}

@@ -1,0 +1,104 @@
+//! What a cell does after a forced recovery: it skips every number that it may have issued and lost.
+//!
+//! Other cells, caches, the archive and users' devices still hold those numbers. Issuing one again
+//! would give a new account a lost one's conversations, hide a new message behind a lost one, or make
+//! a new block look outdated. The cell cannot know how many it lost, so it skips a fixed range of
+//! each counter, which is far more than a replica can lag behind.
+//!
+//! Counters of accounts jump at once. A stream may have been lost whole, so it jumps with its next
+//! record, to a floor that follows from the number of recoveries.
+
+use std::ops::Range;
+
+use crate::checkpoint::checkpoint_fields;
+use crate::streams::{RecordId, StreamId, StreamKey};
+use crate::{CellState, Table};
+
+/// The bits of a post's sequence number, and of its author's revision, below the recovery count.
+pub(crate) const POST_NUMBER_BITS: u32 = 24;
+/// Users see these numbers, so the floor is a round one.
+const MESSAGES_PER_RECOVERY: u64 = 1_000_000_000;
+/// Account indexes of the cell, and session numbers of each account.
+const SKIPPED_INDEX_COUNT: u32 = 1_000_000;
+/// Positions of each inbox and feed, and versions of the cell's follows and blocks.
+pub(crate) const SKIPPED_POSITION_COUNT: u64 = 64_000_000;
+/// Keeps account indexes within 28 bits, and inbox positions within 34.
+const MAX_RECOVERY_COUNT: u32 = 250;
+
+/// The numbers that forced recoveries have skipped. It is empty in almost every cell.
+#[derive(Default)]
+pub struct Gaps {
+    /// For each recovery, the first account index that it skipped.
+    account_indexes: Table<u32, ()>,
+    /// By the first record after a gap, the first sequence number in that gap.
+    sequences: Table<RecordId, u64>,
+}
+
+checkpoint_fields!(Gaps { account_indexes, sequences });
+
+impl Gaps {
+    /// Returns whether the cell has never had a forced recovery.
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.account_indexes.is_empty()
+    }
+
+    /// Lists the sequence numbers that `stream` has skipped, in ascending order.
+    pub fn list_sequences(&self, stream: StreamKey) -> impl Iterator<Item = Range<u64>> {
+        let id = stream.to_id();
+        self.sequences.range((id, 0)..=(id, u64::MAX)).map(|(&(_, end), &start)| start..end)
+    }
+
+    pub(crate) fn contains_sequence(&self, stream: StreamKey, sequence: u64) -> bool {
+        !self.is_empty() && self.list_sequences(stream).any(|gap| gap.contains(&sequence))
+    }
+
+    pub(crate) fn count_recoveries(&self) -> u32 {
+        self.list_account_indexes().count() as u32
+    }
+
+    /// Returns the number above which new records and versions of `stream` are numbered.
+    #[inline]
+    pub(crate) fn get_floor(&self, stream: StreamKey) -> u64 {
+        if self.is_empty() || self.account_indexes.range(stream.to_id().owner..).next().is_none() {
+            // The owner signed up after the last recovery, so nothing of the stream was lost.
+            return 0;
+        }
+        let recovery_count = u64::from(self.count_recoveries());
+        match stream {
+            StreamKey::Conversation(_) => recovery_count * MESSAGES_PER_RECOVERY,
+            StreamKey::Posts(_) => recovery_count << POST_NUMBER_BITS,
+            // Their numbers name nothing outside the archive, where the newest record wins.
+            StreamKey::Replies(_) | StreamKey::Changes(_) => 0,
+        }
+    }
+
+    pub(crate) fn insert_sequences(&mut self, stream: StreamId, sequences: Range<u64>) {
+        self.sequences.insert((stream, sequences.end), sequences.start);
+    }
+
+    fn list_account_indexes(&self) -> impl Iterator<Item = Range<u32>> {
+        let starts = self.account_indexes.iter().take(MAX_RECOVERY_COUNT as usize);
+        starts.map(|(&start, ())| start..start.saturating_add(SKIPPED_INDEX_COUNT))
+    }
+}
+
+pub(crate) fn skip_lost_numbers(state: &mut CellState) {
+    for index in Vec::from_iter(state.accounts.list_indexes()) {
+        state.accounts.skip_session_numbers(index, SKIPPED_INDEX_COUNT);
+        state.messaging.inboxes.skip_positions(index);
+        state.publishing.feeds.skip_positions(index);
+    }
+    state.publishing.skip_versions();
+    state.streams.gaps.account_indexes.insert(state.accounts.get_next_index(), ());
+    apply_index_gaps(state);
+}
+
+/// Tells each table by account index which indexes it has no values for.
+pub(crate) fn apply_index_gaps(state: &mut CellState) {
+    let gaps = Vec::from_iter(state.streams.gaps.list_account_indexes());
+    state.accounts.set_index_gaps(&gaps);
+    state.messaging.inboxes.set_index_gaps(&gaps);
+    state.publishing.authors.set_gaps(&gaps);
+    state.publishing.feeds.set_index_gaps(&gaps);
+}
