@@ -5,6 +5,7 @@ use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use zimra_history::{CheckOptions, Checker, Findings, HistoryReader, HistoryWriter, Record};
 
 use crate::progress;
@@ -56,14 +57,19 @@ pub(crate) fn keep_histories(paths: &[PathBuf], parent: &Path) -> Result<PathBuf
 /// Checks the union of the histories at `paths`.
 pub(crate) fn check_histories(paths: &[PathBuf], options: CheckOptions) -> Result<Findings> {
     let progress = progress::start_stage("checking the history", paths.len() as u64);
-    let mut checker = Checker::new(options);
-    for path in progress.wrap_iter(paths.iter()) {
+    let read_file = |path: &PathBuf| {
+        let mut checker = Checker::new(options);
         read_history(path, |record| {
             checker.add_record(record);
             Ok(())
         })?;
-    }
-    Ok(checker.finish())
+        progress.inc(1);
+        Ok(checker)
+    };
+    let checkers: Vec<_> = paths.par_iter().map(read_file).collect::<Result<_>>()?;
+    let mut merged = Checker::new(options);
+    checkers.into_iter().for_each(|checker| merged.merge(checker));
+    Ok(merged.finish())
 }
 
 #[cfg(test)]

@@ -1,11 +1,15 @@
-//! [`Checker`]: indexes the writes of a history, then checks one account at a time.
+//! [`Checker`]: indexes the writes of a history, then checks each account.
 //!
 //! Servers number every entry, so no check searches for an order. Operations stay encoded, grouped
 //! by account, until their account is checked. Time and memory are therefore linear in the size of
 //! the history, apart from sorting within an account or stream.
+//!
+//! Accounts may be checked in any order. Those that change no index come first, on all cores.
 
+use std::collections::hash_map;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp, codec};
@@ -14,6 +18,9 @@ use crate::checks::{self, AccountHistory, Delivery, Leases, Relations, Streams, 
 use crate::{
     Call, FeedLag, Operation, PartialFindings, Partition, Record, Reply, ViolationKind, Violations,
 };
+
+/// A history with fewer accounts, such as a simulation's, is checked on the calling thread.
+const MIN_ACCOUNTS_PER_TASK: usize = 64;
 
 /// The limits that a history is checked against. The default is the product's promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,12 +79,31 @@ pub struct Findings {
     pub feed_lag: FeedLag,
 }
 
+impl Findings {
+    pub(crate) fn merge(&mut self, Self { violations, statistics, deliveries, feed_lag }: Self) {
+        self.violations.merge(violations);
+        self.statistics.merge(statistics);
+        self.deliveries.extend(deliveries);
+        self.feed_lag.merge(&feed_lag);
+    }
+}
+
 #[derive(Default)]
 struct AccountRecords {
     following: Vec<AccountKey>,
     conversations: Vec<ConversationKey>,
     encoded_operations: Vec<u8>,
     operation_lengths: Vec<u32>,
+}
+
+impl AccountRecords {
+    fn merge(&mut self, other: Self) {
+        if self.following.is_empty() && self.conversations.is_empty() {
+            (self.following, self.conversations) = (other.following, other.conversations);
+        }
+        self.encoded_operations.extend(other.encoded_operations);
+        self.operation_lengths.extend(other.operation_lengths);
+    }
 }
 
 /// Checks a history. Records may be added in any order, except that one device's operations with
@@ -121,6 +147,20 @@ impl Checker {
         }
     }
 
+    /// Adds all records of `other`, so that the files of a history can be read concurrently.
+    pub fn merge(&mut self, other: Self) {
+        self.streams.merge(other.streams);
+        self.relations.merge(other.relations);
+        self.findings.merge(other.findings);
+        self.leases.merge(other.leases, &mut self.findings.violations);
+        for (account, records) in other.accounts {
+            match self.accounts.entry(account) {
+                hash_map::Entry::Occupied(entry) => entry.into_mut().merge(records),
+                hash_map::Entry::Vacant(entry) => _ = entry.insert(records),
+            }
+        }
+    }
+
     /// Runs the checks.
     pub fn finish(self) -> Findings {
         let options = self.options;
@@ -133,8 +173,7 @@ impl Checker {
             self;
         let timing = Timing(options);
         streams.index_writes(partition, &mut leases, &mut findings);
-        for (account, records) in accounts {
-            let history = decode_history(account, records, timing);
+        for history in check_concurrently(accounts, &streams, &relations, timing, &mut findings) {
             checks::check_account(&history, &mut streams, &relations, &mut findings);
         }
         streams.check_order(timing, &mut findings.violations);
@@ -174,6 +213,29 @@ impl Checker {
             violations.push(ViolationKind::UnansweredWrite, &[operation], description);
         }
     }
+}
+
+/// Checks the accounts that leave `streams` unchanged, and returns the others.
+fn check_concurrently(
+    accounts: FxHashMap<AccountKey, AccountRecords>,
+    streams: &Streams,
+    relations: &Relations,
+    timing: Timing,
+    findings: &mut Findings,
+) -> Vec<AccountHistory> {
+    type TaskResult = (Findings, Vec<AccountHistory>);
+    let check_account = |(mut findings, mut unchecked): TaskResult, (account, records)| {
+        let history = decode_history(account, records, timing);
+        if !checks::try_check_account(&history, streams, relations, &mut findings) {
+            unchecked.push(history);
+        }
+        (findings, unchecked)
+    };
+    let tasks = Vec::from_iter(accounts).into_par_iter().with_min_len(MIN_ACCOUNTS_PER_TASK);
+    let (task_findings, unchecked): (Vec<_>, Vec<_>) =
+        tasks.fold(TaskResult::default, check_account).unzip();
+    task_findings.into_iter().for_each(|other| findings.merge(other));
+    unchecked.into_iter().flatten().collect()
 }
 
 fn decode_history(account: AccountKey, records: AccountRecords, timing: Timing) -> AccountHistory {

@@ -154,11 +154,7 @@ pub struct PartialFindings {
 impl PartialFindings {
     /// Adds the results of other partitions.
     pub fn merge(&mut self, other: Self) {
-        let Findings { violations, statistics, deliveries, feed_lag } = other.findings;
-        self.findings.violations.merge(violations);
-        self.findings.statistics.merge(statistics);
-        self.findings.deliveries.extend(deliveries);
-        self.findings.feed_lag.merge(&feed_lag);
+        self.findings.merge(other.findings);
         self.leases.merge(other.leases, &mut self.findings.violations);
         self.unacknowledged_entries.extend(other.unacknowledged_entries);
     }
@@ -196,7 +192,7 @@ impl PartialFindings {
 }
 
 impl Statistics {
-    fn merge(&mut self, other: Self) {
+    pub(crate) fn merge(&mut self, other: Self) {
         *self = Self {
             operation_count: self.operation_count + other.operation_count,
             acknowledged_write_count: self.acknowledged_write_count

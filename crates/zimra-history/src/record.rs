@@ -204,6 +204,12 @@ pub struct Entry {
     pub content: Content,
 }
 
+impl Entry {
+    pub(crate) fn from_post(post: PostKey, digest: Digest) -> Self {
+        Self { sequence: post.sequence.into(), content: Content::Text(digest) }
+    }
+}
+
 /// What an entry holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -246,8 +252,7 @@ impl Operation {
             }
             (_, Reply::Posts { posts, .. } | Reply::Feed { posts, .. }) => {
                 for &(post, digest) in posts {
-                    let (sequence, content) = (post.sequence.into(), Content::Text(digest));
-                    visit(StreamKey::Posts(post.author), Entry { sequence, content });
+                    visit(StreamKey::Posts(post.author), Entry::from_post(post, digest));
                 }
             }
             (_, Reply::MessageEvent { conversation, entry }) => {

@@ -18,7 +18,7 @@ pub(crate) use leases::Leases;
 pub(crate) use relations::Relations;
 pub(crate) use streams::{Streams, UnacknowledgedEntry};
 
-use crate::{CheckOptions, Findings, Operation, Reply};
+use crate::{CheckOptions, Entry, Findings, Operation, Reply, StreamKey};
 
 /// A time after every time of a history.
 const END_OF_TIME: Timestamp = Timestamp(u64::MAX);
@@ -76,13 +76,43 @@ impl AccountHistory {
     }
 }
 
+/// Checks an account that received only entries that `streams` already knows. Such accounts can be
+/// checked concurrently. For any other, it returns false and adds nothing to `findings`.
+pub(crate) fn try_check_account(
+    history: &AccountHistory,
+    streams: &Streams,
+    relations: &Relations,
+    findings: &mut Findings,
+) -> bool {
+    let mut are_entries_known = true;
+    visit_received_entries(history, |stream, entry, read| {
+        are_entries_known &= streams.get(stream).observe_known_entry(entry, read);
+    });
+    if are_entries_known {
+        check_operations(history, streams, relations, findings);
+    }
+    are_entries_known
+}
+
+/// Checks any account, and adds the entries that only its reads reveal to `streams`.
 pub(crate) fn check_account(
     history: &AccountHistory,
     streams: &mut Streams,
     relations: &Relations,
     findings: &mut Findings,
 ) {
-    check_contents(history, streams, findings);
+    visit_received_entries(history, |stream, entry, read| {
+        streams.check_entry(stream, entry, read, &mut findings.violations);
+    });
+    check_operations(history, streams, relations, findings);
+}
+
+fn check_operations(
+    history: &AccountHistory,
+    streams: &Streams,
+    relations: &Relations,
+    findings: &mut Findings,
+) {
     pages::check_pages(history, streams, relations, &mut findings.violations);
     pages::check_read_back(history, streams, relations, findings);
     monotonic_reads::check_monotonic_reads(history, streams, relations, &mut findings.violations);
@@ -90,19 +120,19 @@ pub(crate) fn check_account(
     feeds::check_feed(history, streams, relations, findings);
 }
 
-/// Compares every entry that the account received with what was sent and what others received.
-fn check_contents(history: &AccountHistory, streams: &mut Streams, findings: &mut Findings) {
+fn visit_received_entries(
+    history: &AccountHistory,
+    mut visit: impl FnMut(StreamKey, Entry, &Operation),
+) {
     // Feed pages mostly repeat posts. A small set is far cheaper to search than all streams.
-    let mut checked_posts = FxHashSet::default();
+    let mut visited_posts = FxHashSet::default();
     for operation in &history.operations {
         if let Reply::Feed { posts, .. } = &operation.reply {
-            for &(post, digest) in posts.iter().filter(|item| checked_posts.insert(**item)) {
-                streams.check_post(post, digest, operation, &mut findings.violations);
+            for &(post, digest) in posts.iter().filter(|item| visited_posts.insert(**item)) {
+                visit(StreamKey::Posts(post.author), Entry::from_post(post, digest), operation);
             }
         } else {
-            operation.visit_entries(|stream, entry| {
-                streams.check_entry(stream, entry, operation, &mut findings.violations);
-            });
+            operation.visit_entries(|stream, entry| visit(stream, entry, operation));
         }
     }
 }

@@ -18,6 +18,16 @@ struct Change {
     end: Timestamp,
 }
 
+fn add_attempt(changes: &mut Vec<Change>, attempt: Change) {
+    match changes.iter_mut().rfind(|it| (it.key, it.is_set) == (attempt.key, attempt.is_set)) {
+        Some(change) => {
+            change.start = change.start.min(attempt.start);
+            change.end = change.end.min(attempt.end);
+        }
+        None => changes.push(attempt),
+    }
+}
+
 /// The changes of one relation from one account to another.
 #[derive(Clone, Copy)]
 pub(super) struct Timeline<'a>(&'a [Change]);
@@ -80,19 +90,23 @@ impl Relations {
                 let start = operation.start;
                 let end = if operation.reply == Reply::Done { operation.end } else { END_OF_TIME };
                 let relations = self.changes.entry(operation.account).or_default();
-                let changes = relations.entry((relation, target)).or_default();
-                match changes.iter_mut().rfind(|it| (it.key, it.is_set) == (key, is_set)) {
-                    Some(change) => {
-                        change.start = change.start.min(start);
-                        change.end = change.end.min(end);
-                    }
-                    None => changes.push(Change { key, is_set, start, end }),
-                }
+                let change = Change { key, is_set, start, end };
+                add_attempt(relations.entry((relation, target)).or_default(), change);
             }
             Call::ChangeMember { conversation, member } => {
                 self.changed_memberships.insert((conversation, member));
             }
             _ => {}
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.changed_memberships.extend(other.changed_memberships);
+        for (account, relations) in other.changes {
+            for (relation, other_changes) in relations {
+                let changes = self.changes.entry(account).or_default().entry(relation).or_default();
+                other_changes.into_iter().for_each(|change| add_attempt(changes, change));
+            }
         }
     }
 

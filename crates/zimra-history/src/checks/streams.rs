@@ -6,10 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{AccountKey, CellId, LeaseNumber, PostKey, Timestamp};
+use zimra_protocol::{AccountKey, CellId, LeaseNumber, Timestamp};
 
 use super::{Leases, Timing};
 use crate::display::{format_account, format_time};
@@ -32,7 +34,6 @@ struct Write {
 }
 
 /// What is known about an entry that was not imported.
-#[derive(Clone, Copy)]
 pub(super) struct StoredEntry {
     content: Content,
     /// The writer, or for a group change the first account found to have read it.
@@ -41,8 +42,14 @@ pub(super) struct StoredEntry {
     /// A time before the entry was stored.
     pub(super) sent_at: Timestamp,
     /// The earliest time at which a client knew the entry's sequence number.
-    observed_at: Timestamp,
+    observed_at_us: AtomicU64,
     pub(super) acknowledged_at: Option<Timestamp>,
+}
+
+impl StoredEntry {
+    fn get_observation_time(&self) -> Timestamp {
+        Timestamp(self.observed_at_us.load(Relaxed))
+    }
 }
 
 /// An entry whose sequence number only a read revealed.
@@ -58,7 +65,7 @@ pub(crate) struct UnacknowledgedEntry {
 pub(super) struct Stream {
     imported: Vec<Digest>,
     /// Whether a read has returned each imported entry.
-    is_import_read: Vec<bool>,
+    is_import_read: Vec<AtomicBool>,
     /// Sorted by digest after [`Streams::index_writes`].
     writes: Vec<Write>,
     entries: BTreeMap<u64, StoredEntry>,
@@ -84,16 +91,33 @@ impl Streams {
 
     pub(crate) fn add_import(&mut self, key: StreamKey, digests: Vec<Digest>) {
         let stream = self.0.entry(key).or_default();
-        stream.is_import_read = vec![false; digests.len()];
+        stream.is_import_read = digests.iter().map(|_| AtomicBool::default()).collect();
         stream.imported = digests;
+    }
+
+    /// Adds the imports, writes and deletions of `other`. Neither may have been indexed.
+    pub(crate) fn merge(&mut self, mut other: Self) {
+        if self.0.len() < other.0.len() {
+            std::mem::swap(self, &mut other);
+        }
+        for (key, other) in other.0 {
+            let stream = self.0.entry(key).or_default();
+            if !other.imported.is_empty() {
+                (stream.imported, stream.is_import_read) = (other.imported, other.is_import_read);
+            }
+            stream.writes.extend(other.writes);
+            for (sequence, requested_at) in other.deletions {
+                stream.add_deletion(sequence, requested_at);
+            }
+        }
     }
 
     /// Counts the imported entries, and those of them that a checked read has returned.
     pub(crate) fn count_imports(&self, partition: Partition, statistics: &mut Statistics) {
         let owned_streams = self.0.iter().filter(|(key, _)| partition.contains(key.get_owner()));
-        for &is_read in owned_streams.flat_map(|(_, stream)| &stream.is_import_read) {
+        for is_read in owned_streams.flat_map(|(_, stream)| &stream.is_import_read) {
             statistics.import_count += 1;
-            statistics.read_import_count += u64::from(is_read);
+            statistics.read_import_count += u64::from(is_read.load(Relaxed));
         }
     }
 
@@ -136,9 +160,7 @@ impl Streams {
                 self.0.entry(stream).or_default().writes.push(write);
             }
             Call::Delete { stream, sequence } if !operation.reply.is_refusal() => {
-                let deletions = &mut self.0.entry(stream).or_default().deletions;
-                let requested_at = deletions.entry(sequence).or_insert(operation.start);
-                *requested_at = operation.start.min(*requested_at);
+                self.0.entry(stream).or_default().add_deletion(sequence, operation.start);
             }
             _ => {}
         }
@@ -161,17 +183,6 @@ impl Streams {
             }
             stream.writes.sort_by_key(|write| (write.digest, write.sent_at));
         }
-    }
-
-    pub(super) fn check_post(
-        &mut self,
-        post: PostKey,
-        digest: Digest,
-        read: &Operation,
-        violations: &mut Violations,
-    ) {
-        let entry = Entry { sequence: post.sequence.into(), content: Content::Text(digest) };
-        self.check_entry(StreamKey::Posts(post.author), entry, read, violations);
     }
 
     /// Checks an `entry` that `read` returned, and remembers it if it is new.
@@ -201,7 +212,8 @@ impl Streams {
                     );
                     violations.push(ViolationKind::ReorderedWrite, &[], description);
                 }
-                earliest_successor = earliest_successor.min((entry.observed_at, sequence));
+                earliest_successor =
+                    earliest_successor.min((entry.get_observation_time(), sequence));
             }
         }
     }
@@ -242,6 +254,11 @@ impl Stream {
         self.entries
             .range((Bound::Excluded(sequence), Bound::Unbounded))
             .filter_map(|(&sequence, entry)| Some((sequence, entry, entry.acknowledged_at?)))
+    }
+
+    fn add_deletion(&mut self, sequence: u64, requested_at: Timestamp) {
+        let earliest = self.deletions.entry(sequence).or_insert(requested_at);
+        *earliest = requested_at.min(*earliest);
     }
 
     fn merge_retries(&mut self, key: StreamKey, violations: &mut Violations) {
@@ -297,30 +314,47 @@ impl Stream {
                 continue;
             }
             let Write { writer: account, is_reply, sent_at, acknowledged_at, .. } = *write;
-            let entry =
-                StoredEntry { content, account, is_reply, sent_at, observed_at, acknowledged_at };
+            let observed_at_us = observed_at.0.into();
+            let entry = StoredEntry {
+                content,
+                account,
+                is_reply,
+                sent_at,
+                observed_at_us,
+                acknowledged_at,
+            };
             self.entries.insert(sequence, entry);
         }
     }
 
-    fn observe_entry(&mut self, entry: Entry, read: &Operation) -> Result<(), Contradiction> {
+    /// Records that `read` returned `entry`. Returns false, and changes nothing, if `entry` is new
+    /// or contradicts the stream.
+    pub(super) fn observe_known_entry(&self, entry: Entry, read: &Operation) -> bool {
         if entry.content == Content::Deleted {
-            return match self.get_deletion_time(entry.sequence) {
-                Some(_) => Ok(()),
-                None => Err((ViolationKind::LostWrite, "no client deleted it".into())),
-            };
+            return self.get_deletion_time(entry.sequence).is_some();
         }
-        if let Some(contradiction) = self.find_conflict(entry) {
-            return Err(contradiction);
+        match (self.get_imported(entry.sequence), self.get_entry(entry.sequence)) {
+            (Some(content), _) if content == entry.content => {
+                self.is_import_read[entry.sequence as usize - 1].store(true, Relaxed);
+            }
+            (None, Some(stored)) if stored.content == entry.content => {
+                stored.observed_at_us.fetch_min(read.end.0, Relaxed);
+            }
+            _ => return false,
         }
-        if let Some(stored) = self.entries.get_mut(&entry.sequence) {
-            stored.observed_at = stored.observed_at.min(read.end);
-        } else if self.get_imported(entry.sequence).is_some() {
-            self.is_import_read[entry.sequence as usize - 1] = true;
+        true
+    }
+
+    fn observe_entry(&mut self, entry: Entry, read: &Operation) -> Result<(), Contradiction> {
+        if self.observe_known_entry(entry, read) {
+            Ok(())
+        } else if entry.content == Content::Deleted {
+            Err((ViolationKind::LostWrite, "no client deleted it".into()))
+        } else if let Some(contradiction) = self.find_conflict(entry) {
+            Err(contradiction)
         } else {
-            self.store_unacknowledged_entry(entry, read)?;
+            self.store_unacknowledged_entry(entry, read)
         }
-        Ok(())
     }
 
     fn get_imported(&self, sequence: u64) -> Option<Content> {
@@ -342,7 +376,8 @@ impl Stream {
             _ if stored.acknowledged_at.is_some() => ViolationKind::LostWrite,
             _ => ViolationKind::DivergentOrder,
         };
-        Some((kind, format!("it was {} at {}", stored.content, format_time(stored.observed_at))))
+        let observed_at = format_time(stored.get_observation_time());
+        Some((kind, format!("it was {} at {observed_at}", stored.content)))
     }
 
     fn count_unacknowledged_writes(&self, content: Content) -> usize {
@@ -366,7 +401,7 @@ impl Stream {
             account: read.account,
             is_reply: false,
             sent_at: Timestamp(0),
-            observed_at: read.end,
+            observed_at_us: read.end.0.into(),
             acknowledged_at: None,
         };
         if let Content::Text(digest) = content {

@@ -77,6 +77,16 @@ impl History {
         checker.finish()
     }
 
+    fn run_merged_checkers(&self) -> Findings {
+        let mut merged = Checker::new(self.options);
+        for record in self.list_records() {
+            let mut checker = Checker::new(self.options);
+            checker.add_record(record);
+            merged.merge(checker);
+        }
+        merged.finish()
+    }
+
     fn run_partitioned_checkers(&self, partitioning: Partitioning) -> Findings {
         let mut findings = PartialFindings::default();
         for index in 0..partitioning.0.get() {
@@ -97,18 +107,23 @@ impl History {
         findings.finish(self.options)
     }
 
-    /// Checks the history as a whole, and again with [`ALICE`] and [`BOB`] in different partitions.
+    /// Checks the history as a whole, merged from one checker per record, and with [`ALICE`] and
+    /// [`BOB`] in different partitions.
     #[track_caller]
     pub(crate) fn assert_violations(&self, expected: &[ViolationKind]) {
         let partitioning = Partitioning(7.try_into().unwrap());
         assert_ne!(partitioning.select_index(ALICE), partitioning.select_index(BOB));
-        let results = [self.run_checker(), self.run_partitioned_checkers(partitioning)];
+        let results = [
+            self.run_checker(),
+            self.run_merged_checkers(),
+            self.run_partitioned_checkers(partitioning),
+        ];
         for Findings { violations, .. } in &results {
             let kinds: Vec<_> = violations.counts.keys().copied().collect();
             assert_eq!(kinds, expected, "\n{violations}");
         }
-        let [whole, partitioned] =
+        let [whole, merged, partitioned] =
             results.map(|findings| Statistics { read_import_count: 0, ..findings.statistics });
-        assert_eq!(whole, partitioned);
+        assert_eq!([merged, partitioned], [whole; 2]);
     }
 }
