@@ -1,8 +1,9 @@
 //! Unix time that never steps: the wall clock at start-up plus the monotonic time since.
 
 use std::sync::LazyLock;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{self, Instant, Sleep};
 use zimra_protocol::Timestamp;
 
@@ -23,4 +24,9 @@ pub(crate) fn get_time() -> Timestamp {
 pub(crate) fn sleep_until(deadline: Timestamp) -> Sleep {
     let (instant, time) = *ORIGIN;
     time::sleep_until(instant + (deadline - time))
+}
+
+/// Returns the user and system time of this process.
+pub(crate) fn get_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }

@@ -29,6 +29,8 @@ pub(crate) struct GeneratorFiles {
     pub(crate) history: PathBuf,
     pub(crate) samples: PathBuf,
     pub(crate) terminal_moves: PathBuf,
+    /// One `Duration`: the CPU time of the process during the measurement.
+    pub(crate) cpu_time: PathBuf,
 }
 
 impl RunPlan {
@@ -44,6 +46,7 @@ impl RunPlan {
             history: base.with_extension("history"),
             samples: base.with_extension("samples"),
             terminal_moves: base.with_extension("moves"),
+            cpu_time: base.with_extension("cpu"),
         }
     }
 

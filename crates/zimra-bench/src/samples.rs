@@ -1,15 +1,14 @@
 //! The timings that generators write for the report. They are classified only after the run,
 //! when the lease changes and faults are known.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, ErrorCode, Timestamp};
+use zimra_protocol::{CellId, ErrorCode, Timestamp, codec};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum SampleKind {
@@ -53,15 +52,21 @@ pub(crate) struct TerminalMove {
     pub(crate) time: Timestamp,
 }
 
+/// Appends `value` to `output`. Unlike `postcard::to_io`, it does not flush `output`.
+pub(crate) fn write_value(value: &impl Serialize, output: &mut impl Write) -> Result<()> {
+    const MAX_VALUE_BYTES: usize = 128;
+    Ok(output.write_all(postcard::to_slice(value, &mut [0; MAX_VALUE_BYTES])?)?)
+}
+
 /// Calls `visit` with each of the values that were encoded one after another into `path`.
 pub(crate) fn read_values<T: DeserializeOwned>(
     path: &Path,
     mut visit: impl FnMut(T),
 ) -> Result<()> {
     let mut read_file = || -> Result<()> {
-        let mut input = BufReader::new(File::open(path)?);
-        while !input.fill_buf()?.is_empty() {
-            visit(postcard::from_io((&mut input, &mut []))?.0);
+        let mut bytes = &std::fs::read(path)?[..];
+        while !bytes.is_empty() {
+            visit(codec::decode_next(&mut bytes)?);
         }
         Ok(())
     };

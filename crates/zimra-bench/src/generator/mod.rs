@@ -30,10 +30,11 @@ pub(crate) use self::processes::{run_generators, select_generator_count, serve_c
 use self::read_back::WriteLog;
 use self::terminal::Terminal;
 pub(crate) use self::terminal::list_terminal_cells;
+use crate::clock;
 use crate::history_files::{HistoryFile, create_file, create_history};
 use crate::plan::{RunPlan, load_cipher};
 use crate::population::Population;
-use crate::samples::{Sample, TerminalMove};
+use crate::samples::{Sample, TerminalMove, write_value};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the backlog of a generator that cannot keep up, whose run would measure only itself.
@@ -50,6 +51,7 @@ struct Outputs {
     history: HistoryFile,
     samples: BufWriter<File>,
     terminal_moves: BufWriter<File>,
+    cpu_time: BufWriter<File>,
 }
 
 /// The state that the tasks of one generator share.
@@ -77,6 +79,7 @@ async fn run_generator(plan: RunPlan, index: u16, report: impl Fn(Progress)) -> 
     let generator = Rc::new(Generator::new(plan, index)?);
     let run_stages = async {
         let terminals = generator.start_terminals();
+        generator.measure_cpu_time().await;
         generator.tasks.close();
         generator.tasks.wait().await;
         read_back::read_back_writes(&generator, &terminals).await;
@@ -95,6 +98,7 @@ async fn run_generator(plan: RunPlan, index: u16, report: impl Fn(Progress)) -> 
     let mut outputs = generator.outputs.replace(Err(anyhow!("the outputs are closed")))?;
     outputs.history.finish()?;
     outputs.samples.flush()?;
+    outputs.cpu_time.flush()?;
     Ok(outputs.terminal_moves.flush()?)
 }
 
@@ -122,6 +126,7 @@ impl Generator {
                 history: create_history(&files.history)?,
                 samples: create_file(&files.samples)?,
                 terminal_moves: create_file(&files.terminal_moves)?,
+                cpu_time: create_file(&files.cpu_time)?,
             })),
         })
     }
@@ -133,6 +138,13 @@ impl Generator {
             .step_by(self.plan.generator_count.into())
             .map(|(id, (cell, workload))| Terminal::start(self, id, cell, workload))
             .collect()
+    }
+
+    async fn measure_cpu_time(&self) {
+        clock::sleep_until(self.measurement.start).await;
+        let start = clock::get_cpu_time();
+        clock::sleep_until(self.measurement.end).await;
+        self.write_output(|it| write_value(&(clock::get_cpu_time() - start), &mut it.cpu_time));
     }
 
     /// Returns a device number that no generator of the run has used.
@@ -154,14 +166,12 @@ impl Generator {
             ));
         }
         if self.measurement.contains(&sample.scheduled_at) {
-            self.write_output(|outputs| {
-                Ok(postcard::to_io(sample, &mut outputs.samples).map(drop)?)
-            });
+            self.write_output(|outputs| write_value(sample, &mut outputs.samples));
         }
     }
 
     fn write_terminal_move(&self, change: TerminalMove) {
-        self.write_output(|it| Ok(postcard::to_io(&change, &mut it.terminal_moves).map(drop)?));
+        self.write_output(|it| write_value(&change, &mut it.terminal_moves));
     }
 
     fn write_output(&self, write: impl FnOnce(&mut Outputs) -> Result<()>) {

@@ -164,6 +164,7 @@ fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
     windows.write_metrics(&mut metrics);
     handoffs::write_metrics(observations, &timeline, &mut metrics);
     resources::write_metrics(observations, &mut metrics);
+    resources::write_generator_metrics(observations, &mut metrics)?;
     growth::write_metrics(observations, &mut metrics);
     metrics.set_value("faults.unhealthy_groups", observations.unhealthy_group_count as f64);
     write_feed_lag(findings, &mut metrics);

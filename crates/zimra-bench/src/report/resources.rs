@@ -1,10 +1,15 @@
-//! The CPU time, memory and link rate of the satellites.
+//! The CPU time, memory and link rate of the satellites, and the CPU time of the generators.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
 
 use super::Observations;
+use super::merge::Merge;
 use super::metrics::Metrics;
 use crate::monitor::SatelliteLog;
+use crate::samples::read_values;
 
 const CPU_TIME_US: &str = "cpu_time_us_total";
 const PRIVATE_MEMORY_BYTES: &str = "private_memory_bytes";
@@ -55,6 +60,28 @@ pub(super) fn write_metrics(observations: &Observations<'_>, metrics: &mut Metri
         log.restart_count.saturating_sub(restarts.count())
     });
     metrics.set_value("satellites.crashes", crash_counts.sum::<usize>() as f64);
+}
+
+/// Requires the metric `operations.total`. Every part must call it.
+pub(super) fn write_generator_metrics(
+    Observations { plan, parts, .. }: &Observations<'_>,
+    metrics: &mut Metrics,
+) -> Result<()> {
+    let (mut total_us, mut maximum) = (0, Duration::ZERO);
+    for files in plan.list_files() {
+        read_values(&files.cpu_time, |cpu_time: Duration| {
+            total_us += cpu_time.as_micros() as u64;
+            maximum = maximum.max(cpu_time);
+        })?;
+    }
+    total_us.merge_parts(parts)?;
+    maximum.merge_parts(parts)?;
+    let (total_us, duration_s) = (total_us as f64, plan.scenario.duration_s.0);
+    let operation_count = metrics.get_value("operations.total");
+    metrics.set_value("generators.cores", total_us / 1e6 / duration_s);
+    metrics.set_value("generators.busiest_cores", maximum.as_secs_f64() / duration_s);
+    metrics.set_value("generators.cpu_per_operation_us", operation_count.map(|it| total_us / it));
+    Ok(())
 }
 
 /// Returns the increase of each of the satellites' own counters, summed over the fleet.

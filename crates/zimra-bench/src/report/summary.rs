@@ -116,6 +116,7 @@ impl Report {
             "errors",
             "retry_signals",
             "busiest_satellite",
+            "generators",
             "worst_city",
         ];
         for group in groups {
