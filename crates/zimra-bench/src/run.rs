@@ -1,6 +1,5 @@
 //! `zimra-bench run`: starts or joins a cluster, preloads it, loads it, checks it and reports.
 
-use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::runtime::Runtime;
 use zimra_admin::{AdminClient, Cluster, ClusterStatus, Launcher};
 use zimra_history::{CheckOptions, Findings, Record};
-use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
+use zimra_protocol::admin::LeaseEvent;
 
 use crate::faults::{self, PlannedFault};
 use crate::host_faults::load_host_faults;
@@ -23,8 +22,6 @@ use crate::scenario::{Override, Scenario};
 use crate::{clock, distributed_check, generator, history_files, preload, progress};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
-const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_ARCHIVE_IDLE_DURATION: Duration = Duration::from_secs(15);
 const SATELLITE_NICE_INCREMENT: i32 = 10;
 /// The time that generators get to start.
 const GENERATOR_START_DELAY: Duration = Duration::from_millis(500);
@@ -145,12 +142,14 @@ impl Arguments {
             unhealthy_group_count,
             findings,
         };
+        let progress = progress::start_stage("analysing the samples", 1);
         let plot = self.plot.is_some().then(|| report::render_plot(&observations)).transpose()?;
         if let Some((mut file, plot)) = plot_file.zip(plot) {
             file.write_all(plot.as_bytes())?;
             file.flush()?;
         }
         let report = Report::new(observations)?;
+        drop(progress);
         if !is_reporter {
             return Ok(Outcome::Passed);
         }
@@ -244,7 +243,6 @@ async fn run_cluster(
     preload::preload_population(&admin, cipher, population, parts, &history_path).await?;
     parts.share_value(&()).await?;
     if parts.own.index == 0 {
-        wait_until_archived(&admin).await;
         wait_until_healthy(&admin, "waiting for replication").await?;
     }
 
@@ -264,6 +262,7 @@ async fn run_cluster(
             Ok(())
         },
     )?;
+    let _progress = progress::start_stage("checking the replicas", 1);
     let unhealthy_group_count = count_unhealthy_groups(&admin, &faults).await;
     Ok((monitor.into_logs(), faults, unhealthy_group_count))
 }
@@ -287,29 +286,6 @@ fn start_satellites(cluster: &Cluster) -> Result<Launcher> {
     std::thread::scope(|scope| {
         scope.spawn(start_launcher).join().expect("the thread does not panic")
     })
-}
-
-/// Waits until the preloaded history has stopped moving to the archive in bulk.
-async fn wait_until_archived(admin: &AdminClient) {
-    let _progress = progress::start_stage("waiting for the archive", 1);
-    // A cell looks for old records at least four times within this age.
-    let tail_age = Duration::from_secs(admin.get_cluster().config.archive_tail_age_s.into());
-    let idle_duration = (tail_age / 4).min(MAX_ARCHIVE_IDLE_DURATION);
-    let (mut counts, mut previous_count, mut progress_at) = (BTreeMap::new(), 0, clock::get_time());
-    while clock::get_time() < progress_at + idle_duration {
-        tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
-        let reports = admin.fetch_reports(admin.list_satellites(), ReplicaFilter::None).await;
-        // A satellite that is too busy to answer keeps its last count.
-        for status in reports.into_values().flatten() {
-            counts.extend(
-                status.metrics.get("archive_records_total").map(|it| (status.satellite, *it)),
-            );
-        }
-        let count: u64 = counts.values().sum();
-        if count > previous_count + previous_count / 200 {
-            (previous_count, progress_at) = (count, clock::get_time());
-        }
-    }
 }
 
 pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {

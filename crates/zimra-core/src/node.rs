@@ -252,6 +252,7 @@ async fn execute_admin_request(worker: Rc<Worker>, id: u64, request: CoreRequest
     let service = worker.get_service();
     let result = match request {
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
+        CoreRequest::Archive { cell } => service.archive_cell(cell).await,
         CoreRequest::Suspend { account, is_suspended } => {
             service.suspend_account(account, is_suspended).await
         }

@@ -106,7 +106,9 @@ impl Admin {
     fn forward_request(&mut self, requester: Requester, request: CoreRequest) {
         let worker_count = self.satellite.cluster.worker_count;
         let index = match &request {
-            CoreRequest::Import { cell, .. } => cell.select_worker(worker_count),
+            CoreRequest::Import { cell, .. } | CoreRequest::Archive { cell } => {
+                cell.select_worker(worker_count)
+            }
             CoreRequest::ForceRecovery { group } => group.select_worker(worker_count),
             CoreRequest::Suspend { .. } => 0,
         };

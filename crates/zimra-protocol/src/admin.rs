@@ -57,6 +57,9 @@ pub enum CoreRequest {
     /// Recovers `group` from the replicas that are reachable, which may lose data. It is sent to
     /// the worker that has a replica.
     ForceRecovery { group: GroupId },
+    /// Archives the records of `cell` that are due, without waiting for its next inspection. Any
+    /// worker of any satellite routes it.
+    Archive { cell: CellId },
 }
 
 /// How an operator names an account.

@@ -20,6 +20,7 @@ pub enum CellCall {
     Outbox(outbox::CellCall),
     Import(ImportBatch),
     Archive(archive::CellCall),
+    ArchiveDueRecords,
 }
 
 /// The reply to a [`CellCall`].
@@ -31,6 +32,7 @@ pub enum CellReply {
     Outbox(outbox::CellReply),
     Imported,
     Archive(archive::CellReply),
+    Archived,
 }
 
 /// A call to one worker of one satellite.

@@ -106,6 +106,9 @@ impl Service {
             CellCall::Archive(call) => {
                 archive::handle_cell_call(self, cell, call).map(CellReply::Archive)
             }
+            CellCall::ArchiveDueRecords => {
+                archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)
+            }
             CellCall::Import(batch) => {
                 self.propose_command(cell, batch.clone()).await.map(|()| CellReply::Imported)
             }
@@ -131,6 +134,11 @@ impl Service {
     pub async fn import_batch(&self, cell: CellId, batch: ImportBatch) -> Result<(), Error> {
         self.host.create_cell(cell).await?;
         self.host.call_cell(cell, CellCall::Import(batch), IMPORT_OPTIONS).await.map(drop)
+    }
+
+    /// Archives the records of `cell` that are due. It runs on any worker.
+    pub async fn archive_cell(&self, cell: CellId) -> Result<(), Error> {
+        self.host.call_cell(cell, CellCall::ArchiveDueRecords, IMPORT_OPTIONS).await.map(drop)
     }
 
     /// Suspends or reinstates an account. It runs on any worker.

@@ -20,7 +20,7 @@ const MAX_IN_FLIGHT_BATCHES: usize = 3;
 /// A worker applies whatever has arrived in one turn, and a long turn costs it its leases.
 const MAX_WORKER_BYTES: usize = 4 * MAX_BATCH_BYTES;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
-const BATCH_TIMEOUT: Duration = Duration::from_secs(90);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Sends import batches, and limits the bytes in flight to each worker.
@@ -39,15 +39,41 @@ impl ImportClient {
         Arc::new(Self { admin: admin.clone(), byte_permits })
     }
 
-    /// Sends `batch` to the scheduled owner of `cell`. An import is idempotent.
-    async fn send_attempt(self: Arc<Self>, cell: CellId, batch: ImportBatch) -> Result<(), Error> {
+    /// Waits until the old records of `cell` are in the archive.
+    pub(super) async fn archive_cell(self: &Arc<Self>, cell: CellId) -> Result<()> {
+        let result = self.send_with_retries(cell, CoreRequest::Archive { cell }).await;
+        result.with_context(|| format!("cannot archive the records of cell {cell}"))
+    }
+
+    async fn send_with_retries(
+        self: &Arc<Self>,
+        cell: CellId,
+        request: CoreRequest,
+    ) -> Result<(), Error> {
+        let deadline = clock::get_time() + REQUEST_TIMEOUT;
+        loop {
+            match self.clone().send_attempt(cell, request.clone()).await {
+                Err(error) if error.code.is_retryable() && clock::get_time() < deadline => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Sends `request`, which is idempotent, to the scheduled owner of `cell`.
+    async fn send_attempt(
+        self: Arc<Self>,
+        cell: CellId,
+        request: CoreRequest,
+    ) -> Result<(), Error> {
         let cluster = self.admin.get_cluster();
         let find_owner = || cluster.schedule.get_tenure(cell, clock::get_time()).owner;
         let worker = cell.select_worker(cluster.config.worker_count);
         let permits = &self.byte_permits[usize::from(find_owner().0)][usize::from(worker)];
-        let size_bytes = codec::measure_size(&batch).min(MAX_WORKER_BYTES);
+        let size_bytes = codec::measure_size(&request).min(MAX_WORKER_BYTES);
         let _permit = permits.acquire_many(size_bytes as u32).await;
-        let request = AdminRequest::Core(CoreRequest::Import { cell, batch });
+        let request = AdminRequest::Core(request);
         self.admin.send_request(find_owner(), request, ATTEMPT_TIMEOUT).await.map(drop)
     }
 }
@@ -57,7 +83,7 @@ pub(crate) struct BatchSender<'a> {
     cell: CellId,
     batch: ImportBatch,
     batch_bytes: usize,
-    in_flight: VecDeque<(ImportBatch, JoinHandle<Result<(), Error>>)>,
+    in_flight: VecDeque<(CoreRequest, JoinHandle<Result<(), Error>>)>,
 }
 
 impl<'a> BatchSender<'a> {
@@ -88,33 +114,23 @@ impl<'a> BatchSender<'a> {
         let empty = ImportBatch { created_at: self.batch.created_at, ..ImportBatch::default() };
         let (cell, batch) = (self.cell, mem::replace(&mut self.batch, empty));
         self.batch_bytes = 0;
-        let attempt = tokio::spawn(self.client.clone().send_attempt(cell, batch.clone()));
-        self.in_flight.push_back((batch, attempt));
+        let request = CoreRequest::Import { cell, batch };
+        let attempt = tokio::spawn(self.client.clone().send_attempt(cell, request.clone()));
+        self.in_flight.push_back((request, attempt));
     }
 
     /// Waits until at most `max_count` batches are in flight.
     async fn wait_for_batches(&mut self, max_count: usize) -> Result<()> {
         while self.in_flight.len() > max_count
-            && let Some((batch, attempt)) = self.in_flight.pop_front()
+            && let Some((request, attempt)) = self.in_flight.pop_front()
         {
             // Even a final error may only mean that the batch overtook its predecessor.
             if attempt.await?.is_err() {
-                self.retry_batch(batch).await?;
+                let result = self.client.send_with_retries(self.cell, request).await;
+                result.with_context(|| format!("cannot import into cell {}", self.cell))?;
             }
         }
         Ok(())
-    }
-
-    async fn retry_batch(&self, batch: ImportBatch) -> Result<()> {
-        let (cell, deadline) = (self.cell, clock::get_time() + BATCH_TIMEOUT);
-        loop {
-            match self.client.clone().send_attempt(cell, batch.clone()).await {
-                Err(error) if error.code.is_retryable() && clock::get_time() < deadline => {
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-                result => return result.with_context(|| format!("cannot import into cell {cell}")),
-            }
-        }
     }
 
     async fn reserve_bytes(&mut self, item_bytes: usize) -> Result<()> {

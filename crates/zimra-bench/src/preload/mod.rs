@@ -24,8 +24,10 @@ use crate::parts::Parts;
 use crate::population::{Conversation, Population, derive_token};
 use crate::{clock, progress};
 
+/// A small cell waits for about ten round trips, but takes only milliseconds of CPU time.
+const CONCURRENT_CELLS_PER_CORE: usize = 128;
 /// For all parts together.
-const MAX_CONCURRENT_CELLS: usize = 512;
+const MAX_CONCURRENT_CELLS: usize = 2048;
 const MESSAGES_PER_ITEM: usize = 256;
 /// Preloaded records are old enough to be archived at once, as a real history would be.
 const HISTORY_AGE: Duration = Duration::from_hours(24);
@@ -64,9 +66,11 @@ pub(crate) async fn preload_population(
         followers: FollowerIndex::build(population, &importers, parts).await?,
         history: Mutex::new(history_files::create_history(history_path)?),
     });
+    let concurrency = (std::thread::available_parallelism()?.get() * CONCURRENT_CELLS_PER_CORE)
+        .min(MAX_CONCURRENT_CELLS.div_ceil(parts.own.count));
     stream::iter(cells)
         .map(|cell| tokio::spawn(importer.clone().import_cell(cell)))
-        .buffer_unordered(MAX_CONCURRENT_CELLS.div_ceil(parts.own.count))
+        .buffer_unordered(concurrency)
         .map(|result| result?)
         .try_collect::<()>()
         .await?;
@@ -96,7 +100,8 @@ impl Importer {
         for conversation in &conversations {
             self.import_conversation(conversation, &mut sender).await?;
         }
-        sender.finish_import().await
+        sender.finish_import().await?;
+        self.client.archive_cell(cell).await
     }
 
     async fn import_conversation(

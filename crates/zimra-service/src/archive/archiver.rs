@@ -33,6 +33,7 @@ const MAX_DUE_BYTES: usize = 512 * 1024;
 const MAX_TAIL_BYTES: usize = 8 * 1024 * 1024;
 /// How long trimming waits for the third holder after the second has synced.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(300);
+const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Archiver {
@@ -63,6 +64,31 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
     service.archive.archiver.held_cells.borrow_mut().remove(&cell);
+}
+
+/// Inspects every partition of `cell` now, and waits for the result. The caller limits how many
+/// cells do that at once, so each adds a runner.
+pub(crate) async fn archive_due_records(service: &Service, cell: CellId) -> Result<(), Error> {
+    let partitions: Vec<_> = (service.host.read_cell(cell)?.streams.list_partitions())
+        .map(|(number, _)| PartitionId { cell, number })
+        .collect();
+    for &partition in &partitions {
+        queue_inspection(
+            service,
+            Inspection { partition, is_audit: false, is_continuation: false },
+        );
+    }
+    start_runner(service);
+    for partition in partitions {
+        while service.archive.archiver.busy_partitions.borrow().contains(&partition) {
+            service.sleep_for(COMPLETION_POLL_INTERVAL).await;
+        }
+        if get_partition(service, partition)?.sealed_batch.is_some() {
+            let detail = format!("the archive holders of cell {cell} did not store a batch");
+            return Err(Error::new(ErrorCode::Unavailable, detail));
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn count_under_replicated(service: &Service) -> u64 {
@@ -113,9 +139,13 @@ fn queue_inspection(service: &Service, inspection: Inspection) {
     }
     archiver.queue.borrow_mut().push_back(inspection);
     if archiver.runner_count.get() < MAX_RUNNERS {
-        archiver.runner_count.update(|count| count + 1);
-        service.spawn_task(async |service| run_inspections(&service).await);
+        start_runner(service);
     }
+}
+
+fn start_runner(service: &Service) {
+    service.archive.archiver.runner_count.update(|count| count + 1);
+    service.spawn_task(async |service| run_inspections(&service).await);
 }
 
 async fn run_inspections(service: &Service) {

@@ -24,7 +24,7 @@ mod tests;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-pub(crate) use archiver::{handle_lease_acquired, handle_lease_released};
+pub(crate) use archiver::{archive_due_records, handle_lease_acquired, handle_lease_released};
 pub(crate) use calls::handle_worker_call;
 pub(crate) use calls::{WorkerCall, WorkerReply};
 pub(crate) use holder::Holder;

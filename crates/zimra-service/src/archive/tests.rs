@@ -372,6 +372,24 @@ fn one_read_spans_streams_partitions_and_batches() {
     assert_eq!(cluster.block_on(service.read_ranges(cell, &ranges)), Ok(expected));
 }
 
+#[test]
+fn archive_request_returns_once_the_due_records_are_trimmed() {
+    let cluster = TestCluster::with_config(|config| config.archive_tail_age_s = 60);
+    let chat = Chat::new(&cluster);
+    let posts = vec!["text".repeat(100); 100];
+    let account =
+        ImportedAccount { index: 2, handle: "carol".into(), posts, ..ImportedAccount::default() };
+    let (cell, service) = (chat.user.key.cell, cluster.get_access_service());
+    let batch = ImportBatch { accounts: vec![account], ..ImportBatch::default() };
+    cluster.block_on(service.import_batch(cell, batch)).unwrap();
+    let stream = StreamKey::Posts(AccountKey { cell, index: 2 });
+    let get_archived_sequence = || cluster.get_state(cell).streams.get_archived_sequence(stream);
+    assert_eq!(get_archived_sequence(), 0);
+
+    assert_eq!(cluster.block_on(service.archive_cell(cell)), Ok(()));
+    assert_eq!(get_archived_sequence(), 100);
+}
+
 fn retry_until_ok<T>(operation: impl Fn() -> Result<T, ErrorCode>) -> T {
     let mut results = std::iter::repeat_with(operation).take(100);
     results.find(|result| !matches!(result, Err(code) if code.is_retryable())).unwrap().unwrap()
