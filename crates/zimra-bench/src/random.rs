@@ -8,7 +8,8 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zimra_protocol::limits::MAX_TEXT_BYTES;
 
 use crate::scenario::SizeDistribution;
@@ -17,9 +18,24 @@ const FEISTEL_ROUND_COUNT: u64 = 4;
 
 /// Returns the stream that `seed` and `label` identify.
 pub(crate) fn create_stream(seed: u32, label: impl Hash) -> SmallRng {
-    let mut hasher = Xxh3Default::new();
+    let mut hasher = LabelHasher::default();
     (seed, label).hash(&mut hasher);
     SmallRng::seed_from_u64(hasher.finish())
+}
+
+/// XXH3 of a short input, without the 500 bytes of state that streaming needs.
+#[derive(Default)]
+struct LabelHasher(SmallVec<[u8; 64]>);
+
+impl Hasher for LabelHasher {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        xxh3_64(&self.0)
+    }
 }
 
 /// Generates poorly compressible text.

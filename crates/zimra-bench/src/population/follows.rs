@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Zipf;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use zimra_protocol::limits::{MAX_FEED_ENTRIES, MAX_FOLLOWED_ACCOUNTS};
 use zimra_protocol::{AccountKey, PostKey};
 
@@ -38,7 +38,8 @@ impl Population {
         let count = count.min(MAX_FOLLOWED_ACCOUNTS * 9 / 10);
         let local_count = (count as f64 * self.parameters.local_follow_share.0).round() as usize;
         let own_index = home.accounts.start + account.index;
-        let mut indexes = FxHashSet::from_iter([own_index]);
+        let mut indexes = FxHashSet::with_capacity_and_hasher(count + 1, FxBuildHasher);
+        indexes.insert(own_index);
         for (scope, count) in
             [(home.city_accounts.clone(), local_count), (self.get_all_accounts(), count)]
         {
@@ -51,9 +52,9 @@ impl Population {
             }
         }
         indexes.remove(&own_index);
-        let mut following: Vec<_> = indexes.iter().map(|index| self.get_account(*index)).collect();
-        following.sort_unstable();
-        following
+        let mut indexes = Vec::from_iter(indexes);
+        indexes.sort_unstable();
+        indexes.into_iter().map(|index| self.get_account(index)).collect()
     }
 
     /// Draws an account that `follower` might follow, possibly itself.
@@ -80,7 +81,8 @@ impl Population {
                 (time, PostKey { author, sequence })
             }));
         }
-        posts.sort_unstable_by(|first, second| first.0.total_cmp(&second.0));
+        // The bits of positive floats have the order of their values.
+        posts.sort_unstable_by_key(|(time, _)| time.to_bits());
         let first_index = posts.len().saturating_sub(MAX_FEED_ENTRIES);
         posts[first_index..].iter().map(|(_, post)| *post).collect()
     }

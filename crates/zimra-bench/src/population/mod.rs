@@ -29,14 +29,18 @@ pub(crate) struct Population {
     /// The cells that have ordinary accounts, in order of id.
     pub(crate) cells: Vec<Cell>,
     pub(crate) dedicated: DedicatedAccounts,
+    /// The end of each element of `cells` in the global indexes: a compact table to search.
+    end_indexes: Vec<u32>,
     seed: u32,
 }
 
 impl Population {
     pub(crate) fn new(scenario: &Scenario, schedule: &Schedule) -> Result<Self> {
+        let cells = geography::build_cells(scenario, schedule)?;
         let mut population = Self {
             parameters: scenario.population.clone(),
-            cells: geography::build_cells(scenario, schedule)?,
+            end_indexes: cells.iter().map(|cell| cell.accounts.end).collect(),
+            cells,
             dedicated: DedicatedAccounts::default(),
             seed: scenario.seed,
         };
@@ -103,7 +107,7 @@ impl Population {
     }
 
     fn get_account(&self, global_index: u32) -> AccountKey {
-        let cell = &self.cells[self.cells.partition_point(|it| it.accounts.end <= global_index)];
+        let cell = &self.cells[self.end_indexes.partition_point(|end| *end <= global_index)];
         AccountKey { cell: cell.id, index: global_index - cell.accounts.start }
     }
 

@@ -1,27 +1,32 @@
 //! Collects one cell's items into import batches, and sends them in order.
 
-use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
 use tokio::sync::Semaphore;
-use tokio::task::JoinHandle;
 use zimra_admin::AdminClient;
 use zimra_protocol::admin::{AdminRequest, CoreRequest};
+use zimra_protocol::codec::Encoded;
 use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation};
 use zimra_protocol::{CellId, Error, Timestamp, codec};
 
 use crate::clock;
 
 const MAX_BATCH_BYTES: usize = 256 * 1024;
-const MAX_IN_FLIGHT_BATCHES: usize = 3;
+const MAX_IN_FLIGHT_BATCHES: usize = 6;
 /// A worker applies whatever has arrived in one turn, and a long turn costs it its leases.
-const MAX_WORKER_BYTES: usize = 4 * MAX_BATCH_BYTES;
+const MAX_WORKER_BYTES: usize = 8 * MAX_BATCH_BYTES;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Thousands wait for their turn, and an encoded one takes a third of the memory.
+type Request = Encoded<CoreRequest>;
 
 /// Sends import batches, and limits the bytes in flight to each worker.
 pub(crate) struct ImportClient {
@@ -40,19 +45,16 @@ impl ImportClient {
     }
 
     /// Waits until the old records of `cell` are in the archive.
-    pub(super) async fn archive_cell(self: &Arc<Self>, cell: CellId) -> Result<()> {
-        let result = self.send_with_retries(cell, CoreRequest::Archive { cell }).await;
+    pub(super) async fn archive_cell(&self, cell: CellId) -> Result<()> {
+        let result =
+            self.send_with_retries(cell, &Encoded::new(&CoreRequest::Archive { cell })).await;
         result.with_context(|| format!("cannot archive the records of cell {cell}"))
     }
 
-    async fn send_with_retries(
-        self: &Arc<Self>,
-        cell: CellId,
-        request: CoreRequest,
-    ) -> Result<(), Error> {
+    async fn send_with_retries(&self, cell: CellId, request: &Request) -> Result<(), Error> {
         let deadline = clock::get_time() + REQUEST_TIMEOUT;
         loop {
-            match self.clone().send_attempt(cell, request.clone()).await {
+            match self.send_attempt(cell, request).await {
                 Err(error) if error.code.is_retryable() && clock::get_time() < deadline => {
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
@@ -62,34 +64,31 @@ impl ImportClient {
     }
 
     /// Sends `request`, which is idempotent, to the scheduled owner of `cell`.
-    async fn send_attempt(
-        self: Arc<Self>,
-        cell: CellId,
-        request: CoreRequest,
-    ) -> Result<(), Error> {
+    async fn send_attempt(&self, cell: CellId, request: &Request) -> Result<(), Error> {
         let cluster = self.admin.get_cluster();
         let find_owner = || cluster.schedule.get_tenure(cell, clock::get_time()).owner;
         let worker = cell.select_worker(cluster.config.worker_count);
         let permits = &self.byte_permits[usize::from(find_owner().0)][usize::from(worker)];
-        let size_bytes = codec::measure_size(&request).min(MAX_WORKER_BYTES);
+        let size_bytes = request.as_bytes().len().min(MAX_WORKER_BYTES);
         let _permit = permits.acquire_many(size_bytes as u32).await;
-        let request = AdminRequest::Core(request);
+        let request = AdminRequest::Core(request.decode().expect("this module encoded it"));
         self.admin.send_request(find_owner(), request, ATTEMPT_TIMEOUT).await.map(drop)
     }
 }
 
 pub(crate) struct BatchSender<'a> {
-    client: &'a Arc<ImportClient>,
+    client: &'a ImportClient,
     cell: CellId,
     batch: ImportBatch,
     batch_bytes: usize,
-    in_flight: VecDeque<(CoreRequest, JoinHandle<Result<(), Error>>)>,
+    /// They start in order, unlike tasks. One that fails returns its request.
+    in_flight: FuturesOrdered<BoxFuture<'a, Result<(), Request>>>,
 }
 
 impl<'a> BatchSender<'a> {
-    pub(crate) fn new(client: &'a Arc<ImportClient>, cell: CellId, created_at: Timestamp) -> Self {
+    pub(crate) fn new(client: &'a ImportClient, cell: CellId, created_at: Timestamp) -> Self {
         let batch = ImportBatch { created_at, ..ImportBatch::default() };
-        Self { client, cell, batch, batch_bytes: 0, in_flight: VecDeque::new() }
+        Self { client, cell, batch, batch_bytes: 0, in_flight: FuturesOrdered::new() }
     }
 
     pub(crate) async fn push_account(&mut self, account: ImportedAccount) -> Result<()> {
@@ -114,20 +113,25 @@ impl<'a> BatchSender<'a> {
         let empty = ImportBatch { created_at: self.batch.created_at, ..ImportBatch::default() };
         let (cell, batch) = (self.cell, mem::replace(&mut self.batch, empty));
         self.batch_bytes = 0;
-        let request = CoreRequest::Import { cell, batch };
-        let attempt = tokio::spawn(self.client.clone().send_attempt(cell, request.clone()));
-        self.in_flight.push_back((request, attempt));
+        let (client, request) = (self.client, Encoded::new(&CoreRequest::Import { cell, batch }));
+        self.in_flight.push_back(Box::pin(async move {
+            client.send_attempt(cell, &request).await.map_err(|_| request)
+        }));
     }
 
     /// Waits until at most `max_count` batches are in flight.
     async fn wait_for_batches(&mut self, max_count: usize) -> Result<()> {
-        while self.in_flight.len() > max_count
-            && let Some((request, attempt)) = self.in_flight.pop_front()
-        {
+        while self.in_flight.len() > max_count {
             // Even a final error may only mean that the batch overtook its predecessor.
-            if attempt.await?.is_err() {
-                let result = self.client.send_with_retries(self.cell, request).await;
-                result.with_context(|| format!("cannot import into cell {}", self.cell))?;
+            if let Some(Err(request)) = self.in_flight.next().await {
+                let mut failed = vec![request];
+                while let Some(result) = self.in_flight.next().await {
+                    failed.extend(result.err());
+                }
+                for request in failed {
+                    let result = self.client.send_with_retries(self.cell, &request).await;
+                    result.with_context(|| format!("cannot import into cell {}", self.cell))?;
+                }
             }
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! The inverse of the follow graph by cell, which an import must supply for each author.
 //!
 //! Each part inverts the follows of its own cells, and sends each count to the part that imports
-//! the author. No part holds more than its share of the graph.
+//! the author. No part holds more than its share of the graph, at about three bytes a count.
 
-use std::sync::Mutex;
+use std::mem;
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -13,15 +14,11 @@ use zimra_protocol::{AccountKey, CellId, codec};
 use crate::parts::{Parts, decode_values};
 use crate::population::Population;
 
-/// An author's cell number and index, a cell number, and the author's follower count in that cell.
-type Entry = ((u32, u32), u32, u32);
+/// A cell, and the index and follower count there of some authors of another cell.
+type FollowerCounts = (CellId, Vec<(u32, u32)>);
 
-pub(super) struct FollowerIndex {
-    /// In ascending order. A cell's number is its index.
-    cells: Vec<CellId>,
-    /// In ascending order.
-    entries: Vec<Entry>,
-}
+/// The encoded [`FollowerCounts`] of the authors of each cell.
+pub(super) struct FollowerIndex(FxHashMap<CellId, Mutex<Vec<u8>>>);
 
 impl FollowerIndex {
     /// Indexes the authors of the cells that `importers` maps to this part.
@@ -30,44 +27,58 @@ impl FollowerIndex {
         importers: &FxHashMap<CellId, usize>,
         parts: &Parts,
     ) -> Result<Self> {
-        let cells = population.list_cell_ids();
-        let numbers: FxHashMap<CellId, u32> = cells.iter().copied().zip(0..).collect();
-        let messages = Vec::from_iter((0..parts.own.count).map(|_| Mutex::new(Vec::new())));
-        cells.par_iter().filter(|cell| importers[cell] == parts.own.index).for_each(|&cell| {
-            let mut buffers = vec![Vec::new(); parts.own.count];
-            for (author, count) in count_followers(population, cell) {
-                let entry: Entry = ((numbers[&author.cell], author.index), numbers[&cell], count);
-                codec::encode_into(&entry, &mut buffers[importers[&author.cell]]);
-            }
-            for (message, buffer) in messages.iter().zip(buffers) {
-                message.lock().expect("no holder of the lock panics").extend(buffer);
-            }
-        });
-        let messages = messages.into_iter().flat_map(Mutex::into_inner).collect();
-        let mut entries = Vec::new();
+        let index = Self(importers.keys().map(|cell| (*cell, Mutex::default())).collect());
+        (population.cells.par_iter())
+            .filter(|cell| importers[&cell.id] == parts.own.index)
+            .for_each(|cell| index.add_followers(population, cell.id));
+        let mut messages = vec![Vec::new(); parts.own.count];
+        for (&cell, &part) in importers.iter().filter(|(_, part)| **part != parts.own.index) {
+            codec::encode_into(&(cell, index.take_counts(cell)), &mut messages[part]);
+        }
         for message in parts.exchange_bytes(messages).await? {
-            for entry in decode_values(&message) {
-                entries.push(entry?);
+            for entry in decode_values::<(CellId, Vec<u8>)>(&message) {
+                let (cell, counts) = entry?;
+                index.lock_counts(cell).extend(counts);
             }
         }
-        entries.par_sort_unstable();
-        Ok(Self { cells, entries })
+        Ok(index)
     }
 
-    pub(super) fn list_follower_cells(&self, author: AccountKey) -> Vec<(CellId, u32)> {
-        let author = (self.cells.partition_point(|cell| *cell < author.cell) as u32, author.index);
-        let entries = &self.entries[self.entries.partition_point(|entry| entry.0 < author)..];
-        let entries = entries.iter().take_while(|entry| entry.0 == author);
-        entries.map(|&(_, number, count)| (self.cells[number as usize], count)).collect()
+    /// Removes the authors of `cell`, and returns each one's follower cells and counts, by index.
+    pub(super) fn take_follower_cells(
+        &self,
+        cell: CellId,
+        account_count: u32,
+    ) -> Result<Vec<Vec<(CellId, u32)>>> {
+        let mut follower_cells = vec![Vec::new(); account_count as usize];
+        for entry in decode_values::<FollowerCounts>(&self.take_counts(cell)) {
+            let (follower_cell, counts) = entry?;
+            for (author_index, count) in counts {
+                follower_cells[author_index as usize].push((follower_cell, count));
+            }
+        }
+        Ok(follower_cells)
     }
-}
 
-fn count_followers(population: &Population, cell: CellId) -> FxHashMap<AccountKey, u32> {
-    let mut counts = FxHashMap::default();
-    for index in 0..population.count_ordinary_accounts(cell) {
-        for author in population.list_following(AccountKey { cell, index }) {
-            *counts.entry(author).or_default() += 1;
+    fn add_followers(&self, population: &Population, cell: CellId) {
+        let mut authors: Vec<_> = (0..population.count_ordinary_accounts(cell))
+            .flat_map(|index| population.list_following(AccountKey { cell, index }))
+            .collect();
+        authors.sort_unstable_by_key(|author| author.to_bits());
+        let mut entry: FollowerCounts = (cell, Vec::new());
+        for neighbours in authors.chunk_by(|first, second| first.cell == second.cell) {
+            let runs = neighbours.chunk_by(PartialEq::eq);
+            entry.1.extend(runs.map(|follows| (follows[0].index, follows.len() as u32)));
+            codec::encode_into(&entry, &mut self.lock_counts(neighbours[0].cell));
+            entry.1.clear();
         }
     }
-    counts
+
+    fn take_counts(&self, cell: CellId) -> Vec<u8> {
+        mem::take(&mut self.lock_counts(cell))
+    }
+
+    fn lock_counts(&self, cell: CellId) -> MutexGuard<'_, Vec<u8>> {
+        self.0[&cell].lock().expect("no holder of the lock panics")
+    }
 }

@@ -86,10 +86,13 @@ impl Importer {
         let hot_groups = population.dedicated.hot_groups.iter();
         let mut conversations: Vec<_> =
             hot_groups.filter(|group| group.key.get_home_cell() == cell).cloned().collect();
-        for index in 0..population.count_ordinary_accounts(cell) {
+        let account_count = population.count_ordinary_accounts(cell);
+        let follower_cells = self.followers.take_follower_cells(cell, account_count)?;
+        for (index, follower_cells) in (0..).zip(follower_cells) {
             let account = AccountKey { cell, index };
             let memberships = population.list_conversations(account);
-            sender.push_account(self.build_ordinary_account(account, &memberships)?).await?;
+            let item = self.build_ordinary_account(account, &memberships)?;
+            sender.push_account(ImportedAccount { follower_cells, ..item }).await?;
             conversations.extend(memberships.into_iter().filter(|it| it.members[0] == account));
             self.progress.inc(1);
         }
@@ -141,7 +144,6 @@ impl Importer {
             feed: population.build_feed(authors),
             posts,
             following,
-            follower_cells: self.followers.list_follower_cells(account),
             ..self.build_account(account, conversations)
         })
     }
