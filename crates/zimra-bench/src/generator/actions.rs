@@ -5,6 +5,7 @@ use std::rc::Rc;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use smallvec::{SmallVec, smallvec};
 use zimra_history::Relation;
 use zimra_protocol::api::{
     ConversationRequest, MessageRange, Operation, PostRequest, Response, SyncPosition,
@@ -32,13 +33,13 @@ pub(super) enum Action {
 }
 
 /// One session's actions a second.
-pub(super) struct ActionRates(Vec<(Action, f64)>);
+pub(super) struct ActionRates(SmallVec<[(Action, f64); 9]>);
 
 impl ActionRates {
     pub(super) fn from_load(load: &Load, write_weight: f64, is_bulk_sender: bool) -> Self {
         let get_share = |total: Quantity| total.0 / f64::from(load.session_count.get());
         let feed_loads_per_s = get_share(load.feed_loads_per_s);
-        Self(vec![
+        Self(smallvec![
             (Action::RefreshFeed, feed_loads_per_s * (1.0 - load.full_page_share.0)),
             (Action::LoadFeedPage, feed_loads_per_s * load.full_page_share.0),
             (Action::SendMessage, get_share(load.sends_per_s) * write_weight),
@@ -52,7 +53,7 @@ impl ActionRates {
     }
 
     pub(super) fn from_sends(sends_per_s: f64) -> Self {
-        Self(vec![(Action::SendMessage, sends_per_s)])
+        Self(smallvec![(Action::SendMessage, sends_per_s)])
     }
 
     pub(super) fn get_total(&self) -> f64 {

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
+use tokio::runtime::{LocalOptions, LocalRuntime};
 
 use super::{PROGRESS_INTERVAL, Progress, run_generator, terminal};
 use crate::plan::RunPlan;
@@ -103,7 +104,7 @@ async fn show_progress(plan: &RunPlan, totals: &[Cell<Progress>]) -> ! {
 
 /// Builds a runtime that polls its sockets once per tick of its timer, instead of waking for each
 /// response. That adds half a millisecond on average to every measured latency.
-fn build_runtime() -> io::Result<tokio::runtime::Runtime> {
+fn build_runtime() -> io::Result<LocalRuntime> {
     const TICK_US: u32 = 1000;
     static TIMER_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
     let sleep_until_tick = || {
@@ -111,7 +112,8 @@ fn build_runtime() -> io::Result<tokio::runtime::Runtime> {
         std::thread::sleep(Duration::from_micros(remaining_us.into()));
     };
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    let runtime = builder.enable_all().on_thread_park(sleep_until_tick).build();
+    let runtime =
+        builder.enable_all().on_thread_park(sleep_until_tick).build_local(LocalOptions::default());
     LazyLock::force(&TIMER_ORIGIN);
     runtime
 }
@@ -128,6 +130,5 @@ pub(crate) fn serve_coordinator() -> Result<()> {
     let report_progress = |progress| {
         let _ = writeln!(io::stdout(), "{}", serde_json::json!(progress));
     };
-    let runtime = build_runtime()?;
-    tokio::task::LocalSet::new().block_on(&runtime, run_generator(plan, index, report_progress))
+    build_runtime()?.block_on(run_generator(plan, index, report_progress))
 }

@@ -120,10 +120,10 @@ impl Session {
                 outage.as_ref().map_or(lifetime.end, |it| it.interval.start.min(lifetime.end));
             if time < end {
                 self.start_action(Action::LoadFirstFeedPage, time, &mut random);
-                tokio::select! {
-                    () = self.generate_arrivals(time..end, rates, &mut random) => {}
-                    never = self.receive_events(time) => never,
-                }
+                // As part of this task, the event stream would be polled at every arrival.
+                let events = tokio::task::spawn_local(self.clone().receive_events(time));
+                self.generate_arrivals(time..end, rates, &mut random).await;
+                events.abort();
             }
             match outage {
                 Some(outage) if outage.interval.end < lifetime.end => {
@@ -176,7 +176,7 @@ impl Session {
     }
 
     /// Lists the conversations, then records every event from that point or from the last event.
-    async fn receive_events(&self, start: Timestamp) -> ! {
+    async fn receive_events(self: Rc<Self>, start: Timestamp) {
         let mut label = Label::new(SampleKind::FirstLoad, start);
         loop {
             if let Some(cursor) = self.list_conversations(label).await {
