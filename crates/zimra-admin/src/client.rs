@@ -114,7 +114,7 @@ impl ConnectionTask {
     }
 
     async fn exchange_frames(&mut self, connector: &Connector) -> Result<(), TransportError> {
-        let (sender, mut receiver) = connector.connect_admin(self.satellite).await?;
+        let mut connection = connector.connect_admin(self.satellite).await?;
         let mut id = 0;
         loop {
             tokio::select! {
@@ -124,10 +124,10 @@ impl ConnectionTask {
                     if !reply_sender.is_closed() {
                         id += 1;
                         self.pending.insert(id, reply_sender);
-                        sender.send(&AdminFrame { id, request })?;
+                        connection.send(&AdminFrame { id, request })?;
                     }
                 }
-                reply = receiver.receive() => {
+                reply = connection.receive() => {
                     let reply = reply?;
                     if let Some(reply_sender) = self.pending.remove(&reply.id) {
                         let _ = reply_sender.send(reply.result);

@@ -1,21 +1,22 @@
 //! [`Client`]: the handle through which applications reach a client's task.
 
+use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, Credentials, Operation, Password, Request, Response};
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
 use zimra_protocol::{Cursor, Error, ErrorCode, Token, codec};
 
+use crate::command_queue::CommandQueue;
 use crate::dispatcher::{Command, Reply};
+use crate::driver::Driver;
 use crate::response::FromResponse;
 use crate::status::SharedStatus;
-use crate::{
-    Cluster, EventStream, RetryTrace, SatelliteChange, Session, Statistics, driver, generate_key,
-};
+use crate::{Cluster, EventStream, RetryTrace, SatelliteChange, Session, Statistics, generate_key};
 
 /// The requests and opening streams that one client holds. It refuses further ones.
 const MAX_PENDING_REQUESTS: usize = 16_384;
@@ -34,14 +35,18 @@ pub struct Client {
     timeout: Duration,
 }
 
-#[derive(Debug)]
-struct Shared {
+pub(crate) struct Shared {
     location: Location,
-    /// Bounded by `request_permits` and the number of streams.
-    commands: mpsc::UnboundedSender<Command>,
+    pub(crate) commands: CommandQueue,
     request_permits: Semaphore,
     next_stream_key: AtomicU64,
     status: SharedStatus,
+}
+
+impl fmt::Debug for Shared {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Shared").field("location", &self.location).finish_non_exhaustive()
+    }
 }
 
 impl Client {
@@ -61,17 +66,17 @@ impl Client {
             );
             return Err(Error::new(ErrorCode::OutsideCoverage, detail).with_field("latitude"));
         }
-        let (commands, receiver) = mpsc::unbounded_channel();
-        let status = SharedStatus::default();
-        tokio::spawn(driver::run_client(cluster.clone(), location, receiver, status.clone()));
-        let shared = Shared {
+        let shared = Arc::new(Shared {
             location,
-            commands,
+            commands: CommandQueue::default(),
             request_permits: Semaphore::new(MAX_PENDING_REQUESTS),
             next_stream_key: AtomicU64::new(0),
-            status,
-        };
-        Ok(Self { shared: Arc::new(shared), timeout: Self::DEFAULT_TIMEOUT })
+            status: SharedStatus::default(),
+        });
+        tokio::spawn(
+            Driver::new(cluster, location, Arc::downgrade(&shared), shared.status.clone()).run(),
+        );
+        Ok(Self { shared, timeout: Self::DEFAULT_TIMEOUT })
     }
 
     /// Sets the time after which the requests of this handle, and of sessions created from it, fail.
@@ -169,9 +174,8 @@ impl Client {
         EventStream::open(self.clone(), key, receiver).await
     }
 
-    /// If the task has stopped, the command is dropped, which closes its reply channel.
     pub(crate) fn send_command(&self, command: Command) {
-        self.shared.commands.send(command).ok();
+        self.shared.commands.push_command(command);
     }
 
     async fn submit_request(&self, mut request: Request) -> Result<Reply, Error> {

@@ -11,11 +11,13 @@
 
 mod client;
 mod cluster;
+mod command_queue;
 mod dispatcher;
 mod driver;
 mod event_stream;
 mod response;
 mod session;
+mod sockets;
 mod status;
 
 pub use client::Client;

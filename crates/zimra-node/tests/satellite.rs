@@ -67,10 +67,10 @@ impl TestSatellite {
     }
 
     async fn execute_request(&self, request: AdminRequest) -> Result<AdminResponse, Error> {
-        let (sender, mut receiver) =
+        let mut connection =
             self.create_connector(Role::Admin).connect_admin(self.id).await.unwrap();
-        sender.send(&AdminFrame { id: 7, request }).unwrap();
-        let reply = receiver.receive().await.unwrap();
+        connection.send(&AdminFrame { id: 7, request }).unwrap();
+        let reply = connection.receive().await.unwrap();
         assert_eq!(reply.id, 7);
         reply.result
     }
@@ -101,11 +101,10 @@ async fn worker_starts_at_its_first_connection_and_status_sums_the_running_ones(
     let (connector, mut connections) = (satellite.create_connector(Role::Terminal), Vec::new());
     for (worker, expected_worker_count) in [(1, 1), (1, 1), (0, 2)] {
         let address = WorkerAddress { satellite: satellite.id, worker };
-        let (sender, mut receiver) =
-            connector.connect_terminal(address, Location::LAGOS).await.unwrap();
-        sender.send(&ClientFrame::Ping).unwrap();
-        assert_eq!(receiver.receive().await.unwrap(), ServerFrame::Pong);
-        connections.push((sender, receiver));
+        let mut connection = connector.connect_terminal(address, Location::LAGOS).await.unwrap();
+        connection.send(&ClientFrame::Ping).unwrap();
+        assert_eq!(connection.receive().await.unwrap(), ServerFrame::Pong);
+        connections.push(connection);
         let metrics = satellite.get_status().await.metrics;
         assert_eq!(metrics["workers"], expected_worker_count);
         assert_eq!(metrics["terminal_connections"], connections.len() as u64);
@@ -123,9 +122,10 @@ async fn fault_is_refused_without_emulation() {
 async fn failure_of_the_log_stops_the_satellite() {
     let satellite = TestSatellite::create(true).0;
     let thread = satellite.start_thread();
-    let (sender, _receiver) =
+    let mut connection =
         satellite.create_connector(Role::Admin).connect_admin(satellite.id).await.unwrap();
-    sender.send(&AdminFrame { id: 1, request: POWER_LOSS }).unwrap();
+    connection.send(&AdminFrame { id: 1, request: POWER_LOSS }).unwrap();
+    connection.flush().await;
     let message = tokio::task::spawn_blocking(|| thread.join().unwrap()).await.unwrap();
     assert!(message.contains("cut the power"), "{message}");
 }

@@ -1,8 +1,7 @@
 //! Authenticated, framed connections to and between satellites, and the emulation of their links.
 //!
 //! - A [`Credential`] proves a [`Role`] in one cluster. [`generate_credentials`] creates them.
-//! - On the ground, a [`Connector`] opens tokio connections, each a [`FrameSender`] and a
-//!   [`FrameReceiver`].
+//! - On the ground, a [`Connector`] opens a [`Connection`] on tokio.
 //! - A satellite has one [`Network`]. Its [`Listener`] accepts sockets, and each of its threads
 //!   drives its own connections through a non-blocking [`Endpoint`].
 
@@ -20,7 +19,7 @@ pub use clock::{read_clocks, read_monotonic_clock, round_up_to_tick};
 pub use credential::{Credential, CredentialError, Role, generate_credentials};
 pub use emulation::NetworkFault;
 pub use error::TransportError;
-pub use ground::{Connector, FrameReceiver, FrameSender};
+pub use ground::{AdminConnection, Connection, Connector, TerminalConnection};
 pub use handshake::{Refusal, Service};
 pub use mio::Waker;
 pub use satellite::{AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network};

@@ -16,7 +16,7 @@ use zimra_protocol::api::{
 };
 use zimra_protocol::import::ImportedAccount;
 use zimra_protocol::{ConversationKey, IdCipher, PostKey, WorkerAddress};
-use zimra_transport::{FrameReceiver, FrameSender, Role};
+use zimra_transport::{Role, TerminalConnection};
 
 use super::load::{Connection, Measurement};
 use super::servers::get_stat_path;
@@ -48,8 +48,8 @@ pub(super) async fn measure_cluster(
     let satellite = cluster.schedule.get_tenure(accounts.layout.cells[0], clock::get_time()).owner;
     let open_connection = async || {
         let address = WorkerAddress { satellite, worker: 0 };
-        let (sender, receiver) = connector.connect_terminal(address, Location::LAGOS).await?;
-        Ok(Client { sender, receiver, accounts: accounts.clone() })
+        let connection = connector.connect_terminal(address, Location::LAGOS).await?;
+        Ok(Client { connection, accounts: accounts.clone() })
     };
     let pids = list_processes(cluster, 0).await?.satellites.into_values();
     trial.measure_load(&Vec::from_iter(pids.map(get_stat_path)), open_connection).await
@@ -114,8 +114,7 @@ impl Accounts {
 
 /// A terminal's connection. A request that gets a retry signal is sent again, and counts once.
 struct Client {
-    sender: FrameSender<ClientFrame>,
-    receiver: FrameReceiver<ServerFrame>,
+    connection: TerminalConnection,
     accounts: Arc<Accounts>,
 }
 
@@ -129,17 +128,17 @@ impl Connection for Client {
         let requests = keys.iter().map(|&key| self.accounts.build_request(workload, key, random));
         let mut pending: Vec<_> = (0..).zip(requests).collect();
         for (id, request) in pending.clone() {
-            self.sender.send(&ClientFrame::Request { id, request, elapsed_ms: 0 })?;
+            self.connection.send(&ClientFrame::Request { id, request, elapsed_ms: 0 })?;
         }
         while !pending.is_empty() {
-            let ServerFrame::Response { id, result } = self.receiver.receive().await? else {
+            let ServerFrame::Response { id, result } = self.connection.receive().await? else {
                 bail!("expected a response frame");
             };
             let index = pending.iter().position(|(pending_id, _)| *pending_id == id);
             let (_, request) = pending.swap_remove(index.context("a response has an unknown id")?);
             match result {
                 Err(error) if error.code.is_retryable() => {
-                    self.sender.send(&ClientFrame::Request {
+                    self.connection.send(&ClientFrame::Request {
                         id,
                         request: request.clone(),
                         elapsed_ms: 0,

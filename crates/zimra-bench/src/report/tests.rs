@@ -72,6 +72,7 @@ fn samples_are_split_by_handoffs_and_faults() {
     std::fs::write(plan.get_files(0).samples, samples).unwrap();
     let change = TerminalMove { terminal: 0, time: create_time(30_000) };
     std::fs::write(plan.get_files(0).terminal_moves, codec::encode(&change)).unwrap();
+    std::fs::write(plan.get_files(0).cpu_time, codec::encode(&Duration::from_micros(80))).unwrap();
     let faults = vec![PlannedFault {
         name: "pause".into(),
         kind: FaultKind::Pause,
@@ -98,6 +99,7 @@ fn samples_are_split_by_handoffs_and_faults() {
         ("local_send.all.count", 6.0),
         ("local_send.handoff_penalty_ms", 30.0),
         ("operations.total", 4.0),
+        ("generators.cpu_per_operation_us", 20.0),
         ("errors.total", 2.0),
         ("errors.unexpected", 1.0),
         ("handoffs.in_plane_pause.p99_ms", 4.0),

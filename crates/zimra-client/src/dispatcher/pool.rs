@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{ErrorCode, MonotonicTime, SatelliteId};
 
@@ -83,14 +84,14 @@ pub(super) struct Pool<N> {
     network: N,
     status: SharedStatus,
     /// At most one for each visible satellite.
-    connections: Vec<Connection>,
+    connections: SmallVec<[Connection; 2]>,
     /// No connection is opened before this time.
     connect_at: MonotonicTime,
 }
 
 impl<N: Network> Pool<N> {
     pub(super) fn new(network: N, status: SharedStatus) -> Self {
-        Self { network, status, connections: Vec::new(), connect_at: MonotonicTime(0) }
+        Self { network, status, connections: SmallVec::new(), connect_at: MonotonicTime(0) }
     }
 
     pub(super) fn get_network(&mut self) -> &mut N {

@@ -17,8 +17,6 @@ const MINIMUM_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MEAN_TIMER_ROUNDING: Duration = Duration::from_micros(500);
 const RANGE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// One direction of an emulated ground link.
-#[derive(Clone)]
 pub(super) struct GroundLink {
     schedule: Arc<Schedule>,
     location: Location,
@@ -56,16 +54,19 @@ impl GroundLink {
         2 * (self.propagation_delay + self.fixed_delay)
     }
 
-    /// Returns the timer deadline at which a frame sent at `sent_at` leaves the link. Callers
-    /// release frames in order, so a delayed frame also holds back its successors, as in TCP.
+    /// Returns the timer deadline at which a frame sent at `sent_at` leaves the link.
     pub(super) fn sample_arrival(&mut self, sent_at: Instant, length_bytes: usize) -> Instant {
         if sent_at >= self.next_range_update {
             self.update_range(sent_at);
         }
-        let jitter = self.maximum_jitter.mul_f64(rand::random());
-        let mut delay = self.propagation_delay + self.fixed_delay + jitter;
-        let packet_count = length_bytes.div_ceil(PACKET_BYTES) as i32;
-        if rand::random::<f64>() >= (1.0 - self.packet_loss_probability).powi(packet_count) {
+        let mut delay = self.propagation_delay + self.fixed_delay;
+        if !self.maximum_jitter.is_zero() {
+            delay += self.maximum_jitter.mul_f64(rand::random());
+        }
+        let mut packets = 0..length_bytes.div_ceil(PACKET_BYTES);
+        if self.packet_loss_probability > 0.0
+            && packets.any(|_| rand::random::<f64>() < self.packet_loss_probability)
+        {
             delay += self.get_round_trip_time() + MINIMUM_RETRANSMISSION_TIMEOUT;
         }
         sent_at + delay.saturating_sub(MEAN_TIMER_ROUNDING)

@@ -1,15 +1,14 @@
 //! The ground's end of a connection, on tokio: for terminals and operators.
+//!
+//! A process may have thousands of connections that are idle between requests. So a connection has
+//! no task or timer of its own, and frees a buffer as soon as it is empty: the allocator then
+//! returns memory that is still in the processor's cache.
 
+mod connection;
 mod connector;
 mod link;
-mod receiver;
-mod sender;
+mod link_buffer;
+mod tls_stream;
 
-pub use connector::Connector;
-pub use receiver::FrameReceiver;
-pub use sender::FrameSender;
-
-type TlsStream = tokio_rustls::client::TlsStream<tokio::io::BufReader<tokio::net::TcpStream>>;
-
-/// The frames that one direction of a connection holds in memory.
-const MAX_QUEUED_FRAMES: usize = 16 * 1024;
+pub use connection::Connection;
+pub use connector::{AdminConnection, Connector, TerminalConnection};

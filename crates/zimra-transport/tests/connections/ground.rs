@@ -28,11 +28,11 @@ fn exchange_frames(mut cluster: TestCluster, ids: Vec<u64>) -> Duration {
     let (connector, location) =
         (cluster.create_connector(Role::Terminal), cluster.locate_first_satellite());
     let client = async move {
-        let (sender, mut receiver) = connector.connect_terminal(FIRST, location).await.unwrap();
+        let mut connection = connector.connect_terminal(FIRST, location).await.unwrap();
         let start = Instant::now();
-        ids.iter().for_each(|&id| sender.send(&ClientFrame::Unsubscribe { id }).unwrap());
+        ids.iter().for_each(|&id| connection.send(&ClientFrame::Unsubscribe { id }).unwrap());
         for id in ids {
-            assert!(receiver.receive().await.unwrap() == create_reply(id), "reply {id}");
+            assert!(connection.receive().await.unwrap() == create_reply(id), "reply {id}");
         }
         start.elapsed()
     };
@@ -70,8 +70,8 @@ fn ground_link_closes_when_the_satellite_sets_and_is_refused_afterwards() {
     let set_time =
         cluster.schedule.get_set_time(location, FIRST.satellite, SystemTime::now().into());
     let client = async move {
-        let (_sender, mut receiver) = connector.connect_terminal(FIRST, location).await.unwrap();
-        assert!(matches!(receiver.receive().await, Err(TransportError::Closed)));
+        let mut connection = connector.connect_terminal(FIRST, location).await.unwrap();
+        assert!(matches!(connection.receive().await, Err(TransportError::Closed)));
         assert!(Timestamp::from(SystemTime::now()) >= set_time);
         connector.connect_terminal(FIRST, location).await.map(drop)
     };
@@ -87,8 +87,9 @@ fn client_that_does_not_read_is_disconnected() {
     let mut satellite = cluster.start_worker(FIRST);
     let connector = cluster.create_connector(Role::Terminal);
     let client = async move {
-        let (sender, _receiver) = connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap();
-        while sender.send(&ClientFrame::Unsubscribe { id: 2_000_000 }).is_ok() {
+        let mut connection = connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap();
+        while connection.send(&ClientFrame::Unsubscribe { id: 2_000_000 }).is_ok() {
+            connection.flush().await;
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
     };
@@ -105,12 +106,11 @@ fn queue_delay_accumulates_while_one_connection_has_a_backlog() {
     let mut cluster = TestCluster::without_emulation();
     let connector = cluster.create_connector(Role::Terminal);
     let client = async move {
-        let (sender, mut receiver) =
-            connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap();
+        let mut connection = connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap();
         for _ in 0..8 * FRAMES_PER_READ {
-            sender.send(&ClientFrame::Unsubscribe { id: u64::MAX }).unwrap();
+            connection.send(&ClientFrame::Unsubscribe { id: u64::MAX }).unwrap();
         }
-        receiver.receive().await.unwrap()
+        connection.receive().await.unwrap()
     };
     let (mut frame_count, mut longest_delay) = (0, Duration::ZERO);
     cluster.start_worker(FIRST).serve_client(client, |endpoint, event| {

@@ -1,0 +1,128 @@
+//! [`Sockets`]: a client's connections, as the dispatcher's [`Network`].
+
+use std::task::{Context, Poll, ready};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+use zimra_orbit::Location;
+use zimra_protocol::api::{ClientFrame, ServerFrame};
+use zimra_protocol::{SatelliteId, WorkerAddress};
+use zimra_transport::{Connector, TerminalConnection, TransportError};
+
+use crate::Cluster;
+use crate::dispatcher::Network;
+
+pub(crate) enum SocketEvent {
+    Established,
+    Frame(ServerFrame),
+}
+
+#[expect(clippy::large_enum_variant, reason = "a box would cost each request a cache miss")]
+enum Socket {
+    Connecting(BoxFuture<'static, Result<TerminalConnection, TransportError>>),
+    Established(TerminalConnection),
+}
+
+impl Socket {
+    /// After an error, the dispatcher closes the connection before it polls again.
+    fn poll_event(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<SocketEvent, TransportError>> {
+        match self {
+            Self::Connecting(handshake) => {
+                *self = Self::Established(ready!(handshake.poll_unpin(context))?);
+                Poll::Ready(Ok(SocketEvent::Established))
+            }
+            Self::Established(connection) => {
+                connection.poll_frame(context).map_ok(SocketEvent::Frame)
+            }
+        }
+    }
+}
+
+pub(crate) struct Sockets {
+    sockets: SmallVec<[(SatelliteId, Socket); 1]>,
+    /// Whether a socket is new or has failed to send. Neither wakes the task by itself.
+    needs_poll: bool,
+    connector: Connector,
+    location: Location,
+    /// The worker that carries the cell of `location` on every satellite.
+    worker: u8,
+}
+
+impl Sockets {
+    pub(crate) fn new(cluster: &Cluster, location: Location) -> Self {
+        Self {
+            sockets: SmallVec::new(),
+            needs_poll: false,
+            connector: cluster.get_connector().clone(),
+            location,
+            worker: location.to_cell().select_worker(cluster.get_config().worker_count),
+        }
+    }
+
+    pub(crate) fn needs_poll(&self) -> bool {
+        self.needs_poll
+    }
+
+    pub(crate) fn poll_event(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<(SatelliteId, Result<SocketEvent, TransportError>)> {
+        self.needs_poll = false;
+        for (satellite, socket) in &mut self.sockets {
+            if let Poll::Ready(event) = socket.poll_event(context) {
+                return Poll::Ready((*satellite, event));
+            }
+        }
+        Poll::Pending
+    }
+
+    /// A socket that is full wakes the task when it takes more.
+    pub(crate) fn write_frames(&mut self, context: &mut Context<'_>) {
+        self.list_connections().for_each(|connection| _ = connection.poll_flush(context));
+    }
+
+    pub(crate) fn get_timeout(&mut self) -> Option<Instant> {
+        self.list_connections().filter_map(|connection| connection.get_timeout()).min()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+        self.list_connections().for_each(|connection| connection.handle_timeout(now));
+    }
+
+    fn list_connections(&mut self) -> impl Iterator<Item = &mut TerminalConnection> {
+        self.sockets.iter_mut().filter_map(|(_, socket)| match socket {
+            Socket::Connecting(_) => None,
+            Socket::Established(connection) => Some(connection),
+        })
+    }
+}
+
+impl Network for Sockets {
+    fn open_connection(&mut self, satellite: SatelliteId) {
+        let (connector, location) = (self.connector.clone(), self.location);
+        let address = WorkerAddress { satellite, worker: self.worker };
+        let handshake = async move { connector.connect_terminal(address, location).await };
+        self.sockets.push((satellite, Socket::Connecting(handshake.boxed())));
+        self.needs_poll = true;
+    }
+
+    fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame) {
+        if let Some((_, socket)) = self.sockets.iter_mut().find(|(other, _)| *other == satellite)
+            && let Socket::Established(connection) = socket
+            && let Err(error) = connection.send(frame)
+        {
+            *socket = Socket::Connecting(async { Err(error) }.boxed());
+            self.needs_poll = true;
+        }
+    }
+
+    fn close_connection(&mut self, satellite: SatelliteId) {
+        self.sockets.retain(|(other, _)| *other != satellite);
+        self.sockets.shrink_to_fit();
+    }
+}
