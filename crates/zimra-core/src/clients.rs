@@ -91,6 +91,9 @@ impl Clients {
                 None
             }
             ClientFrame::Ping => Some(ServerFrame::Pong),
+            ClientFrame::WatchLease { cell } => {
+                self.worker.watch_lease(cell, connection).then_some(ServerFrame::LeaseHeld)
+            }
         };
         if let Some(frame) = immediate_answer {
             outputs.send_to_client(connection, &frame);
@@ -193,7 +196,7 @@ impl Worker {
         }
     }
 
-    fn send_to_client(&self, connection: ConnectionId, frame: ServerFrame) {
+    pub(crate) fn send_to_client(&self, connection: ConnectionId, frame: ServerFrame) {
         self.outgoing.borrow_mut().client_frames.push((connection, frame));
     }
 }

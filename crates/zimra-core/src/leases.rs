@@ -5,15 +5,18 @@ use std::rc::Rc;
 use futures::future::join;
 use smallvec::SmallVec;
 use zimra_protocol::admin::LeaseEvent;
-use zimra_protocol::api::Receipt;
-use zimra_protocol::{GroupId, JobPool, LeaseNumber, SatelliteId};
+use zimra_protocol::api::{Receipt, ServerFrame};
+use zimra_protocol::{CellId, GroupId, JobPool, LeaseNumber, SatelliteId};
 use zimra_replication::{Event, ProposalId};
 
 use crate::group_state::{GroupOutput, GroupState};
-use crate::io::Outputs;
+use crate::io::{ConnectionId, Outputs};
 use crate::proposals::ProposalResult;
 use crate::replicas::Lease;
 use crate::worker::Worker;
+
+/// Further clients change satellite at the scheduled time.
+const MAX_WATCHERS_PER_LEASE: usize = 64 * 1024;
 
 impl Worker {
     /// Handles all pending events of the engine, and returns whether there were any.
@@ -137,7 +140,10 @@ impl Worker {
                 GroupId::Directory(shard) => worker.place_directory_shard(shard).await,
             }
         });
-        self.replicas.borrow_mut().leases.insert(group, Lease { number, _task: task });
+        self.replicas
+            .borrow_mut()
+            .leases
+            .insert(group, Lease { number, watchers: Default::default(), _task: task });
         self.track_replica(group);
     }
 
@@ -157,10 +163,21 @@ impl Worker {
         }
     }
 
+    /// Returns whether this worker serves `cell`, and will tell `connection` when that ends.
+    pub(crate) fn watch_lease(&self, cell: CellId, connection: ConnectionId) -> bool {
+        let Some(group) = self.get_served_group(cell) else { return false };
+        let mut replicas = self.replicas.borrow_mut();
+        let lease = replicas.leases.get_mut(&group);
+        let lease = lease.filter(|lease| lease.watchers.len() < MAX_WATCHERS_PER_LEASE);
+        lease.map(|lease| lease.watchers.insert(connection)).is_some()
+    }
+
     pub(crate) fn release_lease(&self, group: GroupId, by_transfer: bool) {
         self.replica_changed.notify(usize::MAX);
         let mut replicas = self.replicas.borrow_mut();
-        replicas.leases.remove(&group);
+        for connection in replicas.leases.remove(&group).into_iter().flat_map(|it| it.watchers) {
+            self.send_to_client(connection, ServerFrame::LeaseReleased);
+        }
         if replicas.served.get(&group.into()).is_some_and(|(served, _)| *served == group) {
             replicas.served.remove(&group.into());
             drop(replicas);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use smallvec::SmallVec;
-use zimra_orbit::Schedule;
+use zimra_orbit::{Location, Schedule};
 use zimra_protocol::{CellId, GroupId, Priority, SatelliteId, Timestamp};
 use zimra_replication::Placement;
 
@@ -16,6 +16,8 @@ use crate::worker::Worker;
 
 /// A handoff that has not happened this long after its scheduled time counts as late.
 const LATE_HANDOFF_DELAY: Duration = Duration::from_secs(1);
+/// How often a postponed handoff checks whether the successor is ready.
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// In a cell with this many accounts, the event streams are too many to poll the successor at once.
 const LARGE_CELL_ACCOUNT_COUNT: u32 = 10_000;
 
@@ -105,9 +107,12 @@ impl Worker {
         let mut late_at = None;
         loop {
             let now = self.get_time();
-            let mut plan = planner.compute_plan(now.wall, |satellite| self.is_usable(satellite));
-            let mut deadline = now.monotonic + (plan.valid_until - now.wall);
-            if plan.placement.leader == holder {
+            let postponed_time = self.postpone_handoff(cell, now.wall);
+            let mut plan =
+                planner.compute_plan(postponed_time.unwrap_or(now.wall), |it| self.is_usable(it));
+            let mut deadline = now.monotonic
+                + postponed_time.map_or(plan.valid_until - now.wall, |_| READINESS_POLL_INTERVAL);
+            if plan.placement.leader == holder && postponed_time.is_none() {
                 late_at = None;
             } else if now.monotonic < earliest_transfer && plan.placement.voters.contains(&holder) {
                 plan.placement.leader = holder;
@@ -129,6 +134,19 @@ impl Worker {
             self.engine.borrow_mut().set_placement(now.monotonic, group, plan.placement);
             self.timers.run_until(deadline, self.placement_outdated.listen()).await;
         }
+    }
+
+    /// Returns the last instant of this satellite's tenure if that has ended, but the lease should
+    /// stay until the successor's cache is warm. It stays only while the clients can stay too.
+    fn postpone_handoff(&self, cell: CellId, time: Timestamp) -> Option<Timestamp> {
+        if !self.is_accepting_replicas() || !self.get_service().is_warming_successor(cell) {
+            return None;
+        }
+        let last_instant = self.schedule.get_tenure(cell, time).start - Duration::from_micros(1);
+        let tenure = self.schedule.get_tenure(cell, last_instant);
+        (tenure.owner == self.address.satellite
+            && time < self.schedule.get_latest_handoff(Location::from_cell(cell)?, tenure))
+        .then_some(last_instant)
     }
 
     /// Moves the lease of a held directory shard away while this satellite is not usable. It runs
@@ -195,7 +213,7 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
-    use zimra_orbit::{Location, ScheduleParameters, Tenure};
+    use zimra_orbit::{ScheduleParameters, Tenure};
 
     use super::*;
 

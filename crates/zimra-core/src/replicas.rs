@@ -1,6 +1,7 @@
 //! The groups that have a replica on this worker, and what they know about their holders.
 
 use std::cell::Ref;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
@@ -10,6 +11,7 @@ use zimra_replication::GroupStatus;
 use zimra_social::CellState;
 
 use crate::group_state::GroupState;
+use crate::io::ConnectionId;
 use crate::wire::Target;
 use crate::worker::{TaskHandle, Worker};
 
@@ -25,6 +27,8 @@ pub(crate) struct Replicas {
 
 pub(crate) struct Lease {
     pub(crate) number: LeaseNumber,
+    /// The clients that change satellite when the lease ends.
+    pub(crate) watchers: BTreeSet<ConnectionId>,
     /// Plans the group's placement for as long as the lease is held.
     pub(crate) _task: TaskHandle,
 }

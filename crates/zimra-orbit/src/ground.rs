@@ -5,7 +5,7 @@ use std::time::Duration;
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use crate::ephemeris::Direction;
-use crate::{Location, Schedule};
+use crate::{Location, Schedule, Tenure};
 
 /// The search for a set time advances in steps of this fraction of the longest pass.
 const STEPS_PER_PASS: f64 = 8.0;
@@ -55,6 +55,14 @@ impl Schedule {
             }
         }
         self.get_wall_time(visible_s).max(time)
+    }
+
+    /// Returns until when the owner of `tenure` can serve `location` directly if its handoff is
+    /// late. That leaves time to move the event streams before it sets, and half of the next tenure.
+    pub fn get_latest_handoff(&self, location: Location, tenure: Tenure) -> Timestamp {
+        let set_time = self.get_set_time(location, tenure.owner, tenure.end);
+        let limit = tenure.end + self.get_tenure_length() / 2;
+        (set_time - self.get_client_overlap() * 4 / 3).clamp(tenure.end, limit)
     }
 
     /// Returns the satellites visible from `location`, nearest first. It examines every satellite.

@@ -192,6 +192,11 @@ impl Service {
         outbox::prepare_handoff(self, cell);
     }
 
+    /// Returns whether the successor of `cell` still lacks part of what [`Self::prepare_handoff`] sends.
+    pub fn is_warming_successor(&self, cell: CellId) -> bool {
+        publishing::is_warming_successor(self, cell)
+    }
+
     /// Returns how long the oldest failed delivery of `cell` has been waiting.
     pub fn get_outbox_age(&self, cell: CellId) -> Duration {
         outbox::get_backlog_age(self, cell)

@@ -258,6 +258,11 @@ impl<N: Network> Dispatcher<N> {
                 self.streams.handle_error(id, error, context)
             }
             ServerFrame::Pong => {}
+            ServerFrame::LeaseHeld => context.router.handle_lease_held(satellite),
+            ServerFrame::LeaseReleased => {
+                context.router.handle_lease_released(satellite, context.now);
+                context.update_route();
+            }
         }
     }
 
@@ -271,6 +276,9 @@ impl<N: Network> Dispatcher<N> {
         if std::mem::take(&mut context.has_route_changed) {
             self.requests.handle_route_change(context);
             self.streams.handle_route_change(context);
+        }
+        if let Some((owner, cell)) = context.router.poll_lease_watch(now) {
+            context.try_send(owner, &ClientFrame::WatchLease { cell });
         }
         let requests_timeout = self.requests.run_timers(context);
         let streams_timeout = self.streams.run_timers(context);

@@ -125,7 +125,7 @@ impl<N: Network> Pool<N> {
                 connection.add_outstanding(now);
             }
             ClientFrame::Unsubscribe { .. } => connection.remove_outstanding(),
-            ClientFrame::Ping => {}
+            ClientFrame::Ping | ClientFrame::WatchLease { .. } => {}
         }
         self.network.send_frame(satellite, frame);
         true
@@ -236,6 +236,6 @@ pub(super) fn is_proof_of_service(frame: &ServerFrame) -> bool {
         ServerFrame::Response { result: Ok(_), .. } | ServerFrame::Events { .. } => true,
         ServerFrame::Response { result: Err(error), .. }
         | ServerFrame::StreamClosed { error, .. } => error.code == ErrorCode::Overloaded,
-        ServerFrame::Pong => false,
+        ServerFrame::Pong | ServerFrame::LeaseHeld | ServerFrame::LeaseReleased => false,
     }
 }

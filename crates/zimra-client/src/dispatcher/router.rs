@@ -3,7 +3,11 @@
 //! The primary satellite receives new requests. It is the scheduled owner of the client's cell,
 //! unless that is suspected; then it is the visible satellite nearest to the next owner, which
 //! holds a replica and is likely to be elected.
+//!
+//! Shortly before a handoff the client watches the owner's lease, and then changes satellite when the
+//! lease moves. So neither a clock offset nor a late handoff makes a satellite forward its requests.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +42,9 @@ struct TenurePlan {
     next_owner: SatelliteId,
     /// Random, so that the handshakes of a city's clients are spread over time.
     connect_ahead_at: Timestamp,
+    /// The tenure, corrected by what the owners have reported about their leases.
+    validity: Range<Timestamp>,
+    is_watching_lease: bool,
 }
 
 impl TenurePlan {
@@ -45,7 +52,13 @@ impl TenurePlan {
         let tenure = schedule.get_tenure(cell, time);
         let lead_time = schedule.get_client_overlap().mul_f64(rng.random_range(0.25..1.0));
         let next_owner = schedule.get_tenure(cell, tenure.end).owner;
-        Self { tenure, next_owner, connect_ahead_at: tenure.end - lead_time }
+        Self {
+            tenure,
+            next_owner,
+            connect_ahead_at: tenure.end - lead_time,
+            validity: tenure.start..tenure.end,
+            is_watching_lease: false,
+        }
     }
 }
 
@@ -107,8 +120,13 @@ impl Router {
         now: Now,
         rng: &mut impl Rng,
     ) -> Option<SatelliteChange> {
-        if !(self.plan.tenure.start..self.plan.tenure.end).contains(&now.wall) {
-            self.plan = TenurePlan::new(&self.schedule, self.cell, now.wall, rng);
+        let Tenure { owner, end, .. } = self.plan.tenure;
+        if !self.plan.validity.contains(&now.wall) || (now.wall >= end && self.is_suspected(owner))
+        {
+            let time =
+                if now.wall >= self.plan.validity.end { now.wall.max(end) } else { now.wall };
+            self.plan = TenurePlan::new(&self.schedule, self.cell, time, rng);
+            self.plan.validity.start = self.plan.validity.start.min(now.wall);
             // Only the scheduled owner is probed, so other suspicions expire here.
             self.suspects.retain(|suspect| *suspect == self.plan.tenure.owner);
             self.candidates_expire_at = now.monotonic;
@@ -121,6 +139,34 @@ impl Router {
         };
         let from = std::mem::replace(&mut self.primary, to);
         (from != to).then_some(SatelliteChange { time: now.wall, from, to, cause })
+    }
+
+    /// Returns the owner and the cell whose lease to watch, once in each tenure.
+    pub(super) fn poll_lease_watch(&mut self, now: Now) -> Option<(SatelliteId, CellId)> {
+        let plan = &mut self.plan;
+        let is_due = now.wall >= plan.connect_ahead_at
+            && self.primary == plan.tenure.owner
+            && !std::mem::replace(&mut plan.is_watching_lease, true);
+        is_due.then_some((self.primary, self.cell))
+    }
+
+    /// Keeps `satellite` as the primary until it releases the lease, or is about to set.
+    pub(super) fn handle_lease_held(&mut self, satellite: SatelliteId) {
+        if self.is_watched(satellite) {
+            self.plan.validity.end =
+                self.schedule.get_latest_handoff(self.location, self.plan.tenure);
+        }
+    }
+
+    /// Makes the next [`Self::update_primary`] start the next tenure.
+    pub(super) fn handle_lease_released(&mut self, satellite: SatelliteId, now: Now) {
+        if self.is_watched(satellite) {
+            self.plan.validity.end = now.wall;
+        }
+    }
+
+    fn is_watched(&self, satellite: SatelliteId) -> bool {
+        self.plan.is_watching_lease && satellite == self.plan.tenure.owner
     }
 
     /// Returns the best satellite that is neither suspected nor excluded.
@@ -154,8 +200,8 @@ impl Router {
 
     /// Returns when the primary or the required connections may change next.
     pub(super) fn get_timeout(&self, now: Now) -> MonotonicTime {
-        let TenurePlan { tenure, connect_ahead_at, .. } = self.plan;
-        let wall_time = if now.wall < connect_ahead_at { connect_ahead_at } else { tenure.end };
+        let TenurePlan { tenure, connect_ahead_at, ref validity, .. } = self.plan;
+        let wall_time = if now.wall < connect_ahead_at { connect_ahead_at } else { validity.end };
         let timeout = now.monotonic + (wall_time - now.wall);
         if self.primary == tenure.owner { timeout } else { timeout.min(self.candidates_expire_at) }
     }

@@ -7,7 +7,7 @@ use super::{
     Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncEnvelope, SyncPage,
 };
 use crate::codec::Encoded;
-use crate::{Cursor, Error, IdempotencyKey, Token};
+use crate::{CellId, Cursor, Error, IdempotencyKey, Token};
 
 /// A frame from a client. The client chooses each `id`, uniquely within the connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub enum ClientFrame {
     Unsubscribe { id: u64 },
     /// Asks for a [`ServerFrame::Pong`].
     Ping,
+    /// Asks for a [`ServerFrame::LeaseHeld`] now, if the satellite holds the lease of `cell`, and
+    /// then for a [`ServerFrame::LeaseReleased`].
+    WatchLease { cell: CellId },
 }
 
 /// A frame from a satellite.
@@ -37,6 +40,10 @@ pub enum ServerFrame {
     StreamClosed { id: u64, error: Error },
     /// The answer to a ping.
     Pong,
+    /// The satellite holds the watched lease.
+    LeaseHeld,
+    /// The satellite no longer holds the watched lease.
+    LeaseReleased,
 }
 
 /// An operation with its credential and idempotency key.

@@ -41,8 +41,8 @@ pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
 use readers::ActiveReaders;
 use relations::ReadHead;
-pub(crate) use warming::prepare_handoff;
 use warming::{Handoffs, WarmCache};
+pub(crate) use warming::{is_warming_successor, prepare_handoff};
 
 use crate::Service;
 use crate::accounts::admit_request;

@@ -1,16 +1,17 @@
 //! Fills the successor's cache before a handoff, so that the first feed loads after it hit.
 //!
 //! The holder sends its active readers and their first pages, and from then on forwards whatever
-//! it caches for the cell. All of this is best effort: a loss costs a fetch, never a wrong answer.
+//! it caches for the cell. A loss costs a fetch, never a wrong answer. But the fetches of a cold cache
+//! can overload a slow link, so the handoff waits for the first pages.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, MonotonicTime, Priority, SatelliteId, WorkerAddress,
+    AccountKey, CellId, Error, MonotonicTime, Priority, SatelliteId, WorkerAddress,
 };
 use zimra_social::publishing::{FeedRange, PostVersion};
 
@@ -26,11 +27,15 @@ const MAX_READER_INDEX: u32 = 1 << 22;
 /// Notices arrive at the previous holder for this long, because their senders and the relay buffer
 /// them. It passes them on without bodies.
 const LATE_FORWARDING_DURATION: Duration = Duration::from_secs(2);
+/// The pause before a batch that was not acknowledged is sent again.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The handoffs that this worker is preparing, or has just made.
 #[derive(Default)]
 pub(super) struct Handoffs {
     pub(super) successors: FxHashMap<CellId, SatelliteId>,
+    /// The cells whose first pages a successor has yet to acknowledge.
+    transfers: FxHashSet<(CellId, SatelliteId)>,
     /// What was forwarded in the current turn.
     unsent: BTreeMap<SatelliteId, WarmCache>,
 }
@@ -58,12 +63,17 @@ pub(crate) fn prepare_handoff(
     if !readers.is_empty() {
         // The second half of the time is a reserve for a slow link.
         let transfer = Transfer { cell, successor, readers, start, duration: (at - start) / 2 };
+        state.handoffs.borrow_mut().transfers.insert((cell, successor));
         service.spawn_task(async move |service| {
-            if let Err(error) = transfer.send_batches(&service).await {
-                tracing::debug!(%cell, %successor, %error, "cache warming stopped early");
-            }
+            transfer.send_batches(&service).await;
+            service.publishing.handoffs.borrow_mut().transfers.remove(&(cell, successor));
         });
     }
+}
+
+pub(crate) fn is_warming_successor(service: &Service, cell: CellId) -> bool {
+    let Handoffs { successors, transfers, .. } = &*service.publishing.handoffs.borrow();
+    successors.get(&cell).is_some_and(|&successor| transfers.contains(&(cell, successor)))
 }
 
 /// Stops forwarding the posts of a released `cell` once no more of its notices can arrive.
@@ -84,25 +94,30 @@ struct Transfer {
 }
 
 impl Transfer {
-    async fn send_batches(&self, service: &Service) -> Result<(), Error> {
+    /// Returns `None` if the handoff is over or has another successor first.
+    async fn send_batches(&self, service: &Service) -> Option<()> {
         let mut sent_count = 0;
         while sent_count < self.readers.len() {
             let sent_fraction = sent_count as f64 / self.readers.len() as f64;
             service.host.sleep_until(self.start + self.duration.mul_f64(sent_fraction)).await;
             let _guard = service.publishing.warming_lock.lock().await;
-            let batch = self.build_batch(service, sent_count).ok_or(ErrorCode::NotHolder)?;
+            let batch = self.build_batch(service, sent_count)?;
             sent_count += batch.readers.len();
-            send_batch(service, self.successor, batch).await?;
+            while send_batch(service, self.successor, batch.clone()).await.is_err() {
+                service.sleep_for(RETRY_DELAY).await;
+                self.is_current(service).then_some(())?;
+            }
         }
-        Ok(())
+        Some(())
     }
 
-    /// Returns `None` if the handoff is over or has another successor.
+    fn is_current(&self, service: &Service) -> bool {
+        service.publishing.handoffs.borrow().successors.get(&self.cell) == Some(&self.successor)
+    }
+
     fn build_batch(&self, service: &Service, sent_count: usize) -> Option<WarmCache> {
         let Self { cell, successor, .. } = *self;
-        let handoffs = service.publishing.handoffs.borrow();
-        handoffs.successors.get(&cell).filter(|&&current| current == successor)?;
-        let state = service.host.peek_cell(cell)?;
+        let state = service.host.peek_cell(cell).filter(|_| self.is_current(service))?;
         let mut cache = service.publishing.cache.borrow_mut();
         let mut batch = WarmCache::default();
         for &(index, remaining_s) in self.readers[sent_count..].iter().take(MAX_BATCH_READERS) {

@@ -33,6 +33,34 @@ fn handoff_delays_no_request_and_closes_old_connection() {
 }
 
 #[test]
+fn client_changes_satellite_when_the_lease_moves_early_or_late() {
+    for offset_ms in [-50, 50, 3000] {
+        let mut harness = Harness::start(0);
+        let release_ms = harness.get_handoff_ms().saturating_add_signed(offset_ms);
+        harness.get_network().released_at_ms = Some(release_ms);
+        harness.run_until(release_ms - 100);
+        assert_eq!(harness.measure_worst_latency_ms(200, 1), ROUND_TRIP_MS);
+        let next_owner = harness.next_owner;
+        for received in &harness.get_network().requests {
+            assert_eq!(received.satellite == next_owner, received.time_ms >= release_ms);
+        }
+    }
+}
+
+#[test]
+fn client_leaves_a_late_holder_that_fails_or_sets() {
+    for (behaviour, delay_ms) in [(Behaviour::Paused, 1000), (Behaviour::Healthy, 42_000)] {
+        let mut harness = Harness::start(0);
+        harness.get_network().released_at_ms = Some(2 * harness.get_handoff_ms());
+        harness.run_until(harness.get_handoff_ms() + delay_ms);
+        let owner = harness.tenure.owner;
+        harness.get_network().set_behaviour(owner, behaviour);
+        assert!(harness.measure_worst_latency_ms(100, 20) < 1500);
+        assert_eq!(harness.status.lock().changes.back().unwrap().to, harness.next_owner);
+    }
+}
+
+#[test]
 fn owner_failure_stalls_writes_for_under_1500_ms_and_client_returns() {
     let failures = [
         Behaviour::Dead,

@@ -42,6 +42,8 @@ pub(super) struct MockNetwork {
     pub(super) now_ms: u64,
     /// Healthy satellites hold requests until this time, as they do during an election.
     pub(super) elected_at_ms: u64,
+    /// When the owner releases a watched lease. With `None`, it does not hold the lease.
+    pub(super) released_at_ms: Option<u64>,
     pub(super) processing_ms: u64,
     /// The further time that a write takes.
     pub(super) commit_ms: u64,
@@ -173,6 +175,17 @@ impl Network for MockNetwork {
                 }
             }
             ClientFrame::Unsubscribe { id } => drop(self.subscriptions.remove(&(satellite, id))),
+            ClientFrame::WatchLease { .. } => {
+                if let Some(time_ms) = self.released_at_ms {
+                    self.queue_input(
+                        ROUND_TRIP_MS,
+                        satellite,
+                        Input::Frame(ServerFrame::LeaseHeld),
+                    );
+                    let release = Input::Frame(ServerFrame::LeaseReleased);
+                    self.queue_input(time_ms - self.now_ms, satellite, release);
+                }
+            }
             ClientFrame::Ping => {
                 self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(ServerFrame::Pong));
             }

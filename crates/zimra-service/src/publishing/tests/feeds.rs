@@ -206,6 +206,27 @@ fn active_reader_needs_no_fetch_across_a_prepared_handoff() {
 }
 
 #[test]
+fn warming_lasts_until_the_successor_has_acknowledged_every_page() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let (cell, successor) = (bob.key.cell, SatelliteId(20));
+    create_posts(alice, 0..2);
+    set_following(bob, alice, true).unwrap();
+    load_feed(bob);
+    wait_for_delivery(&cluster);
+    let holder = cluster.get_holder(cell);
+    holder.prepare_handoff(cell, successor, cluster.get_time().monotonic);
+    for is_reachable in [false, true] {
+        cluster.set_reachable(successor, is_reachable);
+        cluster.advance_time(Duration::from_secs(5));
+        assert_eq!(holder.is_warming_successor(cell), !is_reachable);
+    }
+    cluster.move_lease_to(cell, successor);
+    assert_eq!(load_feed(bob), format_numbers((0..2).rev()));
+    assert_eq!(get_fetch_count(&cluster, cell), 0);
+}
+
+#[test]
 fn post_in_flight_during_a_prepared_handoff_needs_no_fetch() {
     for delay_ms in (0..1000).step_by(50) {
         let cluster = TestCluster::new();
