@@ -37,6 +37,10 @@ const RESOURCE_TARGETS: [(&str, Bounds); 6] = [
     ("median_satellite.memory_mb", create_upper_bound(15.0)),
 ];
 
+pub(super) fn find_latency_target(metric: &str) -> Option<f64> {
+    LATENCY_TARGETS.iter().find(|(name, _)| *name == metric).map(|(_, maximum)| *maximum)
+}
+
 const fn create_upper_bound(maximum: f64) -> Bounds {
     Bounds { minimum: None, maximum: Some(maximum) }
 }
