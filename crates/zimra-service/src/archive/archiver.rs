@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{CellId, Error, ErrorCode, Timestamp};
+use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp};
 use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
 
 use super::PartitionId;
@@ -25,6 +25,10 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INSPECTION_INTERVAL_TICKS: u64 = 15;
 const INSPECTIONS_PER_AUDIT: u64 = 40;
 const MAX_RUNNERS: usize = 8;
+/// The partitions of a shard are due together, and inspecting one takes about 1 µs per account.
+/// So inspections start some time apart, and the worker serves requests in between.
+const SPACING_PER_ACCOUNT: Duration = Duration::from_micros(20);
+const MAX_SPACING: Duration = Duration::from_millis(25);
 /// A batch is due once old records add this much to each account's share of a handoff.
 const BATCH_BYTES_PER_ACCOUNT: usize = 256;
 const MIN_DUE_BYTES: usize = 4 * 1024;
@@ -43,6 +47,7 @@ pub(super) struct Archiver {
     /// The partitions whose inspection is queued or running.
     busy_partitions: RefCell<BTreeSet<PartitionId>>,
     runner_count: Cell<usize>,
+    next_inspection_at: Cell<MonotonicTime>,
 }
 
 #[derive(Clone, Copy)]
@@ -152,6 +157,11 @@ async fn run_inspections(service: &Service) {
     let archiver = &service.archive.archiver;
     let pop_inspection = || archiver.queue.borrow_mut().pop_front();
     while let Some(inspection) = pop_inspection() {
+        if !inspection.is_continuation {
+            let start = archiver.next_inspection_at.get().max(service.host.get_time().monotonic);
+            archiver.next_inspection_at.set(start + get_spacing(service, inspection.partition));
+            service.host.sleep_until(start).await;
+        }
         // After a failure the partition's next inspection, on any holder, continues from its state.
         let has_more = inspect_partition(service, inspection).await.unwrap_or(false);
         archiver.busy_partitions.borrow_mut().remove(&inspection.partition);
@@ -160,6 +170,12 @@ async fn run_inspections(service: &Service) {
         }
     }
     archiver.runner_count.update(|count| count - 1);
+}
+
+/// Returns the time to leave after an inspection of `id`, in proportion to the streams that it scans.
+fn get_spacing(service: &Service, id: PartitionId) -> Duration {
+    let account_count = service.host.peek_cell(id.cell).map_or(0, |it| it.get_account_count());
+    (SPACING_PER_ACCOUNT * account_count).min(MAX_SPACING)
 }
 
 /// Archives at most one batch, and returns whether another is due at once.
