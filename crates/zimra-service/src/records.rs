@@ -3,9 +3,10 @@
 //! These functions start on the holder of the stream's home cell. A read finishes even if the lease
 //! moves while it waits for the archive.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{CellId, Error, ErrorCode, Priority};
 use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, StreamKey};
@@ -24,6 +25,8 @@ pub(crate) struct StoredRecord {
     pub(crate) receipt: Option<Receipt>,
 }
 
+/// The result of a search for an idempotency key. It remains true.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum KeyLookup {
     Found(u64, Record),
     /// No record up to this sequence number has the key.
@@ -32,11 +35,13 @@ pub(crate) enum KeyLookup {
 
 impl Service {
     /// Appends `record` exactly once for its sender and idempotency key. `build_command` wraps the
-    /// [`Append`] in the module's command, which passes it to `Streams::append_record`.
+    /// [`Append`] in the module's command, which passes it to `Streams::append_record`. `lookup` is
+    /// the result of [`Self::look_up_key`], if the caller already has it.
     pub(crate) async fn append_record<C>(
         &self,
         stream: StreamKey,
         record: Record,
+        mut lookup: Option<&KeyLookup>,
         build_command: impl Fn(Append) -> C,
     ) -> Result<StoredRecord, Error>
     where
@@ -58,7 +63,11 @@ impl Service {
                 }
                 // Boxing the rare path keeps the future of every send small.
                 AppendOutcome::NeedsArchiveCheck => {
-                    match Box::pin(self.look_up_key(stream, &record)).await? {
+                    let lookup = match lookup.take() {
+                        Some(lookup) => lookup.clone(),
+                        None => Box::pin(self.look_up_key(stream, &record)).await?,
+                    };
+                    match lookup {
                         KeyLookup::Found(sequence, original) => {
                             original.check_retry(&record)?;
                             return Ok(StoredRecord { sequence, record: original, receipt });
@@ -91,10 +100,10 @@ impl Service {
         };
         let candidate = match (tail_match, lookup) {
             (None, Some(lookup)) => lookup.await?,
-            _ => tail_match,
+            (Some(sequence), _) => tail_match.zip(self.read_record(stream, sequence).await?),
+            (None, None) => None,
         };
-        if let Some(sequence) = candidate
-            && let Some(record) = self.read_record(stream, sequence).await?
+        if let Some((sequence, record)) = candidate
             && record.has_same_key(retry)
         {
             return Ok(KeyLookup::Found(sequence, record));
@@ -133,11 +142,10 @@ impl Service {
             if read.is_empty() {
                 return Ok(parts.into_iter().map(|part| part.tail_records).collect());
             }
-            let archived_records = Box::pin(read.fetch_records(self)).await?;
-            if let Some(erasures) = Box::pin(self.call_cell(cell, read)).await? {
+            if let Some(archived_records) = Box::pin(read.fetch_records(self, cell)).await? {
                 return parts
                     .into_iter()
-                    .map(|part| part.join_records(&erasures, &archived_records))
+                    .map(|part| part.join_records(&archived_records))
                     .collect();
             }
         }
@@ -170,16 +178,12 @@ fn plan_read(
 impl DividedRange {
     fn join_records(
         self,
-        erasures: &BTreeSet<RecordId>,
         archived_records: &BTreeMap<RecordId, Record>,
     ) -> Result<Vec<(u64, Record)>, Error> {
         let archived_records = self.archived_ids.into_iter().map(|id @ (_, sequence)| {
-            let mut record = archived_records.get(&id).cloned().ok_or_else(|| {
+            let record = archived_records.get(&id).cloned().ok_or_else(|| {
                 Error::new(ErrorCode::Internal, format!("the archive omitted record {sequence}"))
             })?;
-            if erasures.contains(&id) {
-                record.erase_payload();
-            }
             Ok((sequence, record))
         });
         archived_records.chain(self.tail_records.into_iter().map(Ok)).collect()

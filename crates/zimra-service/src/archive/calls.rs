@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Error, ErrorCode, JobPool, Priority, StoreError};
 use zimra_social::define_requests;
-use zimra_social::streams::{Record, RecordId};
+use zimra_social::streams::{Record, RecordId, StreamId};
 
 use super::holder::{Batch, Holder, HolderError};
 use super::key_index::IndexedKey;
@@ -28,7 +28,7 @@ pub struct WriteBatch {
     pub(super) batch: Arc<Batch>,
 }
 
-/// Returns the records of `ids` if the holder has `version`.
+/// Returns the holder's version and the records of `ids`, if it has at least `version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRecords {
     pub(super) partition: PartitionId,
@@ -36,11 +36,12 @@ pub struct ReadRecords {
     pub(super) ids: Vec<RecordId>,
 }
 
-/// Returns the sequence number of the record that has `key`, if the holder has `version`.
+/// Like [`ReadRecords`], for the record of `stream` that has `key`, with its sequence number.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindKey {
     pub(super) partition: PartitionId,
     pub(super) version: u64,
+    pub(super) stream: StreamId,
     pub(super) key: IndexedKey,
 }
 
@@ -61,8 +62,8 @@ pub struct ReadBatches {
 define_requests! {
     Archive: WorkerCall -> WorkerReply {
         WriteBatch -> (),
-        ReadRecords -> Vec<Record>,
-        FindKey -> Option<u64>,
+        ReadRecords -> (u64, Vec<Record>),
+        FindKey -> (u64, Option<(u64, Record)>),
         AuditPartition -> (),
         ReadBatches -> Vec<Batch>,
     }
@@ -96,10 +97,16 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
             holder.write_batch(partition, &batch).map(WorkerReply::WriteBatch)
         }
         WorkerCall::ReadRecords(ReadRecords { partition, version, ids }) => holder
-            .read_partition(partition, version, |stored| stored.read_records(&ids))
+            .read_partition(partition, version, |stored| {
+                Ok((stored.get_version()?, stored.read_records(&ids)?))
+            })
             .map(WorkerReply::ReadRecords),
-        WorkerCall::FindKey(FindKey { partition, version, key }) => holder
-            .read_partition(partition, version, |stored| stored.find_key(key))
+        WorkerCall::FindKey(FindKey { partition, version, stream, key }) => holder
+            .read_partition(partition, version, |stored| {
+                let sequence = stored.find_key(key)?;
+                let id = sequence.map(|sequence| (stream, sequence));
+                Ok((stored.get_version()?, sequence.zip(stored.read_records(id.as_slice())?.pop())))
+            })
             .map(WorkerReply::FindKey),
         WorkerCall::AuditPartition(AuditPartition { partition, version }) => {
             holder.scrub_partition(partition, version).map(WorkerReply::AuditPartition)

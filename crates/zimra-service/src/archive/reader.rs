@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Error, ErrorCode, WorkerAddress};
 use zimra_social::streams::{Record, RecordId, StreamId};
@@ -27,11 +27,11 @@ const QUEUE_DELAY_FACTOR: u32 = 4;
 /// Even the third holder's call ends before the request does, so the user learns the cause.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
 
-/// The archived records that one read needs. As a call, it asks their cell for
-/// [`Self::list_pending_erasures`].
+/// The archived records that one read needs. As a call, it asks their cell which of them it has
+/// deleted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ArchiveRead {
-    /// The version of each partition when the read began, and the ids within it.
+    /// The lowest version of each partition that the records reflect, and the ids within it.
     partitions: BTreeMap<PartitionId, (u64, BTreeSet<RecordId>)>,
 }
 
@@ -49,29 +49,58 @@ impl ArchiveRead {
         self.partitions.is_empty()
     }
 
+    /// Returns the records, or `None` if they must be fetched again.
     pub(crate) async fn fetch_records(
-        &self,
+        mut self,
         service: &Service,
-    ) -> Result<BTreeMap<RecordId, Record>, Error> {
+        cell: CellId,
+    ) -> Result<Option<BTreeMap<RecordId, Record>>, Error> {
         let mut calls = Vec::new();
-        for (&partition, &(version, ref ids)) in &self.partitions {
+        for (&partition, (version, ids)) in &mut self.partitions {
+            let version = std::mem::replace(version, u64::MAX);
             for ids in ids.iter().copied().collect::<Vec<_>>().chunks(MAX_RECORDS_PER_CALL) {
                 let call = ReadRecords { partition, version, ids: ids.to_vec() };
-                calls.push(query_holders(service, partition, call, 1));
+                let replies = query_holders(service, partition, call, 1);
+                calls.push(replies.map_ok(move |mut replies| (partition, replies.remove(0))));
             }
         }
-        let records = try_join_all(calls).await?.into_iter().flatten().flatten();
-        Ok(self.partitions.values().flat_map(|(_, ids)| ids).copied().zip(records).collect())
+        let mut records = Vec::new();
+        for (partition, (version, chunk)) in try_join_all(calls).await? {
+            self.partitions
+                .entry(partition)
+                .and_modify(|(lowest, _)| *lowest = version.min(*lowest));
+            records.extend(chunk);
+        }
+        self.apply_erasures(service, cell, records).await
+    }
+
+    /// Erases those of this read's `records` that `cell` has deleted since their version.
+    async fn apply_erasures(
+        self,
+        service: &Service,
+        cell: CellId,
+        records: Vec<Record>,
+    ) -> Result<Option<BTreeMap<RecordId, Record>>, Error> {
+        let mut records = BTreeMap::from_iter(self.list_ids().zip(records));
+        let Some(erasures) = service.call_cell(cell, self).await? else { return Ok(None) };
+        for id in erasures {
+            records.entry(id).and_modify(|record| _ = record.erase_payload());
+        }
+        Ok(Some(records))
+    }
+
+    fn list_ids(&self) -> impl Iterator<Item = RecordId> {
+        self.partitions.values().flat_map(|(_, ids)| ids).copied()
     }
 
     /// Returns the records of this read whose erasure the archive has yet to receive, or `None` if
     /// the cell has trimmed an erasure that the fetched records may predate.
-    pub(crate) fn list_pending_erasures(&self, state: &CellState) -> Option<BTreeSet<RecordId>> {
+    fn list_pending_erasures(&self, state: &CellState) -> Option<Vec<RecordId>> {
         let may_miss_erasures = self.partitions.iter().any(|(id, (version, _))| {
             let partition = state.streams.get_partition(id.number);
             partition.is_some_and(|partition| partition.erasure_version > *version)
         });
-        let ids = self.partitions.values().flat_map(|(_, ids)| ids).copied();
+        let ids = self.list_ids();
         (!may_miss_erasures)
             .then(|| ids.filter(|id| state.streams.is_erasure_pending(*id)).collect())
     }
@@ -79,7 +108,7 @@ impl ArchiveRead {
 
 define_requests! {
     Archive: CellCall -> CellReply {
-        ArchiveRead -> Option<BTreeSet<RecordId>>,
+        ArchiveRead -> Option<Vec<RecordId>>,
     }
 }
 
@@ -91,7 +120,7 @@ pub(crate) fn handle_cell_call(
     Ok(CellReply::ArchiveRead(read.list_pending_erasures(&*service.host.read_cell(cell)?)))
 }
 
-/// Returns the sequence number of the archived record with the sender and key of `retry`.
+/// Returns the archived record with the sender and key of `retry`, and its sequence number.
 ///
 /// A lost index entry looks like an unused key, so two holders must answer.
 pub(crate) fn find_key<'a>(
@@ -99,10 +128,28 @@ pub(crate) fn find_key<'a>(
     state: &CellState,
     stream: StreamId,
     retry: &Record,
-) -> impl Future<Output = Result<Option<u64>, Error>> + use<'a> {
+) -> impl Future<Output = Result<Option<(u64, Record)>, Error>> + use<'a> {
     let (partition, version) = locate_stream(state, stream);
-    let call = FindKey { partition, version, key: IndexedKey::new(stream, retry) };
-    async move { Ok(query_holders(service, partition, call, 2).await?.into_iter().flatten().next()) }
+    let call = FindKey { partition, version, stream, key: IndexedKey::new(stream, retry) };
+    async move {
+        loop {
+            let replies = query_holders(service, partition, call.clone(), 2).await?;
+            let matches =
+                replies.into_iter().filter_map(|(version, found)| Some((version, found?)));
+            let Some((version, (sequence, record))) = matches.max_by_key(|(version, _)| *version)
+            else {
+                return Ok(None);
+            };
+            let read = ArchiveRead {
+                partitions: [(partition, (version, [(stream, sequence)].into()))].into(),
+            };
+            if let Some(records) =
+                read.apply_erasures(service, partition.cell, vec![record]).await?
+            {
+                return Ok(records.into_values().next().map(|record| (sequence, record)));
+            }
+        }
+    }
 }
 
 /// Returns the partition of `stream` and its current version.

@@ -96,7 +96,12 @@ fn append_message(
     message: StoreMessage,
 ) -> impl Future<Output = Result<StoredRecord, Error>> {
     let stream = message.conversation.into();
-    service.append_record(stream, message.into_record(service.host.get_time().wall), AppendMessage)
+    service.append_record(
+        stream,
+        message.into_record(service.host.get_time().wall),
+        None,
+        AppendMessage,
+    )
 }
 
 pub(super) async fn store_message(
@@ -109,7 +114,11 @@ pub(super) async fn store_message(
     let StoredRecord { sequence, record, receipt } =
         append_message(service, message.clone()).await?;
     // The view ends at the committed message, so it needs no read lease, which a handoff would end.
-    let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+    // Only a tombstone does, because a later holder may have committed its deletion.
+    let state = match record.get_payload() {
+        Some(_) => service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?,
+        None => service.host.read_cell(cell)?,
+    };
     let mut view = get_view(&state, conversation, message.sender)?;
     view.progress.last_sequence = sequence;
     let tombstone = record.get_payload().is_none().then_some(record.body);

@@ -39,6 +39,7 @@ use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
+use posts::StorePost;
 use readers::ActiveReaders;
 use relations::ReadHead;
 use warming::{Handoffs, WarmCache};
@@ -149,6 +150,7 @@ define_requests! {
         ReadReplyLinks -> ReplyLinks,
         CommitNotice -> (),
         CommitHeads -> (),
+        StorePost -> Response,
     }
 }
 
@@ -172,6 +174,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::CommitHeads(call) => {
             fetch::commit_local_heads(service, call).await.map(CellReply::CommitHeads)
+        }
+        CellCall::StorePost(call) => {
+            posts::store_post(service, call).await.map(CellReply::StorePost)
         }
         CellCall::CommitNotice(call) => {
             notices::commit_notice(service, cell, call).await.map(CellReply::CommitNotice)

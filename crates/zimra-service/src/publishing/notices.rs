@@ -126,5 +126,5 @@ pub(super) async fn commit_notice(
 /// Appends `link` to its reply list exactly once, searching the archive if necessary.
 pub(super) async fn append_reply_link(service: &Service, link: ReplyLink) -> Result<(), Error> {
     let stream = StreamKey::Replies(link.parent);
-    service.append_record(stream, link.to_record(), AppendReplyLink).await.map(drop)
+    service.append_record(stream, link.to_record(), None, AppendReplyLink).await.map(drop)
 }

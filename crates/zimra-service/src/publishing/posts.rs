@@ -1,5 +1,7 @@
 //! Creates, reads and deletes single posts.
 
+use futures::future::try_join;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Post, Request, Response};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, Error, ErrorCode, PostId, PostKey};
@@ -11,7 +13,7 @@ use zimra_social::streams::{Record, StreamKey};
 use super::fetch::{commit_heads, encode_post, fetch_posts, list_heads};
 use super::{cache_posts, notices, warming};
 use crate::Service;
-use crate::records::StoredRecord;
+use crate::records::{KeyLookup, StoredRecord};
 use crate::validation::{check_text, require_key};
 
 fn create_not_found_error() -> Error {
@@ -33,18 +35,49 @@ pub(super) async fn create_post(
     let idempotency_key = Some(require_key(request)?.clone());
     let reply_to = (reply_to.map(|post_id| decrypt_post(service, post_id)).transpose())
         .map_err(|error| error.with_field("reply_to"))?;
-    let is_parent_missing = match reply_to {
-        Some(parent) => Box::pin(find_post(service, author, parent)).await?.is_none(),
-        None => false,
-    };
-    let content = PostContent { reply_to, text };
-    let created_at = service.host.get_time().wall;
-    let record = Record { sender: author, idempotency_key, created_at, body: content.to_body() };
+    let (created_at, body) =
+        (service.host.get_time().wall, PostContent { reply_to, text }.to_body());
+    let record = Record { sender: author, idempotency_key, created_at, body };
+    match reply_to {
+        Some(parent) => Box::pin(create_reply(service, record, parent)).await,
+        None => {
+            store_post(service, &StorePost { record, is_parent_missing: false, lookup: None }).await
+        }
+    }
+}
+
+/// Both reads may wait for distant satellites, so they overlap and no handoff repeats them.
+async fn create_reply(
+    service: &Service,
+    record: Record,
+    parent: PostKey,
+) -> Result<Response, Error> {
+    let author = record.sender;
+    let lookup = service.look_up_key(StreamKey::Posts(author), &record);
+    let (parent_body, lookup) = try_join(find_post(service, author, parent), lookup).await?;
+    let record = Record { created_at: service.host.get_time().wall, ..record };
+    let call = StorePost { record, is_parent_missing: parent_body.is_none(), lookup: Some(lookup) };
+    service.call_cell(author.cell, call).await
+}
+
+/// Asks the cell of its sender to append the post in `record`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StorePost {
+    record: Record,
+    is_parent_missing: bool,
+    lookup: Option<KeyLookup>,
+}
+
+pub(super) async fn store_post(service: &Service, call: &StorePost) -> Result<Response, Error> {
+    let StorePost { ref record, is_parent_missing, ref lookup } = *call;
+    let content = PostContent::from_record(record).ok_or(ErrorCode::Internal)?;
+    let (author, stream) = (record.sender, StreamKey::Posts(record.sender));
     let build_command = |append| CreatePost { append, is_parent_missing };
-    let stored = service.append_record(StreamKey::Posts(author), record, build_command).await?;
+    let stored =
+        service.append_record(stream, record.clone(), lookup.as_ref(), build_command).await?;
     let post = PostKey { author, sequence: stored.sequence as u32 };
     let body = encode_and_cache_post(service, post, content, &stored)?;
-    if let Some(parent) = reply_to {
+    if let Some(parent) = content.reply_to {
         // The author can read the reply list, so the link is committed before the acknowledgement.
         let link = ReplyLink { parent, reply: post, created_at: stored.record.created_at };
         Box::pin(notices::deliver_topic(service, author.cell, Topic::Reply(link))).await?;
