@@ -12,6 +12,9 @@ use crate::membership::Membership;
 
 pub(crate) type Term = zimra_protocol::LeaseNumber;
 
+/// By how much the term of a voter's vote, or of a transfer, may exceed the term on its disk.
+pub(crate) const MAX_UNSYNCED_TERM_COUNT: Term = 2;
+
 /// The size at which a sequence of entries is split into several messages or records.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
 

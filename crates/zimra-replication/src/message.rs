@@ -96,7 +96,7 @@ pub(crate) enum GroupMessage {
     LeaseQuery {
         term: Term,
     },
-    /// Answers a `LeaseQuery` if it does not.
+    /// The sender does not hold the lease of `term`. It has resigned, or is answering a `LeaseQuery`.
     LeaseEnded {
         term: Term,
     },
@@ -170,6 +170,8 @@ pub(crate) struct VoteResponse {
     pub(crate) is_granted: bool,
     /// `None` from a satellite without a replica.
     pub(crate) replica: Option<ReplicaId>,
+    /// The highest term that the responder has seen.
+    pub(crate) term: Term,
     /// The lowest term in which the responder can vote.
     pub(crate) min_term: Term,
     pub(crate) history: History,

@@ -49,6 +49,9 @@ impl History {
 #[derive(Clone, Default)]
 pub(crate) struct Tombstone {
     pub(crate) term: Term,
+    /// The highest term in which this satellite may have voted before its restart. It is not
+    /// written to disk.
+    pub(crate) skipped_term: Term,
     pub(crate) history: History,
     /// The holder of `term`. It is not written to disk.
     pub(crate) holder: Option<SatelliteId>,

@@ -190,17 +190,19 @@ impl<M: StateMachine> Engine<M> {
         tombstone: Tombstone,
         request: VoteRequest,
     ) {
+        let min_term = tombstone.term.max(tombstone.skipped_term) + 1;
         let is_covered = tombstone.history.is_covered_by(request.last);
         let is_granted = match request.kind {
             VoteKind::PreVote => is_covered,
             VoteKind::Forced => true,
-            VoteKind::Vote(term) => is_covered && term > tombstone.term,
+            VoteKind::Vote(term) => is_covered && term >= min_term,
         };
         let response = VoteResponse {
             kind: request.kind,
             is_granted,
             replica: None,
-            min_term: tombstone.term + 1,
+            term: tombstone.term,
+            min_term,
             history: tombstone.history.clone(),
         };
         let message = GroupMessage::VoteResponse { candidate: request.candidate, response };

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::{GroupId, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine};
 
 use crate::context::Context;
+use crate::log::MAX_UNSYNCED_TERM_COUNT;
 use crate::record::{self, Stored};
 use crate::replica::Replica;
 use crate::tombstones::Tombstone;
@@ -59,7 +60,9 @@ impl<M: StateMachine> Engine<M> {
                     engine.insert_replica(group, replica);
                 }
                 (term, Stored::Tombstone(history)) => {
-                    let tombstone = Tombstone { term, history, holder: None, created_at: now };
+                    let skipped_term = term + MAX_UNSYNCED_TERM_COUNT;
+                    let tombstone =
+                        Tombstone { term, skipped_term, history, holder: None, created_at: now };
                     engine.context.tombstones.restore(group, tombstone);
                 }
             }

@@ -72,7 +72,7 @@ impl Ballot {
             self.find_grant(voter.satellite).is_some_and(|grant| {
                 grant.history != History::Unknown
                     && (grant.history.get_position().index >= voter.replica.first_index
-                        || grant.min_term > log.get_membership_position().term)
+                        || grant.term >= log.get_membership_position().term)
             })
         };
         let mut satellites = membership.list_satellites().to_vec();

@@ -11,6 +11,10 @@
 //!   too, so no lease survives. The winner's first entry makes the responding replicas the voters.
 //!   Every surviving old voter is among them, so old and new quorums intersect.
 //!
+//! A voter's vote waits for no sync, so that a slow disk does not prolong a failover. A voter never
+//! forgets it, and its disk is at most `MAX_UNSYNCED_TERM_COUNT` terms behind. Whatever replaces it
+//! on that satellite is no voter, and skips that many terms, so a recovery reuses none.
+//!
 //! A forced recovery finds the newest reachable log and makes its replica the only voter.
 
 use std::time::Duration;
@@ -20,7 +24,7 @@ use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 use super::ballot::{Ballot, ElectionResult};
 use super::{Replica, RoleState};
 use crate::context::Context;
-use crate::log::{Payload, Position, Term};
+use crate::log::{MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Membership, ReplicaId};
 use crate::message::{GroupMessage, VoteKind, VoteRequest, VoteResponse};
 use crate::tombstones::History;
@@ -71,11 +75,17 @@ impl Election {
 }
 
 impl<M: StateMachine> Replica<M> {
-    /// Returns the lowest term in which this replica may vote. Before a restart, its satellite may
-    /// have taken part in a transfer to the term after the one on its disk.
+    /// Returns the lowest term in which this replica may vote.
     fn get_min_vote_term(&self) -> Term {
-        let boot_term = self.boot_term.filter(|_| !self.is_voter());
-        boot_term.map_or(0, |term| term + 2).max(self.term + 1)
+        1 + if self.is_voter() { self.term } else { self.term.max(self.skipped_term) }
+    }
+
+    /// Enters `term` to vote in it, and returns the batch that must be synced before that is known.
+    fn record_vote(&mut self, context: &mut Context<M>, term: Term) -> u64 {
+        let may_precede_sync = self.is_voter() && term <= self.term + MAX_UNSYNCED_TERM_COUNT;
+        let previous_batch_number = self.storage.term_batch_number;
+        self.raise_term(context, term);
+        if may_precede_sync { previous_batch_number } else { self.storage.term_batch_number }
     }
 
     /// Returns the position that a candidate's log must reach.
@@ -96,6 +106,7 @@ impl<M: StateMachine> Replica<M> {
             kind,
             is_granted,
             replica: Some(self.member.replica),
+            term: self.term,
             min_term: self.get_min_vote_term(),
             history: self.get_history(),
         }
@@ -157,11 +168,17 @@ impl<M: StateMachine> Replica<M> {
             recipients.sort_unstable();
             recipients.dedup();
         }
-        self.send_vote_requests(context, kind, &recipients);
+        self.send_vote_requests(context, self.storage.term_batch_number, kind, &recipients);
     }
 
-    /// Pre-votes wait for the disk too, so that they cannot overtake the votes of an earlier round.
-    fn send_vote_requests(&self, context: &mut Context<M>, kind: VoteKind, to: &[SatelliteId]) {
+    /// Pre-votes wait for the term's batch, so that they cannot overtake the votes of an earlier round.
+    fn send_vote_requests(
+        &self,
+        context: &mut Context<M>,
+        batch_number: u64,
+        kind: VoteKind,
+        to: &[SatelliteId],
+    ) {
         let request = VoteRequest {
             kind,
             candidate: self.member.replica,
@@ -170,7 +187,12 @@ impl<M: StateMachine> Replica<M> {
             resigned_term: self.resigned_term,
         };
         for &satellite in to.iter().filter(|&&satellite| satellite != self.member.satellite) {
-            self.send_after_sync(context, satellite, GroupMessage::VoteRequest(request));
+            self.send_after_sync(
+                context,
+                batch_number,
+                satellite,
+                GroupMessage::VoteRequest(request),
+            );
         }
     }
 
@@ -187,9 +209,13 @@ impl<M: StateMachine> Replica<M> {
                 VoteKind::Forced => self.decide_forced_vote(context, from, &request),
                 VoteKind::Vote(term) => self.decide_vote(context, term, &request),
             };
+        let batch_number = match request.kind {
+            VoteKind::Vote(term) if is_granted => self.record_vote(context, term),
+            _ => self.storage.term_batch_number,
+        };
         let response = self.build_vote_response(request.kind, is_granted);
         let message = GroupMessage::VoteResponse { candidate: request.candidate, response };
-        self.send_after_sync(context, from, message);
+        self.send_after_sync(context, batch_number, from, message);
     }
 
     fn decide_pre_vote(
@@ -203,7 +229,12 @@ impl<M: StateMachine> Replica<M> {
         let RoleState::Leaderless(election) = &mut self.role else { return false };
         if !is_granted && election.is_campaigning {
             // The requester is free to vote now, even if it was not when this replica asked.
-            self.send_vote_requests(context, VoteKind::PreVote, &[from]);
+            self.send_vote_requests(
+                context,
+                self.storage.term_batch_number,
+                VoteKind::PreVote,
+                &[from],
+            );
         } else if is_granted
             && !election.has_yielded
             && (request.is_voter, request.last, from) > own_priority
@@ -220,7 +251,6 @@ impl<M: StateMachine> Replica<M> {
         if term < self.get_min_vote_term() || request.last < self.get_vote_threshold() {
             return false;
         }
-        self.raise_term(context, term);
         if let RoleState::Leaderless(election) = &mut self.role {
             election.pause_campaign(context);
             election.votes = None;
@@ -276,7 +306,7 @@ impl<M: StateMachine> Replica<M> {
     fn request_votes(&mut self, context: &mut Context<M>, min_term: Term) {
         // A resigned leader may have named a successor for the next term in its lease hints.
         let term = min_term.max(self.get_min_vote_term()).max(self.resigned_term + 2);
-        self.raise_term(context, term);
+        let batch_number = self.record_vote(context, term);
         let kind = VoteKind::Vote(term);
         let [pre_votes, votes] = [VoteKind::PreVote, kind].map(|kind| {
             let mut ballot = Ballot::default();
@@ -289,7 +319,12 @@ impl<M: StateMachine> Replica<M> {
             election.pre_votes = pre_votes;
             election.votes = Some(votes);
         }
-        self.send_vote_requests(context, kind, &self.log.get_membership().list_satellites());
+        self.send_vote_requests(
+            context,
+            batch_number,
+            kind,
+            &self.log.get_membership().list_satellites(),
+        );
     }
 
     /// Starts a forced recovery. It has no effect on a replica that has a leader or no state.

@@ -37,7 +37,12 @@ impl<M: StateMachine> Replica<M> {
     ) {
         let epoch = context.promises.renew(&context.config, context.now, leader);
         let response = AppendResponse { term, replica: self.member.replica, epoch, outcome };
-        self.send_after_sync(context, leader.satellite, GroupMessage::AppendResponse(response));
+        self.send_after_sync(
+            context,
+            self.storage.last_batch_number,
+            leader.satellite,
+            GroupMessage::AppendResponse(response),
+        );
     }
 
     fn accept_entries(

@@ -65,7 +65,12 @@ impl<M: StateMachine> Replica<M> {
             }
             _ => StreamOutcome::Synced { part_count: expected_sequence },
         };
-        self.send_after_sync(context, from, GroupMessage::StreamResponse { stream_id, outcome });
+        self.send_after_sync(
+            context,
+            self.storage.last_batch_number,
+            from,
+            GroupMessage::StreamResponse { stream_id, outcome },
+        );
     }
 
     fn begin_installation(

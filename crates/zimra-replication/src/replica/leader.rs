@@ -5,6 +5,7 @@
 //! revealed. Commitment depends on no clock.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use bytes::Bytes;
 use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
@@ -15,14 +16,16 @@ use crate::context::Context;
 use crate::disk::Completion;
 use crate::log::{Entry, Payload, Position, Term};
 use crate::membership::Member;
-use crate::message::{AppendResponse, Notice};
+use crate::message::{AppendResponse, GroupMessage, Notice};
 use crate::peers::Peers;
 use crate::tombstones::History;
 use crate::{Defect, Event, Placement, ProposalId, ProposeError};
 
 /// The number of heartbeat intervals without a quorum after which a new leader resigns. It may
-/// begin with outdated suspicions. A leader that has committed in its term waits one interval.
+/// begin with outdated suspicions.
 const QUORUM_GRACE_INTERVAL_COUNT: u32 = 3;
+/// A leader that has committed in its term waits only for the answer to its latest heartbeat.
+const QUORUM_GRACE_DURATION: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CatchUpState {
@@ -42,7 +45,8 @@ pub(super) struct Leader {
     pub(super) term_start_index: u64,
     /// Whether the lease came by transfer, together with the previous leader's commit index.
     pub(super) is_by_transfer: bool,
-    quorum_lost_at: Option<MonotonicTime>,
+    /// When the leader resigns, unless it regains its quorum.
+    resign_at: Option<MonotonicTime>,
     catch_up: CatchUpState,
     /// Whether `Event::Readable` is owed: the lease is new, or a read was refused.
     is_readable_awaited: Cell<bool>,
@@ -74,7 +78,7 @@ impl<M: StateMachine> Replica<M> {
             synced_index: 0,
             term_start_index: last.index + u64::from(last.term < self.term),
             is_by_transfer: by_transfer,
-            quorum_lost_at: None,
+            resign_at: None,
             catch_up: CatchUpState::Idle,
             is_readable_awaited: Cell::new(true),
         };
@@ -296,15 +300,18 @@ impl<M: StateMachine> Replica<M> {
         is_heartbeat_due: bool,
     ) -> Option<MonotonicTime> {
         if self.must_resign(context) {
+            for follower in self.list_followers() {
+                let message = GroupMessage::LeaseEnded { term: self.term };
+                context.outbox.send_to_group(follower, self.group, message);
+            }
             self.become_leaderless(context);
             // The others would yield to its longer log, although it may be unable to hear them.
             if let RoleState::Leaderless(election) = &mut self.role {
                 election.pause_campaign(context);
             }
         }
-        if !self.is_leader() {
-            return None;
-        }
+        let RoleState::Leader(leader) = &self.role else { return None };
+        let resign_at = leader.resign_at;
         let successor = self.converge_to_placement(context);
         if self.write_entries(context) {
             let (group, last) = (self.group, self.log.get_last());
@@ -322,7 +329,10 @@ impl<M: StateMachine> Replica<M> {
             Some(quorum) => quorum.hedge_at,
             None => self.retransmit_uncommitted(context),
         };
-        needs_timer.then_some(context.next_heartbeat_at).into_iter().chain(resend_at).min()
+        [needs_timer.then_some(context.next_heartbeat_at), resend_at, resign_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Retransmits to the silent followers while a commit waits. Returns when to do so again.
@@ -349,7 +359,7 @@ impl<M: StateMachine> Replica<M> {
         let commit = self.describe_commit();
         let source = Source { group: self.group, term: self.term, log: &self.log, commit };
         let RoleState::Leader(leader) = &mut self.role else { return false };
-        let mut needs_timer = leader.quorum_lost_at.is_some();
+        let mut needs_timer = false;
         let is_catch_up_due = leader.catch_up == CatchUpState::Due;
         if is_catch_up_due {
             leader.catch_up = CatchUpState::Idle;
@@ -414,12 +424,14 @@ impl<M: StateMachine> Replica<M> {
             return true;
         }
         if membership.has_quorum(|voter| voter == self.member || is_live_follower(voter)) {
-            leader.quorum_lost_at = None;
+            leader.resign_at = None;
             return false;
         }
-        let lost_at = *leader.quorum_lost_at.get_or_insert(context.now);
-        let interval_count =
-            if self.commit.term == self.term { 1 } else { QUORUM_GRACE_INTERVAL_COUNT };
-        context.now - lost_at >= interval_count * context.config.heartbeat_interval
+        let grace_duration = if self.commit.term == self.term {
+            QUORUM_GRACE_DURATION
+        } else {
+            QUORUM_GRACE_INTERVAL_COUNT * context.config.heartbeat_interval
+        };
+        *leader.resign_at.get_or_insert(context.now + grace_duration) <= context.now
     }
 }

@@ -21,7 +21,7 @@ use self::install::Installation;
 use self::leader::Leader;
 use self::storage::Storage;
 use crate::context::Context;
-use crate::log::{Log, Payload, Position, Term};
+use crate::log::{Log, MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::message::{Commit, Sender};
 use crate::record::StoredReplica;
@@ -57,8 +57,10 @@ pub(crate) struct Replica<M> {
     member: Member,
     /// The highest term seen. The replica votes only in later ones.
     term: Term,
-    /// The term found on disk, if the replica was loaded from there.
-    boot_term: Option<Term>,
+    /// The highest term in which this satellite may have voted before its restart.
+    skipped_term: Term,
+    /// Whether the replica was loaded from disk.
+    is_from_disk: bool,
     /// The highest term whose leader is known to have resigned.
     resigned_term: Term,
     /// Whether this replica has ever transferred the lease.
@@ -95,7 +97,8 @@ impl<M: StateMachine> Replica<M> {
             group,
             member: Member { satellite: context.satellite, replica },
             term,
-            boot_term: None,
+            skipped_term: term + MAX_UNSYNCED_TERM_COUNT,
+            is_from_disk: false,
             resigned_term: 0,
             has_transferred: false,
             role: RoleState::Leaderless(Election::new(context.now)),
@@ -134,7 +137,7 @@ impl<M: StateMachine> Replica<M> {
         stored: StoredReplica<M>,
     ) -> Self {
         let mut replica = Self::new(context, group, term, stored.commit_index);
-        replica.boot_term = Some(term);
+        replica.is_from_disk = true;
         replica.storage = Storage::from_disk(&stored);
         replica.commit = stored.log.get_start();
         replica.log = stored.log;
@@ -171,7 +174,7 @@ impl<M: StateMachine> Replica<M> {
         term: Term,
     ) -> Self {
         let mut replica = Self::new(context, group, term, 0);
-        replica.boot_term = Some(term);
+        replica.is_from_disk = true;
         let voters =
             satellites.map(|satellite| Member { satellite, replica: ReplicaId::PLACEHOLDER });
         replica.initialize_state(
@@ -227,7 +230,7 @@ impl<M: StateMachine> Replica<M> {
             RoleState::Leader(_) => Role::Holder,
             _ if self.state.is_none() => Role::Staging,
             RoleState::Leaderless(_) if self.is_voter() => Role::Candidate,
-            RoleState::Leaderless(_) if self.boot_term.is_some() => Role::Booting,
+            RoleState::Leaderless(_) if self.is_from_disk => Role::Booting,
             _ if self.is_voter() => Role::Follower,
             _ => Role::Learner,
         };
@@ -328,7 +331,13 @@ impl<M: StateMachine> Replica<M> {
         let term = self.term.max(history.get_position().term);
         let has_hint = term == self.term && history != History::Dissolved;
         let holder = self.get_lease().holder.filter(|_| has_hint);
-        let tombstone = Tombstone { term, history, holder, created_at: context.now };
+        let tombstone = Tombstone {
+            term,
+            skipped_term: self.skipped_term,
+            history,
+            holder,
+            created_at: context.now,
+        };
         context.write_tombstone(self.group, tombstone);
         if let Some(state) = self.state {
             context.emit(Event::ReplicaRemoved { group: self.group, state });

@@ -24,6 +24,8 @@ pub(super) struct Storage {
     pub(super) written_index: u64,
     /// The batch with the replica's latest record.
     pub(super) last_batch_number: u64,
+    /// The batch with the replica's latest term.
+    pub(super) term_batch_number: u64,
     pub(super) checkpoint_bytes: u64,
     /// The size of the records, other than chunks, since the last complete checkpoint.
     log_bytes: u64,
@@ -59,14 +61,15 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Sends `message` once everything that this replica has written is synced.
+    /// Sends `message` once the batch with `batch_number` is synced.
     pub(super) fn send_after_sync(
         &self,
         context: &mut Context<M>,
+        batch_number: u64,
         to: SatelliteId,
         message: GroupMessage,
     ) {
-        let (group, batch_number) = (self.group, self.storage.last_batch_number);
+        let group = self.group;
         if context.disk.is_synced(batch_number) {
             context.outbox.send_to_group(to, group, message);
         } else {
@@ -78,6 +81,7 @@ impl<M: StateMachine> Replica<M> {
         if term > self.term {
             self.term = term;
             self.write_record(context, &Record::Term(term));
+            self.storage.term_batch_number = self.storage.last_batch_number;
         }
     }
 

@@ -6,7 +6,7 @@
 //!
 //! - **No sync precedes the votes.** A voter that restarts never votes as that member again, so
 //!   only a recovery election could reuse the term. Both parties have synced the old term, at least
-//!   one of their disks is good, and a booting replica votes only from two terms after its disk's.
+//!   one of their disks is good, and a booting replica skips the terms that follow its disk's.
 //! - **The successor reads at once.** Nothing beyond the message's commit index was revealed, and
 //!   the message is also a promise, measured from an earlier reading of the successor's own clock.
 //! - **A lost message is not retransmitted.** The resignation in the next heartbeat makes the other

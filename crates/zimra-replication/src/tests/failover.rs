@@ -1,6 +1,6 @@
 //! Failures of the holder, and read leases.
 
-use super::harness::{Cluster, from_ms};
+use super::harness::{Cluster, build_placement, from_ms};
 use crate::{Config, Role};
 
 fn has_failed_over(cluster: &Cluster) -> bool {
@@ -147,4 +147,34 @@ fn write_commits_soon_after_routes_avoid_a_dead_follower() {
         // One retransmission interval and one round trip.
         cluster.wait_until(from_ms(66), |cluster| cluster.statistics.applied_count == 1);
     }
+}
+
+#[test]
+fn election_waits_for_no_sync() {
+    for seed in 0..200 {
+        let mut cluster = Cluster::start_with(3, Config::default(), seed);
+        cluster.nodes[seed as usize % 3].disk.latency = from_ms(200);
+        cluster.run_under_load(from_ms(500 + seed), from_ms(1 + seed % 70), 0);
+        if seed % 2 == 0 {
+            cluster.set_placement(build_placement(1, [0, 1, 2], &[]));
+            cluster.wait_until(from_ms(1000), |cluster| !cluster.is_readable(0));
+            cluster.run_for(from_ms(seed % 14));
+        }
+        cluster.crash(usize::from(seed % 2 == 0));
+        cluster.latency = from_ms(3 + seed % 19);
+        cluster.wait_until(from_ms(850), |cluster| cluster.statistics.election_count == 1);
+    }
+}
+
+#[test]
+fn recovery_does_not_reuse_the_term_of_unsynced_votes() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.extend([(1, 0), (2, 0)]);
+    cluster.wait_until(from_ms(1000), |cluster| cluster.get_role(0) != Some(Role::Holder));
+    cluster.nodes.iter_mut().for_each(|node| node.disk.latency = from_ms(500));
+    cluster.wait_until(from_ms(100), |cluster| cluster.statistics.election_count == 1);
+    let lease_number = cluster.get_status(1).unwrap().lease_number;
+    cluster.restart_all();
+    cluster.wait_until(from_ms(2000), |cluster| cluster.statistics.election_count == 2);
+    assert!(cluster.get_status(1).unwrap().lease_number > lease_number);
 }
