@@ -46,6 +46,11 @@ impl Worker {
                 PeerMessage::HolderCall(caller, route, body) => {
                     self.accept_holder_call(caller, route, frame.slice_ref(body));
                 }
+                PeerMessage::BackupCall(destination, caller, route, body) => {
+                    if self.is_backup_needed(destination, &route) {
+                        self.accept_holder_call(caller, route, frame.slice_ref(body));
+                    }
+                }
                 PeerMessage::WorkerCall(caller, call) => {
                     let permit = self.admit_task(TaskKind::PeerCall);
                     self.spawn_call(caller, permit, async move |worker| {

@@ -153,6 +153,7 @@ struct RemoteCall<'a> {
     target: Target,
     body: Bytes,
     creates_cell: bool,
+    may_have_backup: bool,
     /// The deadline of a client's request.
     request_deadline: Option<MonotonicTime>,
     handler_time: Duration,
@@ -173,6 +174,7 @@ impl<'a> RemoteCall<'a> {
             target,
             body: codec::encode(call),
             creates_cell: matches!(call, HolderCall::CreateCell),
+            may_have_backup: !call.may_write_after_refusal(),
             request_deadline: matches!(call, HolderCall::Client { .. }).then_some(deadline),
             handler_time: options.handler_time.max(call.estimate_handler_time()),
             first_attempt: None,
@@ -208,6 +210,9 @@ impl<'a> RemoteCall<'a> {
             caller.priority,
             &PeerMessage::HolderCall(caller, route, &self.body),
         );
+        if self.may_have_backup {
+            worker.send_backup_call(to, caller, route, &self.body);
+        }
         let Some(answer) = self.pending.receive_answer(satellite, timeout, backoff).await else {
             worker.counters.resent_calls.increment();
             return None;

@@ -11,6 +11,7 @@
 //! Equal inputs, times and seed give equal outputs.
 
 mod admission;
+mod backup_calls;
 mod callee;
 mod caller;
 mod clients;

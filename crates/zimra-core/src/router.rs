@@ -22,6 +22,8 @@ const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
 const CONNECTION_LEAD: Duration = Duration::from_secs(3);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
+/// A satellite that has sent no frame for this long may have failed and been replaced.
+const SILENCE_DURATION: Duration = Duration::from_millis(1500);
 /// Indexes into [`Entry::candidates`]. After one pass the likely cause is a failover, so the call
 /// waits at the two voters that elect the next holder, for as long as an election takes.
 const GUESS_ORDER: [usize; 8] = [0, 1, 2, 3, 1, 2, 1, 2];
@@ -116,6 +118,20 @@ impl Router {
         };
         let mut guesses = last_holder.into_iter().chain(entry.candidates.iter().copied());
         guesses.find(is_responsive).unwrap_or(entry.candidates[0])
+    }
+
+    /// Returns another candidate for `target` if `destination` is silent.
+    pub(crate) fn find_backup(
+        &self,
+        now: MonotonicTime,
+        target: Target,
+        destination: SatelliteId,
+    ) -> Option<SatelliteId> {
+        let last_frame_at = self.peers.get(&destination).and_then(|peer| peer.last_frame_at);
+        if last_frame_at.is_some_and(|time| now - time < SILENCE_DURATION) {
+            return None;
+        }
+        self.entries.get(&target)?.candidates.iter().copied().find(|other| *other != destination)
     }
 
     /// Returns the highest lease number under which `target` has lately answered, or 0.
@@ -224,6 +240,17 @@ mod tests {
         assert_eq!(router.guess_holder(now, target, 0), tenures[1].owner);
         router.record_frame(now.monotonic, tenures[0].owner);
         assert_eq!(router.guess_holder(now, target, 0), tenures[0].owner);
+    }
+
+    #[test]
+    fn only_a_silent_destination_has_a_backup() {
+        let (mut router, target, tenures) = create_router();
+        let now = create_time(tenures[0].start);
+        let owner = router.guess_holder(now, target, 0);
+        router.record_frame(now.monotonic, owner);
+        assert_eq!(router.find_backup(now.monotonic, target, owner), None);
+        let later = now.monotonic + SILENCE_DURATION;
+        assert_eq!(router.find_backup(later, target, owner), Some(tenures[1].owner));
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub(crate) enum PeerMessage<'a> {
     },
     /// The satellites that the sender calls, which its successor will therefore call too.
     ExpectedPeers(Vec<SatelliteId>),
+    /// A copy of the [`Self::HolderCall`] that was sent to the given satellite.
+    BackupCall(SatelliteId, Caller, Route, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// Where a reply goes.
