@@ -98,18 +98,16 @@ impl<'a> StallAnalysis<'a> {
         self.write_stalls("faults", |_| true, metrics);
         metrics.set_value("faults.total", faults.len() as f64);
         metrics.set_value("faults.stale_owner_writes", self.stale_owner_write_count as f64);
-        for (&(index, _), stall) in &self.stalls {
-            if stall.latency > MAX_EXPECTED_STALL {
-                self.print_stall(index, stall);
-            }
-        }
+        let long_stalls = self.stalls.values().filter(|stall| stall.latency > MAX_EXPECTED_STALL);
+        BTreeSet::from_iter(long_stalls).into_iter().for_each(|stall| self.print_stall(stall));
     }
 
     /// Prints the faults and lease changes of each cell, with times relative to the write's start.
-    fn print_stall(&self, fault_index: usize, stall: &Stall) {
+    fn print_stall(&self, stall: &Stall) {
         let interval = stall.scheduled_at..stall.scheduled_at + stall.latency;
         let get_offset_ms = |time: Timestamp| (time.0 as i64 - interval.start.0 as i64) / 1000;
-        eprintln!("fault {fault_index} stalled a write for {} ms", stall.latency.as_millis());
+        let start_s = (interval.start - self.observations.plan.get_measurement().start).as_secs();
+        eprintln!("a write at {start_s} s stalled for {} ms", stall.latency.as_millis());
         for &cell in &stall.cells {
             let timeline = self.timeline.get_cell(cell);
             for CellFault { index, role, .. } in &timeline.faults {
