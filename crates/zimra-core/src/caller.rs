@@ -106,7 +106,7 @@ impl Worker {
             };
             let result = match (result, &remote_call) {
                 (Some(Err(error)), Some(remote_call))
-                    if is_revocable_refusal(&error) && call.may_write_after_refusal() =>
+                    if !error.code.is_retryable() && !call.is_refusal_final(error.code) =>
                 {
                     remote_call.pending.confirm_refusal(error).await
                 }
@@ -135,11 +135,6 @@ impl Worker {
             self.timers.run_until(deadline, self.replica_changed.listen()).await;
         }
     }
-}
-
-/// A permission may be granted before another attempt arrives, but a key stays used.
-fn is_revocable_refusal(error: &Error) -> bool {
-    !error.code.is_retryable() && error.code != ErrorCode::IdempotencyConflict
 }
 
 /// Other retry signals say that nothing was written, which an interrupted execution may have done.

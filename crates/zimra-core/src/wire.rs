@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{Request, Response};
-use zimra_protocol::{CellId, Error, GroupId, LeaseNumber, Priority, SatelliteId, WorkerAddress};
+use zimra_protocol::api::{ConversationRequest, Operation, PostRequest, Request, Response};
+use zimra_protocol::{
+    CellId, Error, ErrorCode, GroupId, LeaseNumber, Priority, SatelliteId, WorkerAddress,
+};
 use zimra_service::{CellCall, CellReply, WorkerCall, WorkerReply};
 
 use crate::directory::{DirectoryCall, DirectoryEntry};
@@ -106,6 +108,21 @@ impl HolderCall {
             Self::Cell(call) => call.may_write_after_refusal(),
             Self::Directory(_) | Self::CreateCell => false,
         }
+    }
+
+    /// Returns whether every other attempt is refused too if one is refused with `code`.
+    pub(crate) fn is_refusal_final(&self, code: ErrorCode) -> bool {
+        // A key stays used, and a stream stores its refusals.
+        let is_stored = match (self, code) {
+            (_, ErrorCode::IdempotencyConflict) => true,
+            (Self::Client { request, .. }, ErrorCode::Blocked | ErrorCode::NotFound) => matches!(
+                request.operation,
+                Operation::Conversation(ConversationRequest::SendMessage { .. })
+                    | Operation::Post(PostRequest::CreatePost { .. })
+            ),
+            _ => false,
+        };
+        is_stored || !self.may_write_after_refusal()
     }
 
     /// Returns how long a healthy holder may wait for other satellites before it answers.
