@@ -127,7 +127,7 @@ impl<N: Network> Context<N> {
     }
 
     fn is_stalled(&self, satellite: SatelliteId) -> bool {
-        self.pool.is_stalled(satellite, self.now.monotonic)
+        self.pool.get_idle_time(satellite, self.now.monotonic) >= pool::STALL_THRESHOLD
     }
 
     /// Returns false, and starts to connect, if the connection is not established.

@@ -18,7 +18,7 @@ const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Keeps an unused connection for the next hedge or probe, which saves a handshake.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A satellite that has completed no work for this long is stalled, if work waits for it.
-const STALL_THRESHOLD: Duration = Duration::from_millis(250);
+pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -102,10 +102,11 @@ impl<N: Network> Pool<N> {
         self.connect_at = connect_at;
     }
 
-    pub(super) fn is_stalled(&self, satellite: SatelliteId, now: MonotonicTime) -> bool {
+    /// Returns the time since `satellite` last completed work.
+    pub(super) fn get_idle_time(&self, satellite: SatelliteId, now: MonotonicTime) -> Duration {
         let succeeded_at =
             self.find_index(satellite).and_then(|index| self.connections[index].succeeded_at);
-        succeeded_at.is_none_or(|time| now - time >= STALL_THRESHOLD)
+        succeeded_at.map_or(Duration::MAX, |time| now - time)
     }
 
     /// Returns false, and requests the connection, if it is not established.

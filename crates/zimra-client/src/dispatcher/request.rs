@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use zimra_protocol::api::{ClientFrame, Request, Response};
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
+use super::pool::STALL_THRESHOLD;
 use super::{Context, Network, ReplySender, backoff};
 use crate::RetryTrace;
 
@@ -16,6 +17,9 @@ use crate::RetryTrace;
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// The time for which a request's first hedge waits for the answer to a probe.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// The time without completed work after which a late request's satellite is probed. One that is cut
+/// off serves reads for 500 ms, so the hedge then follows when the next holder has just been elected.
+const PROBE_THRESHOLD: Duration = Duration::from_millis(100);
 /// Password hashes wait in a queue, and a hedge computes a second one.
 const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The interval at which a late request that could not be hedged is examined again.
@@ -105,7 +109,11 @@ impl PendingRequest {
 
     /// Returns whether no satellite that has the request is completing other work.
     pub(super) fn is_stalled<N: Network>(&self, context: &Context<N>) -> bool {
-        self.list_active_satellites().all(|satellite| context.is_stalled(satellite))
+        let is_probe_next = !self.is_probed && self.attempts.len() == 1 && !self.hashes_password;
+        let threshold = if is_probe_next { PROBE_THRESHOLD } else { STALL_THRESHOLD };
+        let get_idle_time =
+            |satellite| context.pool.get_idle_time(satellite, context.now.monotonic);
+        self.list_active_satellites().all(|satellite| get_idle_time(satellite) >= threshold)
     }
 
     pub(super) fn start_attempt<N: Network>(&mut self, context: &mut Context<N>) {
