@@ -6,6 +6,8 @@ use zimra_protocol::codec;
 use crate::TransportError;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
+/// Most frames fit, and need no second allocation.
+const TYPICAL_FRAME_BYTES: usize = 256;
 
 /// Appends a frame with the encoding of `value`. After an error, `buffer` is unchanged.
 pub(crate) fn append_frame(
@@ -14,6 +16,7 @@ pub(crate) fn append_frame(
     limit_bytes: usize,
 ) -> Result<(), TransportError> {
     let start = buffer.len();
+    buffer.reserve(TYPICAL_FRAME_BYTES);
     buffer.extend([0; LENGTH_BYTES]);
     codec::encode_into(value, buffer);
     let length_bytes = buffer.len() - start - LENGTH_BYTES;

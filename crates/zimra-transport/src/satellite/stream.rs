@@ -12,8 +12,6 @@ use crate::{Role, TransportError};
 
 /// The most ciphertext that one system call writes.
 const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;
-/// An empty buffer keeps at most this capacity.
-const RETAINED_BUFFER_BYTES: usize = 32 * 1024;
 
 pub(super) struct Stream {
     pub(super) socket: TcpStream,
@@ -91,7 +89,7 @@ impl Stream {
     /// Removes the first `byte_count` bytes of `input`.
     pub(super) fn consume_input(&mut self, byte_count: usize) {
         self.input.drain(..byte_count);
-        release_if_large(&mut self.input);
+        release_if_empty(&mut self.input);
     }
 
     /// Writes all output, or fails with `WouldBlock`. It adds the bytes written to `sent_bytes`.
@@ -119,9 +117,9 @@ impl Stream {
         self.tls.send_close_notify();
     }
 
-    /// Frees the output buffer if it is empty and large.
+    /// Frees the output buffer if it is empty.
     pub(super) fn release_output(&mut self) {
-        release_if_large(&mut self.output);
+        release_if_empty(&mut self.output);
     }
 
     fn discard_encrypted_output(&mut self) {
@@ -131,8 +129,10 @@ impl Stream {
     }
 }
 
-fn release_if_large(buffer: &mut Vec<u8>) {
-    if buffer.is_empty() && buffer.capacity() > RETAINED_BUFFER_BYTES {
+/// A connection's own buffer would have left the processor's cache by its next request. The
+/// allocator instead returns the one that the last connection used.
+fn release_if_empty(buffer: &mut Vec<u8>) {
+    if buffer.is_empty() {
         *buffer = Vec::new();
     }
 }
