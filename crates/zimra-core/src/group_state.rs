@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use zimra_protocol::codec::{self, DecodeError};
+use zimra_protocol::prefetch::PrefetchBatch;
 use zimra_protocol::{GroupId, StateMachine};
 use zimra_social::{Applied, CellState, Command};
 
@@ -53,10 +54,9 @@ impl StateMachine for GroupState {
         }
     }
 
-    fn prefetch_commands(&self, commands: &mut dyn Iterator<Item = &Bytes>) {
-        if let Self::Cell(state) = self {
-            state.prefetch_commands(commands);
-        }
+    fn prefetch_commands(commands: &[(&Self, &[u8])]) {
+        let commands = commands.iter().filter_map(|&(state, it)| Some((state.as_cell()?, it)));
+        CellState::prefetch_commands(&PrefetchBatch::from_iter(commands));
     }
 
     fn apply_command(&mut self, command: &Bytes) -> GroupOutput {

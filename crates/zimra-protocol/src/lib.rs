@@ -20,6 +20,7 @@ mod key_value_store;
 mod keys;
 pub mod limits;
 mod log;
+pub mod prefetch;
 mod public_ids;
 mod scheduling;
 mod state_machine;

@@ -13,9 +13,9 @@ pub trait StateMachine: Send + 'static {
     /// Returns the empty state of `group`.
     fn new(group: GroupId) -> Self;
 
-    /// Starts loading what the next `commands` access into the processor's cache. Applying them one
-    /// by one would wait for each cache miss in turn.
-    fn prefetch_commands(&self, _commands: &mut dyn Iterator<Item = &Bytes>) {}
+    /// Starts loading what each of the next `commands` accesses in its state into the processor's
+    /// cache. Applying them one by one would wait for each cache miss in turn.
+    fn prefetch_commands(_commands: &[(&Self, &[u8])]) {}
 
     /// Applies a committed command.
     fn apply_command(&mut self, command: &Bytes) -> Self::Output;

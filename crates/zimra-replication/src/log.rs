@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zimra_protocol::prefetch::prefetch_value;
 
 use crate::membership::Membership;
 
@@ -81,6 +82,13 @@ impl Log {
 
     fn get_slot(&self, index: u64) -> Option<&Slot> {
         self.slots.get(usize::try_from(index.checked_sub(self.start.index + 1)?).ok()?)
+    }
+
+    /// Starts loading the first slot, the last, and that of `index` into the processor's cache.
+    pub(crate) fn prefetch_slots(&self, index: u64) {
+        for slot in [self.slots.front(), self.slots.back(), self.get_slot(index)] {
+            slot.map(prefetch_value);
+        }
     }
 
     pub(crate) fn get_entry(&self, index: u64) -> Option<&Entry> {

@@ -13,13 +13,14 @@ mod command;
 pub mod defects;
 pub mod messaging;
 pub mod outbox;
-mod prefetch;
 pub mod publishing;
 mod recovery;
 mod state;
 pub mod streams;
 mod table;
 mod typed_request;
+
+use zimra_protocol::prefetch;
 
 pub use command::{Applied, Command, Effect, Effects, Outcome};
 pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_value, prefetch_values};

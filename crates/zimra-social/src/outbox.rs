@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Timestamp};
 
 use crate::checkpoint::checkpoint_fields;
+use crate::table::FlatTable;
 use crate::{CellState, Effects, Table, define_requests, messaging, publishing};
 
 /// A piece of state whose changes other cells must learn.
@@ -126,7 +127,7 @@ impl Outbox {
         }
         let queue = self.get_queue_mut(topic.get_delivery_class());
         let position = queue.allocate_position();
-        queue.entries.insert(position, (topic, version));
+        queue.entries.push(position, (topic, version));
     }
 
     /// Returns whether `destination` is known to have committed every published version of `topic`.
@@ -162,7 +163,7 @@ impl Outbox {
 #[derive(Default)]
 pub struct Queue {
     end_position: u64,
-    entries: Table<u64, (Topic, u64)>,
+    entries: FlatTable<u64, (Topic, u64)>,
     /// The topic is always `Some`. `None` sorts first, and is the start of a destination's range.
     backlog: Table<(CellId, Option<Topic>), BacklogEntry>,
 }
@@ -177,8 +178,8 @@ impl Queue {
 
     /// Lists the position, topic and version of the entries from `start_position` on.
     pub fn list_entries(&self, start_position: u64) -> impl Iterator<Item = (u64, Topic, u64)> {
-        let entries = self.entries.range(start_position..);
-        entries.map(|(&position, &(topic, version))| (position, topic, version))
+        let entries = self.entries.iter_from(start_position);
+        entries.map(|&(position, (topic, version))| (position, topic, version))
     }
 
     /// Lists the cells that have a backlog, with one search for each.
@@ -208,13 +209,7 @@ impl Queue {
     }
 
     fn settle_entries(&mut self, command: Settle) {
-        loop {
-            let Some((&position, _)) = self.entries.range(..command.end_position).next_back()
-            else {
-                break;
-            };
-            self.entries.remove(&position);
-        }
+        self.entries.remove_before(&command.end_position);
         for (cell, topic, position) in command.redelivered {
             let key = (cell, Some(topic));
             if self.backlog.get(&key).is_some_and(|entry| entry.position == position) {

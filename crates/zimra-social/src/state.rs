@@ -11,7 +11,7 @@ use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
 use crate::streams::Streams;
-use crate::{Applied, Command, Effect, Effects, Outcome, PrefetchBatch, recovery};
+use crate::{Applied, Command, Effect, Effects, Outcome, recovery};
 
 /// Marks the chunks of [`crate::Gaps`], and is no format version. They come first, because a table
 /// by account index stores no keys.
@@ -114,9 +114,12 @@ impl StateMachine for CellState {
         }
     }
 
-    fn prefetch_commands(&self, commands: &mut dyn Iterator<Item = &Bytes>) {
-        let targets = commands.filter_map(|command| SendTarget::from_command(command));
-        messaging::prefetch_sends(self, &PrefetchBatch::from_iter(targets));
+    fn prefetch_commands(commands: &[(&Self, &[u8])]) {
+        for run in commands.chunk_by(|first, second| std::ptr::eq(first.0, second.0)) {
+            crate::prefetch_value(run[0].0);
+        }
+        let find_target = |&(state, command)| Some((state, SendTarget::from_command(command)?));
+        messaging::prefetch_sends(commands.iter().filter_map(find_target));
     }
 
     fn apply_command(&mut self, command: &Bytes) -> Applied {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use zimra_protocol::codec::DecodeError;
+use zimra_protocol::prefetch::process_in_batches;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use super::Engine;
@@ -25,40 +26,45 @@ impl<M: StateMachine> Engine<M> {
         frame: Bytes,
     ) -> Result<(), DecodeError> {
         self.set_time(now);
-        let (incarnation, messages) = message::decode_frame(&frame)?;
+        let (incarnation, mut messages) = message::decode_frame(&frame)?;
         let sender = Sender { satellite: from, incarnation };
         if let Some(peer) = self.context.peers.get_mut(from) {
             peer.last_frame_at = self.context.now;
         }
-        for message in messages {
+        process_in_batches(self, &mut messages, Self::prefetch_messages, |engine, message| {
             match message {
                 Message::Heartbeat { sent_at, notices } => {
-                    self.handle_heartbeat(sender, sent_at, notices);
+                    engine.handle_heartbeat(sender, sent_at, notices);
                 }
                 Message::HeartbeatResponse(response) => {
-                    self.handle_heartbeat_response(from, response);
+                    engine.handle_heartbeat_response(from, response);
                 }
-                Message::Group(group, message) => self.handle_group_message(sender, group, message),
+                Message::Group(group, message) => {
+                    engine.handle_group_message(sender, group, message)
+                }
             }
-        }
+        });
         Ok(())
     }
 
     /// Reports that the batch with `batch_number`, and all earlier ones, are durable.
     pub fn handle_synced(&mut self, now: MonotonicTime, batch_number: u64) {
         self.set_time(now);
-        while let Some(completions) = self.context.disk.pop_synced(batch_number) {
-            for completion in completions {
-                match completion {
-                    Completion::Send { to, group, message } => {
-                        self.context.outbox.send_to_group(to, group, message);
-                    }
-                    Completion::AcknowledgeLocally { group, last } => {
-                        self.update_replica(group, |replica, context| {
-                            replica.handle_local_sync(context, last);
-                        });
-                    }
-                }
+        while let Some(mut completions) = self.context.disk.pop_synced(batch_number) {
+            let prefetch = Self::prefetch_completions;
+            process_in_batches(self, &mut completions, prefetch, Self::handle_completion);
+        }
+    }
+
+    fn handle_completion(&mut self, completion: Completion) {
+        match completion {
+            Completion::Send { to, group, message } => {
+                self.context.outbox.send_to_group(to, group, message);
+            }
+            Completion::AcknowledgeLocally { group, last } => {
+                self.update_replica(group, |replica, context| {
+                    replica.handle_local_sync(context, last);
+                });
             }
         }
     }
@@ -67,7 +73,7 @@ impl<M: StateMachine> Engine<M> {
         &mut self,
         sender: Sender,
         sent_at: MonotonicTime,
-        notices: Vec<(GroupId, Notice)>,
+        mut notices: Vec<(GroupId, Notice)>,
     ) {
         let context = &mut self.context;
         let response = HeartbeatResponse {
@@ -79,11 +85,16 @@ impl<M: StateMachine> Engine<M> {
             is_accepting_replicas: context.is_accepting_replicas,
         };
         context.outbox.send(sender.satellite, &Message::HeartbeatResponse(response));
-        for (group, notice) in notices {
-            self.update_replica(group, |replica, context| {
-                replica.handle_notice(context, sender, notice);
-            });
-        }
+        process_in_batches(
+            self,
+            &mut notices,
+            Self::prefetch_notices,
+            |engine, (group, notice)| {
+                engine.update_replica(group, |replica, context| {
+                    replica.handle_notice(context, sender, notice);
+                });
+            },
+        );
         self.context.probe_idle_disk();
     }
 

@@ -1,6 +1,7 @@
 //! The engine's public interface, and the bookkeeping of which replicas need attention.
 
 mod dispatch;
+mod prefetch;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};

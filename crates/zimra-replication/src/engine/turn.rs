@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zimra_protocol::prefetch::process_in_batches;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use super::Engine;
@@ -33,9 +34,13 @@ impl<M: StateMachine> Engine<M> {
         for &group in due_groups.iter().flatten() {
             self.update_replica(group, |replica, _| replica.start_catch_up());
         }
-        while let Some(group) = self.dirty_groups.pop() {
-            self.advance_replica(group, is_heartbeat_due);
-        }
+        let mut groups = std::mem::take(&mut self.dirty_groups);
+        let prefetch = |engine: &Self, it: &[GroupId]| engine.prefetch_replicas(it.iter().copied());
+        process_in_batches(self, &mut groups, prefetch, |engine, group| {
+            engine.advance_replica(group, is_heartbeat_due);
+        });
+        // A replica cannot mark another as dirty, so only the allocation is restored.
+        self.dirty_groups = groups;
         let context = &mut self.context;
         if is_heartbeat_due {
             context.peers.send_periodic_heartbeats(&context.config, now, &mut context.outbox);

@@ -6,11 +6,13 @@ mod follower;
 mod install;
 mod leader;
 mod placement;
+mod prefetch;
 mod progress;
 mod quorum_choice;
 mod storage;
 mod transfer;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
@@ -27,9 +29,6 @@ use crate::message::{Commit, Sender};
 use crate::record::StoredReplica;
 use crate::tombstones::{History, Tombstone};
 use crate::{Defect, Event, GroupStatus, LeaseHint, ProposalId, Role};
-
-/// The number of committed entries whose cache misses overlap.
-const PREFETCH_ENTRY_COUNT: u64 = 32;
 
 enum RoleState {
     Leader(Box<Leader>),
@@ -71,6 +70,8 @@ pub(crate) struct Replica<M> {
     log: Log,
     /// The last committed entry. Entries are applied as soon as they are committed.
     commit: Position,
+    /// The last entry whose command was prefetched.
+    prefetched_index: Cell<u64>,
     /// The satellites known to have synced `commit`.
     stored_on: SmallVec<[SatelliteId; 3]>,
     /// `None` until the first checkpoint is installed.
@@ -105,6 +106,7 @@ impl<M: StateMachine> Replica<M> {
             contacted_at: context.now,
             log: Log::new(Position::default(), Membership::default()),
             commit: Position::default(),
+            prefetched_index: Cell::new(0),
             stored_on: SmallVec::new(),
             state: None,
             previous_history: History::Unknown,
@@ -363,16 +365,13 @@ impl<M: StateMachine> Replica<M> {
     /// Commits and applies the entries up to `index`.
     fn commit_through(&mut self, context: &mut Context<M>, index: u64) {
         let (group, is_leader) = (self.group, self.is_leader());
-        let Some(state) = &mut self.state else { return };
-        let mut prefetched_index = self.commit.index;
         while self.commit.index < index
             && let Some(entry) = self.log.get_entry(self.commit.index + 1)
         {
-            if prefetched_index == self.commit.index && index > prefetched_index + 1 {
-                prefetched_index = index.min(prefetched_index + PREFETCH_ENTRY_COUNT);
-                let indexes = self.commit.index + 1..=prefetched_index;
-                state.prefetch_commands(&mut indexes.filter_map(|it| self.log.get_command(it)));
+            if self.prefetched_index.get() <= self.commit.index {
+                self.prefetch_commands(index);
             }
+            let Some(state) = &mut self.state else { return };
             self.commit = Position { term: entry.term, index: self.commit.index + 1 };
             match &entry.payload {
                 Payload::Command(command) => {

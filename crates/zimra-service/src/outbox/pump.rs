@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{CellId, WorkerAddress};
-use zimra_social::outbox::{DeliveryClass, Settle};
+use zimra_social::outbox::{DeliveryClass, Settle, Topic};
+use zimra_social::streams::Streams;
+use zimra_social::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
 
 use super::batches::{Batches, list_destinations};
 use super::envelope::{Envelope, build_envelopes};
@@ -101,15 +103,32 @@ impl Pump {
 
     async fn run_round(&self, service: &Service) {
         let mut envelopes = Vec::new();
-        let cells = self.ready_cells.take().into_iter();
-        let contributions: Vec<_> = cells
-            .filter_map(|cell| self.collect_envelopes(service, cell, &mut envelopes))
-            .collect();
+        let mut contributions = Vec::new();
+        for cells in Vec::from_iter(self.ready_cells.take()).chunks(PREFETCH_BATCH_LENGTH) {
+            self.prefetch_records(service, cells);
+            let collect = |&cell| self.collect_envelopes(service, cell, &mut envelopes);
+            contributions.extend(cells.iter().filter_map(collect));
+        }
         let failed_cells = self.send_envelopes(service, &envelopes).await;
         for contribution in contributions {
             contribution.record_results(service, &envelopes, &failed_cells);
             self.settle_if_due(service, contribution.cell, SettleTrigger::Progress);
         }
+    }
+
+    /// Starts loading the messages that the next round of `cells` attaches.
+    fn prefetch_records(&self, service: &Service, cells: &[CellId]) {
+        let states = PrefetchBatch::from_iter(cells.iter().filter_map(|cell| {
+            let position = self.sources.borrow().get(cell)?.borrow().get_sent_position();
+            Some((service.host.peek_cell(*cell)?, position))
+        }));
+        Streams::prefetch_tails(states.iter().flat_map(|(state, position)| {
+            let entries = state.outbox.get_queue(self.class).list_entries(*position);
+            entries.take(PREFETCH_BATCH_LENGTH).filter_map(|(_, topic, _)| match topic {
+                Topic::Messaging(topic) => Some((&state.streams, topic.get_conversation().into())),
+                Topic::Publishing(_) => None,
+            })
+        }));
     }
 
     fn collect_envelopes(

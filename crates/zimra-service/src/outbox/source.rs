@@ -68,6 +68,10 @@ pub(super) struct Source {
 }
 
 impl Source {
+    pub(super) fn get_sent_position(&self) -> u64 {
+        self.sent_position
+    }
+
     /// Returns the deliveries of the next round, and its start position if it has new entries.
     pub(super) fn start_round(
         &mut self,

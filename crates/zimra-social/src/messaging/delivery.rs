@@ -9,7 +9,7 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
 
 use super::Messaging;
 use super::conversations::Conversations;
-use super::inbox::Update;
+use super::inbox::{Inboxes, Update};
 use super::view::{Progress, Span, Spans, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
 use crate::{CellState, Effects};
@@ -128,7 +128,7 @@ pub fn build_notices(
 
 pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Item = &'a Notice>) {
     let recipients = notices.flat_map(|notice| &notice.recipients);
-    state.messaging.inboxes.prefetch_updates(recipients.map(|(index, _)| *index));
+    Inboxes::prefetch_updates(recipients.map(|(index, _)| (&state.messaging.inboxes, *index)));
 }
 
 pub(crate) fn apply_notice(state: &mut CellState, notice: Notice, effects: &mut Effects) {

@@ -186,9 +186,9 @@ impl Inboxes {
         Ok(changes.map(move |it| Change::new(it, inbox.rows[it.row_index as usize].key, owner)))
     }
 
-    /// Starts loading what [`Self::merge_update`] accesses for each account of `indexes`.
-    pub(super) fn prefetch_updates(&self, indexes: impl Iterator<Item = u32>) {
-        let inboxes = indexes.filter_map(|index| self.inboxes.prefetch_write(index));
+    /// Starts loading what [`Self::merge_update`] accesses for each account index of `targets`.
+    pub(super) fn prefetch_updates<'a>(targets: impl Iterator<Item = (&'a Self, u32)>) {
+        let inboxes = targets.filter_map(|(cell, index)| cell.inboxes.prefetch_write(index));
         for inbox in PrefetchBatch::from_iter(inboxes) {
             prefetch_value(inbox.rows.as_slice());
             inbox.log.prefetch_last_entry();

@@ -35,7 +35,7 @@ pub use view::{Progress, View};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::command::SendTarget;
-use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey};
+use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey, Streams};
 use crate::{CellState, Effects, PrefetchBatch, Shared};
 use conversations::Group;
 use delivery::deliver_topic;
@@ -152,22 +152,23 @@ fn archive_changes(state: &mut CellState, ArchiveChanges { index, now }: Archive
 }
 
 /// Starts loading the streams and inboxes that a batch of sends accesses, except groups' inboxes.
-pub(crate) fn prefetch_sends(state: &CellState, targets: &[SendTarget]) {
+pub(crate) fn prefetch_sends<'a>(targets: impl Iterator<Item = (&'a CellState, SendTarget)>) {
     let (mut streams, mut inboxes) = (PrefetchBatch::new(), PrefetchBatch::new());
-    for &target in targets {
+    for (state, target) in targets {
+        let locate_inbox = |index| (&state.messaging.inboxes, index);
         match target {
-            SendTarget::Inbox(index) => inboxes.push(index),
+            SendTarget::Inbox(index) => inboxes.push(locate_inbox(index)),
             SendTarget::Conversation(conversation) => {
-                streams.push(conversation.into());
+                streams.push((&state.streams, conversation.into()));
                 if let ConversationKey::Direct(lower, higher) = conversation {
                     let members = [lower, higher].into_iter().filter(|it| it.cell == state.cell);
-                    inboxes.extend(members.map(|member| member.index));
+                    inboxes.extend(members.map(|member| locate_inbox(member.index)));
                 }
             }
         }
     }
-    state.streams.prefetch_appends(streams.into_iter());
-    state.messaging.inboxes.prefetch_updates(inboxes.into_iter());
+    Streams::prefetch_tails(streams.into_iter());
+    Inboxes::prefetch_updates(inboxes.into_iter());
 }
 
 fn append_message(

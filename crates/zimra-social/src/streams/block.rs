@@ -14,7 +14,7 @@ use crate::prefetch::prefetch_range;
 
 /// A block of this size takes no further record, so every offset fits in a [`Slot`].
 const FULL_BLOCK_BYTES: usize = 3840;
-const TYPICAL_RECORD_BYTES: usize = 192;
+const TYPICAL_RECORD_BYTES: usize = 128;
 const OFFSET_MASK: u64 = 0xffff;
 
 /// The upper 48 bits of [`hash_key`], and the record's offset in bytes. Slots are rebuilt on loading
@@ -60,10 +60,11 @@ impl Block {
         self.bytes.len() >= FULL_BLOCK_BYTES
     }
 
-    /// Starts loading the memory that the next record overwrites.
+    /// Starts loading the last record, and the memory that the next one overwrites.
     pub(super) fn prefetch_end(&self) {
-        let spare_bytes = self.bytes.capacity() - self.bytes.len();
-        prefetch_range(self.bytes.as_ptr_range().end, spare_bytes.min(TYPICAL_RECORD_BYTES));
+        let start = self.bytes.len().saturating_sub(TYPICAL_RECORD_BYTES);
+        let end = self.bytes.capacity().min(self.bytes.len() + TYPICAL_RECORD_BYTES);
+        prefetch_range(self.bytes[start..].as_ptr(), end - start);
         prefetch_range(self.slots.as_ptr_range().end.cast(), 1);
     }
 

@@ -27,6 +27,7 @@ pub use partition::{
 pub use record::{Body, Record, RecordRef};
 
 use crate::checkpoint::checkpoint_fields;
+use crate::table::FlatTable;
 use crate::{Gaps, Table};
 use refusals::Refusals;
 use tail::{Tail, Tails};
@@ -62,7 +63,7 @@ pub struct Streams {
     tails: Tails,
     /// Deleted records whose payload an archive holder may still have.
     erasures: Table<RecordId, ()>,
-    partitions: Table<u32, Partition>,
+    partitions: FlatTable<u32, Partition>,
     refusals: Refusals,
     /// The numbers that were skipped. The cell checkpoints them apart from the streams.
     pub gaps: Gaps,
@@ -76,7 +77,7 @@ impl Streams {
             cell,
             tails: Tails::default(),
             erasures: Table::default(),
-            partitions: Table::default(),
+            partitions: FlatTable::default(),
             refusals: Refusals::default(),
             gaps: Gaps::default(),
         }
@@ -139,9 +140,9 @@ impl Streams {
         self.erasures.contains_key(&record)
     }
 
-    /// Starts loading what an append to each of `streams` accesses.
-    pub(crate) fn prefetch_appends(&self, streams: impl Iterator<Item = StreamKey>) {
-        self.tails.prefetch_appends(streams.map(|stream| self.resolve_key(stream)));
+    /// Starts loading the end of each of `streams` into the processor's cache.
+    pub fn prefetch_tails<'a>(streams: impl Iterator<Item = (&'a Self, StreamKey)>) {
+        Tails::prefetch_ends(streams.map(|(cell, stream)| (&cell.tails, cell.resolve_key(stream))));
     }
 
     /// Appends a record unless its key was used before.

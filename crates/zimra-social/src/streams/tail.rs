@@ -51,8 +51,9 @@ impl Tails {
         self.headers.range(streams).map(|(&stream, header)| Tail { stream, header, tails: self })
     }
 
-    pub(super) fn prefetch_appends(&self, streams: impl Iterator<Item = StreamId>) {
-        let headers = self.headers.prefetch_values(streams).into_iter();
+    pub(super) fn prefetch_ends<'a>(streams: impl Iterator<Item = (&'a Self, StreamId)>) {
+        let keys = streams.map(|(tails, stream)| (&tails.headers, stream));
+        let headers = Table::prefetch_values(keys).into_iter();
         let blocks =
             headers.filter_map(|header| Some(header.open_block.as_ref()?.prefetch_target()));
         PrefetchBatch::from_iter(blocks).into_iter().for_each(Block::prefetch_end);

@@ -4,6 +4,7 @@
 //! copies something only while a checkpoint still refers to its page.
 
 mod dense;
+mod flat;
 mod ordered;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use dense::DenseTable;
+pub(crate) use flat::FlatTable;
 pub use ordered::Table;
 
 use crate::checkpoint::Encoder;

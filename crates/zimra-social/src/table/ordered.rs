@@ -1,6 +1,7 @@
 //! [`Table`]: a copy-on-write ordered map, as a B+ tree of two levels.
 
 use std::borrow::Borrow;
+use std::hint::select_unpredictable;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
-use super::{PAGE_CAPACITY, clone_pages, encode_pages};
+use super::{PAGE_CAPACITY, clone_pages, encode_pages, prefetch_counts};
 use crate::checkpoint::{Encoder, Section};
 use crate::{PrefetchBatch, prefetch_value, prefetch_values};
 
@@ -93,16 +94,40 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         Some(&self.pages[page_index].values[index])
     }
 
-    /// Starts loading the values of those `keys` that have one, and returns them.
-    pub(crate) fn prefetch_values(&self, keys: impl Iterator<Item = K>) -> PrefetchBatch<&V> {
-        let pages = PrefetchBatch::from_iter(keys.filter_map(|key| {
-            Some((prefetch_value(&**self.pages.get(self.find_page(&key))?), key))
+    /// Starts loading the values of those `keys` that have one in their table, and returns them.
+    pub(crate) fn prefetch_values<'a>(
+        keys: impl Iterator<Item = (&'a Self, K)>,
+    ) -> PrefetchBatch<&'a V>
+    where
+        K: 'a,
+    {
+        // The binary searches of the separators advance in lockstep.
+        let mut searches = PrefetchBatch::from_iter(
+            keys.map(|(table, key)| (table, key, 0..table.separators.len())),
+        );
+        while searches.iter().any(|(.., range)| !range.is_empty()) {
+            for (table, _, range) in &searches {
+                table.separators.get(range.start.midpoint(range.end)).map(prefetch_value);
+            }
+            for (table, key, range) in searches.iter_mut().filter(|(.., range)| !range.is_empty()) {
+                let middle = range.start.midpoint(range.end);
+                let is_above = table.separators[middle] <= *key;
+                *range = select_unpredictable(is_above, middle + 1..range.end, range.start..middle);
+            }
+        }
+        for (table, _, range) in &searches {
+            table.pages.get(range.start).map(prefetch_value);
+        }
+        let pages = PrefetchBatch::from_iter(searches.iter().filter_map(|(table, key, range)| {
+            let page = table.pages.get(range.start)?;
+            prefetch_counts(page);
+            Some((prefetch_value(&**page), key))
         }));
         for (page, _) in &pages {
             prefetch_value(page.keys.as_slice());
         }
         prefetch_values(
-            pages.into_iter().filter_map(|(page, key)| page.values.get(page.find_key(&key).ok()?)),
+            pages.into_iter().filter_map(|(page, key)| page.values.get(page.find_key(key).ok()?)),
         )
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use zimra_protocol::MonotonicTime;
+use zimra_protocol::prefetch::prefetch_value;
 
 use super::fair_queue::FairQueue;
 use super::{Endpoint, Event};
@@ -87,6 +88,9 @@ impl Endpoint {
     }
 
     fn queue_ready_connections(&mut self) {
+        for (id, _) in self.poller.list_events().take(CLIENT_BUDGET.turn_bytes / READ_COST_BYTES) {
+            self.connections.get(&id).map(|connection| prefetch_value(&**connection));
+        }
         for (id, event) in self.poller.list_events() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.is_hung_up |= event.is_read_closed() || event.is_error();

@@ -13,7 +13,7 @@ pub type PrefetchBatch<T> = SmallVec<[T; 2 * PREFETCH_BATCH_LENGTH]>;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// The hardware prefetcher continues a longer sequential read by itself.
-const MAX_PREFETCH_BYTES: usize = 1024;
+const MAX_PREFETCH_BYTES: usize = 1536;
 
 /// Starts loading the beginning of `value`, and returns `value`.
 #[inline]
@@ -28,8 +28,23 @@ pub fn prefetch_values<'a, T>(values: impl Iterator<Item = &'a T>) -> PrefetchBa
     values.map(prefetch_value).collect()
 }
 
+/// Passes each of `items` to `process`, and each batch of them to `prefetch` before that.
+pub fn process_in_batches<Context, T>(
+    context: &mut Context,
+    items: &mut Vec<T>,
+    prefetch: impl Fn(&Context, &[T]),
+    mut process: impl FnMut(&mut Context, T),
+) {
+    let mut items = items.drain(..);
+    while let length @ 1.. = items.len().min(PREFETCH_BATCH_LENGTH) {
+        prefetch(context, &items.as_slice()[..length]);
+        items.by_ref().take(length).for_each(|item| process(context, item));
+    }
+}
+
+/// Starts loading `size_bytes` from `start` on. The address need not be valid.
 #[inline]
-pub(crate) fn prefetch_range(start: *const u8, size_bytes: usize) {
+pub fn prefetch_range(start: *const u8, size_bytes: usize) {
     let Some(last_offset) = size_bytes.min(MAX_PREFETCH_BYTES).checked_sub(1) else { return };
     for offset in (0..last_offset).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_add(offset));
