@@ -4,6 +4,7 @@ mod allocator;
 mod arguments;
 mod demo;
 mod fault;
+mod huge_pages;
 mod init;
 mod logging;
 mod maintenance;

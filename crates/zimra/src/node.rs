@@ -34,6 +34,7 @@ impl Arguments {
         }
         let (cluster, satellite) = (self.cluster.open_cluster()?, self.get_satellite());
         cluster.check_satellite_data()?;
+        crate::huge_pages::start_thread()?;
         zimra_node::run(&cluster.directory, satellite, || println!("ready"))
             .with_context(|| format!("satellite {satellite}"))
     }

@@ -1,0 +1,103 @@
+//! Backs the heap of a busy satellite with huge pages. See journal/huge-pages.md.
+//!
+//! A busy worker mostly waits for cache misses, and huge pages shorten each. But they would multiply
+//! an idle satellite's memory, and the first access to one takes milliseconds in a virtual machine.
+//! So a background thread keeps a reserve of mapped huge pages among the free memory of each large
+//! arena, which jemalloc uses before it maps more.
+
+use std::convert::Infallible;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::mm::{Advice, madvise};
+use tikv_jemalloc_ctl::{Access, AsName, epoch, opt};
+
+const MIB: usize = 1 << 20;
+/// An arena is large from this many bytes in use, until it has half as many.
+const LARGE_ARENA_BYTES: usize = 32 * MIB;
+/// An arena that grows by more than this in one `LARGE_HEAP_INTERVAL` gets small pages for the rest.
+const RESERVE_PAGE_COUNT: usize = 8;
+/// The free memory that a large arena may keep, beside half of its bytes in use.
+const MIN_RETAINED_BYTES: usize = 64 * MIB;
+const IDLE_HEAP_BYTES: usize = 8 * MIB;
+const IDLE_HEAP_INTERVAL: Duration = Duration::from_secs(5);
+const SMALL_HEAP_INTERVAL: Duration = Duration::from_secs(1);
+const LARGE_HEAP_INTERVAL: Duration = Duration::from_millis(100);
+/// The `dirty_decay_ms` of -1, at which jemalloc returns no memory.
+const NO_DECAY: usize = usize::MAX;
+
+#[repr(C, align(0x20_0000))]
+struct HugePage(u8);
+
+/// Starts the thread. Without kernel support for huge pages, it ends at the first large arena.
+pub(crate) fn start_thread() -> Result<()> {
+    thread::Builder::new().name("huge-pages".into()).spawn(|| {
+        let Err(error) = maintain_arenas();
+        tracing::warn!(%error, "cannot use huge pages");
+    })?;
+    Ok(())
+}
+
+fn maintain_arenas() -> Result<Infallible> {
+    let arena_count = opt::narenas::read()?;
+    let mut arenas = Vec::from_iter((0..arena_count).map(|index| Arena { index, is_large: false }));
+    loop {
+        epoch::advance()?;
+        let used_bytes = arenas.iter_mut().map(Arena::maintain).sum::<Result<usize>>()?;
+        thread::sleep(match used_bytes {
+            _ if arenas.iter().any(|arena| arena.is_large) => LARGE_HEAP_INTERVAL,
+            ..IDLE_HEAP_BYTES => IDLE_HEAP_INTERVAL,
+            _ => SMALL_HEAP_INTERVAL,
+        });
+    }
+}
+
+struct Arena {
+    index: u32,
+    is_large: bool,
+}
+
+impl Arena {
+    /// Refills the reserve if the arena is large, and returns its bytes in use.
+    fn maintain(&mut self) -> Result<usize> {
+        let used_bytes = self.measure_bytes("pactive");
+        let was_large = self.is_large;
+        self.is_large = used_bytes >= LARGE_ARENA_BYTES / if was_large { 2 } else { 1 };
+        if self.is_large {
+            self.refill_reserve()?;
+            // Returning a part of a huge page splits it, so free memory is returned only in bulk.
+            if self.measure_bytes("pdirty") > MIN_RETAINED_BYTES + used_bytes / 2 {
+                self.set_decay_ms(0)?;
+            }
+            self.set_decay_ms(NO_DECAY)?;
+        } else if was_large {
+            self.set_decay_ms(0)?;
+            self.set_decay_ms("opt.dirty_decay_ms\0".name().read()?)?;
+        }
+        Ok(used_bytes)
+    }
+
+    /// Allocates, maps and frees the reserve. If it is still unused, that maps nothing new.
+    fn refill_reserve(&self) -> Result<()> {
+        "thread.arena\0".name().write(self.index)?;
+        let mut pages = Vec::<HugePage>::with_capacity(RESERVE_PAGE_COUNT);
+        let pages = pages.spare_capacity_mut();
+        #[expect(unsafe_code, reason = "`pages` is owned, and neither call reads its content")]
+        unsafe {
+            madvise(pages.as_mut_ptr().cast(), size_of_val(pages), Advice::LinuxHugepage)?;
+            pages.iter_mut().for_each(|page| page.as_mut_ptr().cast::<u8>().write_volatile(0));
+        }
+        Ok(())
+    }
+
+    /// Reads a page count of jemalloc. An arena that no thread has used has none.
+    fn measure_bytes(&self, counter: &str) -> usize {
+        let name = format!("stats.arenas.{}.{counter}\0", self.index);
+        name.name().read().unwrap_or(0_usize) * rustix::param::page_size()
+    }
+
+    fn set_decay_ms(&self, decay_ms: usize) -> Result<()> {
+        Ok(format!("arena.{}.dirty_decay_ms\0", self.index).name().write(decay_ms)?)
+    }
+}
