@@ -10,6 +10,7 @@ mod peer;
 mod poller;
 mod resolver;
 mod stream;
+mod writer;
 
 pub use connection::ConnectionId;
 pub use endpoint::{Endpoint, Event};

@@ -46,13 +46,13 @@ impl Poller {
         Ok((Self { poll, events, timer, timer_expiry, blocking_wait_count: 0 }, waker))
     }
 
-    pub(super) fn register_socket(
-        &self,
-        socket: &mut TcpStream,
-        id: ConnectionId,
-    ) -> io::Result<()> {
+    pub(super) fn register_socket(&self, socket: &TcpStream, id: ConnectionId) -> io::Result<()> {
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(socket, Token(id.0 as usize), interest)
+        self.poll.registry().register(
+            &mut SourceFd(&socket.as_raw_fd()),
+            Token(id.0 as usize),
+            interest,
+        )
     }
 
     /// Waits for events until the first tick at or after `deadline`. It may return earlier.

@@ -1,20 +1,24 @@
 //! [`Stream`]: TLS over a non-blocking socket, with one system call per read and per flush.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::sync::Arc;
 
 use mio::net::TcpStream;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConnection, ServerConnection};
 
+use super::writer::{SharedSocket, Writer};
 use crate::handshake::{Preamble, Service};
 use crate::tls::TlsConfig;
 use crate::{Role, TransportError};
 
 /// The most ciphertext that one system call writes.
 const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;
+/// Beyond this size, copying output to the [`Writer`] costs more than the system call.
+const MAX_DEFERRED_BYTES: usize = 16 * 1024;
 
 pub(super) struct Stream {
-    pub(super) socket: TcpStream,
+    pub(super) socket: Arc<SharedSocket>,
     tls: rustls::Connection,
     /// Decrypted bytes that do not form a whole frame yet.
     pub(super) input: Vec<u8>,
@@ -43,7 +47,7 @@ impl Stream {
     fn new(socket: TcpStream, mut tls: rustls::Connection, preamble: Option<Preamble>) -> Self {
         tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
         Self {
-            socket,
+            socket: SharedSocket::new(socket),
             tls,
             input: Vec::new(),
             output: Vec::new(),
@@ -67,7 +71,7 @@ impl Stream {
     /// Reads once through `scratch`, appends the plaintext to `input`, and returns the number of
     /// bytes read. If that is less than the length of `scratch`, the socket has no more data.
     pub(super) fn read_input(&mut self, scratch: &mut [u8]) -> Result<usize, TransportError> {
-        let byte_count = match self.socket.read(scratch) {
+        let byte_count = match (&self.socket.tcp).read(scratch) {
             Ok(0) => return Err(TransportError::Closed),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
             result => result?,
@@ -96,9 +100,10 @@ impl Stream {
     pub(super) fn flush_output(&mut self, sent_bytes: &mut u64) -> io::Result<()> {
         if let Some(preamble) = self.unsent_preamble {
             // A socket that is still connecting takes nothing, and a new one takes all four bytes.
-            self.socket.write_all(&preamble)?;
+            (&self.socket.tcp).write_all(&preamble)?;
             self.unsent_preamble = None;
         }
+        self.socket.flush_queue()?;
         loop {
             if self.count_unsent_bytes() > 0 {
                 self.encrypted_bytes +=
@@ -108,8 +113,34 @@ impl Stream {
             if !self.tls.wants_write() {
                 return Ok(());
             }
-            *sent_bytes += self.tls.write_tls(&mut self.socket)? as u64;
+            *sent_bytes += self.tls.write_tls(&mut &self.socket.tcp)? as u64;
         }
+    }
+
+    /// Like [`Self::flush_output`], but a busy worker leaves a small write to its `writer`.
+    pub(super) fn flush_or_defer_output(
+        &mut self,
+        sent_bytes: &mut u64,
+        writer: &mut Writer,
+    ) -> io::Result<()> {
+        let mut queue = self.socket.lock_queue();
+        let may_defer = !queue.is_stalled
+            && !self.tls.wants_write()
+            && queue.ciphertext.len() + self.count_unsent_bytes() <= MAX_DEFERRED_BYTES;
+        if may_defer && self.count_unsent_bytes() == 0 {
+            return Ok(());
+        }
+        if !may_defer || !writer.count_write() {
+            drop(queue);
+            return self.flush_output(sent_bytes);
+        }
+        self.tls.writer().write_all(&self.output[std::mem::take(&mut self.encrypted_bytes)..])?;
+        self.output.clear();
+        while self.tls.wants_write() {
+            *sent_bytes += self.tls.write_tls(&mut queue.ciphertext)? as u64;
+        }
+        writer.push_socket(self.socket.clone());
+        Ok(())
     }
 
     /// Announces, at the next flush, that this end sends nothing more. Reading continues.

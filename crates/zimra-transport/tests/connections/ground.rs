@@ -1,5 +1,6 @@
 //! Connections from terminals.
 
+use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
 use zimra_orbit::Location;
@@ -7,7 +8,7 @@ use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{Error, ErrorCode, Timestamp};
 use zimra_transport::{Endpoint, Event, Refusal, Role, TransportError};
 
-use crate::harness::{FIRST, TestCluster};
+use crate::harness::{FIRST, TestCluster, repeat_until};
 
 /// Returns a frame with `id` whose size is about `id` bytes.
 fn create_reply(id: u64) -> ServerFrame {
@@ -44,6 +45,45 @@ fn many_small_and_some_large_frames_arrive_in_order() {
     let small_ids = (0..15_000).map(|index| index % 300);
     let ids = small_ids.chain([8_000_000, 1, 3_000_000, 2]).collect();
     exchange_frames(TestCluster::without_emulation(), ids);
+}
+
+#[test]
+fn deferred_writes_arrive_in_order_after_their_sockets_were_full() {
+    const CLIENT_COUNT: usize = 24;
+    /// Together, the replies to one client exceed its socket's buffers.
+    const IDS: Range<u64> = 9000..9700;
+    let mut cluster = TestCluster::without_emulation();
+    let mut satellite = cluster.start_worker(FIRST);
+    let connector = cluster.create_connector(Role::Terminal);
+    let (sent_signal, all_sent) = tokio::sync::oneshot::channel::<()>();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let clients = runtime.spawn(async move {
+        let mut connections = Vec::new();
+        for _ in 0..CLIENT_COUNT {
+            connections.push(connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap());
+        }
+        all_sent.await.unwrap();
+        for connection in &mut connections {
+            for id in IDS {
+                assert!(connection.receive().await.unwrap() == create_reply(id), "reply {id}");
+            }
+        }
+    });
+    let mut connections = Vec::new();
+    repeat_until(|| {
+        connections.extend(satellite.run_turn().into_iter().filter_map(|event| match event {
+            Event::TerminalConnected { connection, .. } => Some(connection),
+            _ => None,
+        }));
+        connections.len() == CLIENT_COUNT
+    });
+    for reply in IDS.map(create_reply) {
+        connections.iter().for_each(|&id| satellite.endpoint.send_to_client(id, &reply));
+        satellite.run_turn();
+    }
+    sent_signal.send(()).unwrap();
+    satellite.serve_client(clients, |_, _| {}).unwrap();
+    assert!(satellite.get_metric("deferred_client_writes_total") > 0);
 }
 
 #[test]

@@ -82,7 +82,7 @@ impl Endpoint {
         self.metrics.opened_connection_count += 1;
         let id = ConnectionId(self.metrics.opened_connection_count);
         let mut connection = Box::new(Connection::new(stream, state));
-        self.poller.register_socket(&mut connection.stream.socket, id)?;
+        self.poller.register_socket(&connection.stream.socket.tcp, id)?;
         connection.queue_for_write(id, &mut self.writable);
         self.connections.insert(id, connection);
         self.set_timeout(id, Some(HANDSHAKE_TIMEOUT));

@@ -23,6 +23,7 @@ use self::send::ClientOutput;
 use super::connection::{Connection, Received, State};
 use super::peer::Peer;
 use super::poller::Poller;
+use super::writer::Writer;
 use super::{ConnectionId, Network, PeerFrame};
 use crate::emulation::DelayQueue;
 use crate::{PRIORITY_COUNT, Service, read_clocks};
@@ -95,6 +96,7 @@ pub struct Endpoint {
     blocked_bytes_by_client: FxHashMap<ConnectionId, usize>,
     blocked_bytes: usize,
     client_output: ClientOutput,
+    writer: Writer,
     read_buffer: Box<[u8]>,
     received: Vec<Received>,
     events: VecDeque<Event>,
@@ -120,6 +122,7 @@ impl Endpoint {
             blocked_bytes_by_client: FxHashMap::default(),
             blocked_bytes: 0,
             client_output: ClientOutput::default(),
+            writer: Writer::default(),
             read_buffer: vec![0; receive::PEER_BUDGET.read_bytes].into(),
             received: Vec::new(),
             events: VecDeque::new(),
@@ -153,6 +156,7 @@ impl Endpoint {
             ("opened_connections_total", metrics.opened_connection_count),
             ("failed_handshakes_total", metrics.failed_handshake_count),
             ("slow_client_disconnects_total", metrics.slow_client_count),
+            ("deferred_client_writes_total", self.writer.deferred_write_count),
             ("sent_control_frames_total", control_count),
             ("sent_interactive_frames_total", interactive_count),
             ("sent_bulk_frames_total", bulk_count),

@@ -93,11 +93,15 @@ impl Endpoint {
         }
         for (id, event) in self.poller.list_events() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
+            prefetch_value(&*connection.stream.socket);
             connection.is_hung_up |= event.is_read_closed() || event.is_error();
             if event.is_readable() || connection.is_hung_up {
                 self.readable.push_connection(id, connection, self.now.monotonic);
             }
-            if event.is_writable() && mem::take(&mut connection.is_write_blocked) {
+            // The writer thread may have found the socket full. A read queues a flush by itself.
+            if event.is_writable()
+                && (mem::take(&mut connection.is_write_blocked) || !connection.is_queued_for_read)
+            {
                 connection.queue_for_write(id, &mut self.writable);
             }
         }
@@ -145,7 +149,7 @@ impl Endpoint {
         if connection.timed_input_bytes > 0 && byte_count > 0 {
             self.readable.push_connection(id, connection, connection.input_arrived_by);
         } else if byte_count == limit_bytes || (connection.is_hung_up && byte_count > 0) {
-            let unread_bytes = rustix::io::ioctl_fionread(&connection.stream.socket);
+            let unread_bytes = rustix::io::ioctl_fionread(&connection.stream.socket.tcp);
             connection.timed_input_bytes = unread_bytes.map_err(io::Error::from)? as usize;
             self.readable.push_connection(id, connection, self.now.monotonic);
         }

@@ -9,6 +9,7 @@ use zimra_protocol::{Priority, WorkerAddress};
 
 use super::Endpoint;
 use crate::frame::{append_frame, check_length};
+use crate::satellite::connection::State;
 use crate::satellite::peer::PeerState;
 use crate::satellite::{ConnectionId, PeerFrame};
 use crate::{TransportError, read_clocks};
@@ -92,6 +93,7 @@ impl Endpoint {
             }
         }
         self.client_output = ClientOutput::default();
+        self.writer.finish_turn();
     }
 
     /// Writes the output of client `id`, and passes its buffer on to client `next_id`.
@@ -103,7 +105,7 @@ impl Endpoint {
         // The connection stays queued for the flush, which meets any error again and handles it.
         let sent_bytes = &mut self.metrics.client_traffic.sent_bytes;
         if !connection.is_write_blocked
-            && connection.stream.flush_output(sent_bytes).is_ok()
+            && connection.stream.flush_or_defer_output(sent_bytes, &mut self.writer).is_ok()
             && next.stream.output.is_empty()
         {
             std::mem::swap(&mut connection.stream.output, &mut next.stream.output);
@@ -127,8 +129,14 @@ impl Endpoint {
             peer.queues.pop_fragments(&mut connection.stream.output, PEER_WRITE_BYTES);
             has_more = !peer.queues.is_empty();
         }
-        let traffic = self.metrics.get_traffic(connection);
-        match connection.stream.flush_output(&mut traffic.sent_bytes) {
+        let sent_bytes = &mut self.metrics.get_traffic(connection).sent_bytes;
+        let result = match connection.state {
+            State::Terminal(_) => {
+                connection.stream.flush_or_defer_output(sent_bytes, &mut self.writer)
+            }
+            _ => connection.stream.flush_output(sent_bytes),
+        };
+        match result {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 connection.is_write_blocked = true
             }
