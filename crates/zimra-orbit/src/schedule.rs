@@ -120,6 +120,11 @@ impl Schedule {
         &self.parameters.constellation
     }
 
+    /// Returns the wall time at which orbit time is `start_offset_s`.
+    pub fn get_epoch(&self) -> Timestamp {
+        self.parameters.epoch
+    }
+
     /// Returns the orbit time at the wall time `time`.
     pub fn get_orbit_time_s(&self, time: Timestamp) -> f64 {
         let elapsed_us = time.0 as f64 - self.parameters.epoch.0 as f64;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use h3o::{CellIndex, LatLng, Resolution};
@@ -140,10 +141,17 @@ fn select_region_cells(region: &Region, schedule: &Schedule) -> Result<Vec<CellI
     // All tenures have one length, so the offset between two cells' handoffs is constant.
     let reference_time = Timestamp(0) + 2 * schedule.get_tenure_length();
     let handoff = schedule.get_tenure(region.location.to_cell(), reference_time).end;
+    let has_same_owners = |cell, duration: Duration| {
+        let tenures = schedule.list_tenures(region.location.to_cell(), schedule.get_epoch());
+        tenures.take_while(|tenure| tenure.start < schedule.get_epoch() + duration).all(|tenure| {
+            let midpoint = tenure.start + (tenure.end - tenure.start) / 2;
+            schedule.get_tenure(cell, midpoint).owner == tenure.owner
+        })
+    };
     select_cells(region.location, region.cell_count.get(), schedule, |cell| {
         region.sweep_s.map(|sweep| sweep.to_duration() / 2).is_none_or(|half_width| {
             schedule.get_tenure(cell, handoff - half_width).end <= handoff + half_width
-        })
+        }) && region.same_owners_s.is_none_or(|it| has_same_owners(cell, it.to_duration()))
     })
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::{CellId, SatelliteId, Timestamp};
 
@@ -25,10 +25,34 @@ struct Handoffs {
     /// The planned handoffs of each cell of the scope.
     transfer_counts: FxHashMap<CellId, u32>,
     election_count: u64,
+    lease_counts: FxHashMap<SatelliteId, LeaseCount>,
     in_plane_pause: Distribution,
     cross_plane_pause: Distribution,
     staged_bytes: u64,
     staged_account_count: u64,
+}
+
+/// The leases of one satellite, as far as its events show them.
+#[derive(Default)]
+struct LeaseCount {
+    acquired_cells: FxHashSet<CellId>,
+    maximum: usize,
+}
+
+impl LeaseCount {
+    fn add_event(&mut self, event: LeaseEvent) {
+        match event {
+            LeaseEvent::Acquired { cell, .. } => {
+                self.acquired_cells.insert(cell);
+                self.maximum = self.maximum.max(self.acquired_cells.len());
+            }
+            // A lease without an acquisition was held throughout all earlier events.
+            LeaseEvent::Released { cell, .. } => {
+                self.maximum += usize::from(!self.acquired_cells.remove(&cell));
+            }
+            LeaseEvent::Staged { .. } => {}
+        }
+    }
 }
 
 pub(super) fn write_metrics(
@@ -74,6 +98,7 @@ impl Handoffs {
         observations: &Observations<'_>,
         timeline: &Timeline<'_>,
     ) {
+        self.lease_counts.entry(satellite).or_default().add_event(event);
         match event {
             LeaseEvent::Released { cell, successor: Some(_), .. } => {
                 self.releases.insert(cell, (time, satellite));
@@ -111,9 +136,11 @@ impl Handoffs {
         metrics.set_distribution(&format!("{prefix}.cross_plane_pause"), &self.cross_plane_pause);
         let (session_count, cell_count) = self.find_largest_sweep();
         let staged_bytes = self.staged_bytes as f64;
+        let lease_counts = self.lease_counts.values().map(|count| count.maximum);
         let values = [
             ("total", self.transfers.len() as f64),
             ("minimum_per_cell", self.transfer_counts.values().min().map_or(0.0, |it| *it as f64)),
+            ("most_cells_held", lease_counts.max().unwrap_or(0) as f64),
             ("elections", self.election_count as f64),
             ("bytes_per_account", staged_bytes / self.staged_account_count as f64),
             ("gbit_per_s", staged_bytes * 8e-9 / duration_s),

@@ -80,6 +80,8 @@ pub(crate) struct Region {
     pub(crate) cell_count: NonZeroU16,
     /// Selects only cells that all hand off within this time, which makes the region a band.
     pub(crate) sweep_s: Option<Seconds>,
+    /// Selects only cells that have the same sequence of owners for this time from the epoch.
+    pub(crate) same_owners_s: Option<Seconds>,
     #[serde(default)]
     pub(crate) account_count: u32,
     #[serde(default)]
