@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, SatelliteId};
+use zimra_service::{WorkerCall, WorkerReply};
 
 use crate::admission::{Permit, TaskKind};
 use crate::caller::convert_after_interruption;
@@ -16,6 +17,9 @@ use crate::pending_calls::Answer;
 use crate::replicas::Resolution;
 use crate::wire::{Caller, HolderCall, PeerMessage, Reply, Route, Target};
 use crate::worker::Worker;
+
+/// A slower handler's reply is not deferred, because its caller could time out.
+const MAX_DEFERRED_HANDLER_TIME: Duration = Duration::from_millis(600);
 
 /// The calls whose further attempts run no handler, so that resending does not multiply the work
 /// of a slow holder.
@@ -54,8 +58,7 @@ impl Worker {
                 PeerMessage::WorkerCall(caller, call) => {
                     let permit = self.admit_task(TaskKind::PeerCall);
                     self.spawn_call(caller, permit, async move |worker| {
-                        let result = worker.get_service().handle_worker_call(&call).await;
-                        worker.send_reply(caller, None, 1, result.map(Reply::Worker));
+                        worker.answer_worker_call(caller, &call).await
                     });
                 }
                 PeerMessage::Reply { call_id, lease_number, attempt_count, result } => {
@@ -68,6 +71,22 @@ impl Worker {
             }
         }
         Ok(())
+    }
+
+    async fn answer_worker_call(&self, caller: Caller, call: &WorkerCall) {
+        let started_at = self.get_time().monotonic;
+        let result = self.get_service().handle_worker_call(call).await;
+        let now = self.get_time().monotonic;
+        let may_wait = result.as_ref().is_ok_and(WorkerReply::is_deferrable)
+            && caller.address.satellite != self.address.satellite
+            && now - started_at < MAX_DEFERRED_HANDLER_TIME;
+        let (call_id, result) = (caller.call_id, result.map(Reply::Worker));
+        let message = PeerMessage::Reply { call_id, lease_number: None, attempt_count: 1, result };
+        if may_wait {
+            self.outgoing.borrow_mut().defer_message(now, caller.address, &message);
+        } else {
+            self.send_message(caller.address, caller.priority, &message);
+        }
     }
 
     /// Under overload most calls are resent or refused, and neither costs a task.

@@ -122,6 +122,7 @@ impl NodeCore {
             engine_deadline,
             self.worker.timers.get_next_deadline(),
             self.worker.get_round_deadline(),
+            self.worker.outgoing.borrow().get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -219,7 +220,7 @@ impl NodeCore {
                 &PeerMessage::Replication(&message.frame),
             );
         }
-        worker.outgoing.borrow_mut().flush(outputs);
+        worker.outgoing.borrow_mut().flush(worker.get_time().monotonic, outputs);
         worker.jobs.borrow_mut().flush(outputs);
         for satellite in worker.router.borrow_mut().expected_peers.drain(..) {
             if satellite != worker.address.satellite {

@@ -4,6 +4,9 @@
 //! handed over when the tasks have run. Each such round costs a frame each way and two log syncs,
 //! whatever its size. So rounds are `commit_interval_ms` apart, and a command that no user waits for
 //! joins the next round or heartbeat. After an idle interval, a command does not wait.
+//!
+//! A holder is also a follower of the satellite ahead. A round that is nearly due starts when that
+//! one's entries arrive, so that both share a sync. The rounds of a plane thereby lock into step.
 
 use std::time::Duration;
 
@@ -23,6 +26,10 @@ use crate::worker::Worker;
 const FULL_ROUND_BYTES: usize = 2 * 1024;
 /// The time without a round after which a background command starts one.
 const BACKGROUND_IDLE_INTERVAL: Duration = Duration::from_millis(200);
+/// The part of its interval from which a round shares a log sync or heartbeat that happens anyway.
+const EARLIEST_ROUND_PERCENT: u32 = 60;
+/// The part of its interval for which a round waits for such a sync, if the last round shared one.
+const LATEST_ROUND_PERCENT: u32 = 130;
 
 pub(crate) enum ProposalResult {
     Activated,
@@ -39,6 +46,7 @@ pub(crate) struct Proposals {
     queued_bytes: usize,
     has_urgent_command: bool,
     last_round_at: MonotonicTime,
+    was_sync_shared: bool,
     in_flight: FxHashMap<ProposalId, (LeaseNumber, ResultSender)>,
 }
 
@@ -81,14 +89,23 @@ impl Worker {
         let proposals = self.proposals.borrow();
         proposals.queued.first()?;
         let now = self.get_time().monotonic;
-        let interval = if proposals.last_round_at == now {
-            Duration::ZERO
-        } else if proposals.has_urgent_command || proposals.queued_bytes >= FULL_ROUND_BYTES {
-            Duration::from_millis(self.cluster.commit_interval_ms.into())
+        if proposals.last_round_at == now {
+            return Some(now);
+        }
+        let engine = self.engine.borrow();
+        let next_heartbeat = engine.get_next_heartbeat();
+        if !proposals.has_urgent_command && proposals.queued_bytes < FULL_ROUND_BYTES {
+            return Some(next_heartbeat.min(proposals.last_round_at + BACKGROUND_IDLE_INTERVAL));
+        }
+        let percent = if engine.has_log_batch() || next_heartbeat <= now {
+            EARLIEST_ROUND_PERCENT
+        } else if proposals.was_sync_shared {
+            LATEST_ROUND_PERCENT
         } else {
-            BACKGROUND_IDLE_INTERVAL
+            100
         };
-        Some(self.engine.borrow().get_next_heartbeat().min(proposals.last_round_at + interval))
+        let interval = Duration::from_millis(self.cluster.commit_interval_ms.into());
+        Some(proposals.last_round_at + interval * percent / 100)
     }
 
     /// Makes the queued commands due in this turn, so that they precede a transfer of their lease.
@@ -103,10 +120,12 @@ impl Worker {
             return false;
         }
         self.counters.commit_rounds.increment();
-        let Proposals { queued, queued_bytes, has_urgent_command, last_round_at, in_flight } =
-            &mut *self.proposals.borrow_mut();
+        let (mut proposals, mut engine) = (self.proposals.borrow_mut(), self.engine.borrow_mut());
+        proposals.was_sync_shared = engine.has_log_batch();
+        let Proposals {
+            queued, queued_bytes, has_urgent_command, last_round_at, in_flight, ..
+        } = &mut *proposals;
         (*queued_bytes, *has_urgent_command, *last_round_at) = (0, false, now);
-        let mut engine = self.engine.borrow_mut();
         let mut is_any_refused = false;
         for (group, command, sender) in queued.drain(..) {
             self.counters.proposals.increment();

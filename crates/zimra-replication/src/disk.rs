@@ -83,6 +83,10 @@ impl Disk {
         self.completion_count >= MAX_COMPLETION_COUNT
     }
 
+    pub(crate) fn has_open_batch(&self) -> bool {
+        self.operations.is_some()
+    }
+
     pub(crate) fn pop_batch(&mut self) -> Option<(u64, Vec<LogOperation>)> {
         self.operations.take().map(|operations| (self.get_newest_number(), operations))
     }

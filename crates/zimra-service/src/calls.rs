@@ -51,6 +51,14 @@ pub enum WorkerReply {
     Archive(archive::WorkerReply),
 }
 
+impl WorkerReply {
+    /// Returns whether no user waits for this reply, so that it can wait for a shared frame.
+    pub fn is_deferrable(&self) -> bool {
+        use outbox::WorkerReply::{CommitNow, RelayOnTick};
+        matches!(self, Self::Outbox(CommitNow(failed) | RelayOnTick(failed)) if failed.is_empty())
+    }
+}
+
 impl CellCall {
     /// Returns whether a copy of this call could be accepted after another was refused. Streams
     /// store their refusals, so that does not apply to messages.

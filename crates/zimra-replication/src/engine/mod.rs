@@ -219,6 +219,11 @@ impl<M: StateMachine> Engine<M> {
         self.context.outbox.pop_frame()
     }
 
+    /// Returns whether [`Self::poll_log_batch`] has a batch, whose sync further entries can share.
+    pub fn has_log_batch(&self) -> bool {
+        self.context.disk.has_open_batch()
+    }
+
     /// Returns the next operations for the write-ahead log, with their batch number for
     /// [`Self::handle_synced`]. An empty batch probes the disk, and must be synced too.
     pub fn poll_log_batch(&mut self) -> Option<(u64, Vec<LogOperation>)> {

@@ -25,6 +25,9 @@ const TCP_KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
 /// Unsent data waits in the priority queues, where urgent frames can pass it, not in the kernel.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 128 * 1024;
+/// BBR, the default of some kernels, paces even small frames with a timer for each connection. This
+/// is the one algorithm that every kernel allows every user.
+const CONGESTION_CONTROL: &[u8] = b"reno";
 /// Bounds the number of connections when the process's own limit is higher.
 const MAX_DESCRIPTOR_COUNT: u64 = 1 << 20;
 
@@ -98,6 +101,7 @@ pub(super) fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_congestion(CONGESTION_CONTROL)?;
     socket.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))?;
     socket.set_tcp_keepalive(&TCP_KEEPALIVE)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;

@@ -71,6 +71,11 @@ impl Endpoint {
         Ok(())
     }
 
+    /// Returns whether the last [`Self::receive_events`] found a ready socket or queued an event.
+    pub fn has_received_input(&self) -> bool {
+        !self.events.is_empty() || self.poller.list_events().next().is_some()
+    }
+
     /// Returns whether no input or output is left over from the last turn.
     pub fn is_idle(&self) -> bool {
         self.readable.peers.is_empty()
