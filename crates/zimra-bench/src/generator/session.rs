@@ -22,6 +22,10 @@ use crate::population::Conversation;
 use crate::random::sample_interval;
 use crate::samples::{Sample, SampleKind};
 
+/// Sessions outlast the measurement by this time. Otherwise closing all of them at once, and the
+/// final reads, would delay the last measured operations.
+const COOLDOWN_DURATION: Duration = Duration::from_secs(1);
+
 const RESUBSCRIBE_DELAY: Duration = Duration::from_secs(1);
 
 /// One of a session's conversations.
@@ -123,6 +127,9 @@ impl Session {
                 // As part of this task, the event stream would be polled at every arrival.
                 let events = tokio::task::spawn_local(self.clone().receive_events(time));
                 self.generate_arrivals(time..end, rates, &mut random).await;
+                if end == self.device.terminal.generator.measurement.end {
+                    clock::sleep_until(end + COOLDOWN_DURATION).await;
+                }
                 events.abort();
             }
             match outage {
