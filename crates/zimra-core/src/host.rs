@@ -76,6 +76,10 @@ impl Host for WorkerHost {
         })
     }
 
+    fn expedite_round(&self) {
+        self.0.expedite_round();
+    }
+
     fn call_cell(
         &self,
         cell: CellId,

@@ -7,6 +7,8 @@ use h3o::{CellIndex, LatLng, Resolution};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::CellId;
 
+use crate::ephemeris::{Direction, EARTH_RADIUS_KM};
+
 /// A validated point on the ground, in degrees.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Coordinates")]
@@ -45,6 +47,11 @@ impl Location {
             return Err(LocationError::Longitude(longitude));
         }
         Ok(Self { latitude, longitude })
+    }
+
+    /// Returns the great-circle distance to `other`.
+    pub fn measure_distance_km(self, other: Self) -> f64 {
+        EARTH_RADIUS_KM * Direction::from(self).dot(other.into()).clamp(-1.0, 1.0).acos()
     }
 
     /// Returns the centre of `cell`, or `None` if `cell` is not an H3 cell of resolution 5.

@@ -1,8 +1,11 @@
 //! Sending, listing and deleting messages.
 
 use serde::{Deserialize, Serialize};
+use zimra_orbit::Location;
 use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response};
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp};
+use zimra_protocol::{
+    AccountKey, CellId, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp,
+};
 use zimra_social::messaging::{
     AppendMessage, Content, EraseMessage, SendIntent, View, decode_content, encode_text, get_view,
 };
@@ -14,6 +17,9 @@ use super::{Membership, commit_view};
 use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::{check_limit, check_text};
+
+/// Up to this distance, a send has the latency target of a local one, whatever its route.
+const LOCAL_DISTANCE_KM: f64 = 300.0;
 
 /// Asks a conversation's home cell to append a message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +117,9 @@ pub(super) async fn store_message(
     let (conversation, cell) = (message.conversation, message.conversation.get_home_cell());
     let deletion_count =
         service.host.read_cell(cell)?.messaging.conversations.get_deletion_count(conversation);
+    if is_neighbour_in_other_plane(service, cell, message.sender.cell) {
+        service.host.expedite_round();
+    }
     let StoredRecord { sequence, record, receipt } =
         append_message(service, message.clone()).await?;
     // The view ends at the committed message, so it needs no read lease, which a handoff would end.
@@ -127,6 +136,15 @@ pub(super) async fn store_message(
         view.progress.deletion_count = deletion_count;
     }
     Ok(StoredMessage { view, created_at: record.created_at, tombstone, receipt })
+}
+
+/// While a city changes plane, its sends between the two planes spend half of their latency target
+/// on the route. They are too few to cost many syncs if they wait for no batch.
+fn is_neighbour_in_other_plane(service: &Service, cell: CellId, other: CellId) -> bool {
+    let get_plane = |satellite| service.schedule.get_constellation().get_plane(satellite);
+    get_plane(service.host.locate_cell(other)) != get_plane(service.address.satellite)
+        && (Location::from_cell(cell).zip(Location::from_cell(other)))
+            .is_some_and(|(first, second)| first.measure_distance_km(second) <= LOCAL_DISTANCE_KM)
 }
 
 pub(super) async fn list_messages(

@@ -149,6 +149,10 @@ impl TestCluster {
         self.world.background_delay.set(delay);
     }
 
+    pub(crate) fn count_expedited_rounds(&self) -> u32 {
+        self.world.expedited_round_count.get()
+    }
+
     pub(crate) fn set_seed(&self, seed: u64) {
         self.world.set_seed(seed);
     }

@@ -71,6 +71,7 @@ pub(super) struct World {
     pub(super) faults: Cell<NetworkFaults>,
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
     pub(super) background_delay: Cell<Duration>,
+    pub(super) expedited_round_count: Cell<u32>,
     pub(super) random: RefCell<ChaCha8Rng>,
     config: Arc<ClusterConfig>,
     schedule: Arc<Schedule>,
@@ -89,6 +90,7 @@ impl World {
             handles: RefCell::default(),
             faults: Cell::default(),
             background_delay: Cell::default(),
+            expedited_round_count: Cell::default(),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),
             schedule: Arc::new(config.build_schedule().unwrap()),
             config: Arc::new(config),
