@@ -11,7 +11,7 @@ use zimra_protocol::{
 };
 use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{
-    CreateGroup, MarkRead, OpenDirect, Row, RowRange, check_member_count,
+    CreateGroup, MarkRead, OpenDirect, Row, RowRange, check_member_count, locate_group,
 };
 
 use super::Membership;
@@ -55,8 +55,11 @@ pub(super) async fn create_conversation(
         (_, title) => {
             let title = title.unwrap_or_default();
             let write = WriteFingerprint::new(require_key(request)?, &(), &(&members, &title));
-            take_token()?;
             let command = CreateGroup { index, members, title, write, now: now.wall };
+            let (_, is_repeat) = locate_group(&*service.host.read_cell(cell)?, &command)?;
+            if !is_repeat {
+                take_token()?;
+            }
             service.propose_command(cell, command).await?
         }
     };

@@ -14,16 +14,17 @@ use super::delivery::{Topic, deliver_topic};
 use crate::streams::Record;
 use crate::{CellState, Effects, Shared};
 
+/// Returns the key of the group that `command` creates, and whether it already exists.
+///
 /// The group's number is the first free one from its key's hash on, so a retry finds the group at
 /// any age without an index of keys. Each forced recovery changes the hash, so that a key that is
 /// used again does not name a lost group.
-pub(super) fn create_group(
-    state: &mut CellState,
+pub fn locate_group(
+    state: &CellState,
     command: &CreateGroup,
-    effects: &mut Effects,
-) -> Result<ConversationKey, Error> {
+) -> Result<(ConversationKey, bool), Error> {
     let creator = AccountKey { cell: state.cell, index: command.index };
-    let groups = &mut state.messaging.conversations.groups;
+    let groups = &state.messaging.conversations.groups;
     let first_hash = u64::from_le_bytes(command.write.key_hash);
     let hashes = std::iter::successors(Some(first_hash), |&hash| Some(hash_integer(hash)));
     let mut number = 0;
@@ -33,18 +34,31 @@ pub(super) fn create_group(
             if let Some(creation) = &group.creation
                 && command.write.is_repeat_of(creation)?
             {
-                return Ok(ConversationKey::Group { creator, number });
+                return Ok((ConversationKey::Group { creator, number }, true));
             }
             number = number.wrapping_add(1);
         }
     }
+    Ok((ConversationKey::Group { creator, number }, false))
+}
+
+pub(super) fn create_group(
+    state: &mut CellState,
+    command: &CreateGroup,
+    effects: &mut Effects,
+) -> Result<ConversationKey, Error> {
+    let (conversation, is_repeat) = locate_group(state, command)?;
+    if is_repeat {
+        return Ok(conversation);
+    }
+    let creator = AccountKey { cell: state.cell, index: command.index };
     let is_blocked = |&member| state.publishing.is_blocked_between(creator.index, member);
     if command.members.iter().any(is_blocked) {
         return Err(Error::from(ErrorCode::Blocked).with_field("member_ids"));
     }
     let group = Group::new(creator, &command.members, &command.title);
     check_member_count(group.members.len())?;
-    let conversation = ConversationKey::Group { creator, number };
+    let groups = &mut state.messaging.conversations.groups;
     groups.insert(conversation, Shared::new(Group { creation: Some(command.write), ..group }));
     deliver_topic(state, Topic::Records(conversation), 0, None, command.now, effects);
     Ok(conversation)

@@ -28,7 +28,7 @@ pub use content::{Content, decode_content, encode_text};
 pub use conversations::Conversations;
 pub use delivery::{Notice, Topic, build_notices};
 pub(crate) use delivery::{apply_notice, prefetch_notices};
-pub use groups::check_member_count;
+pub use groups::{check_member_count, locate_group};
 pub use inbox::{Change, Inboxes, OldChanges, Row, RowRange};
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use view::{Progress, View};

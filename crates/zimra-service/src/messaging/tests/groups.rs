@@ -31,12 +31,16 @@ fn repeated_creation_returns_the_first_group() {
 
 #[test]
 fn only_new_conversations_count_towards_their_rate_limit() {
-    let limit = zimra_config::RateLimit { per_second: 0.01, burst: 1 };
+    let limit = zimra_config::RateLimit { per_second: 0.01, burst: 2 };
     let cluster =
         TestCluster::with_config(|config| config.limits.account_new_conversations = limit);
     let [user, peer] = ["amara", "bashir"].map(|handle| TestUser::sign_up(&cluster, handle, LAGOS));
     let conversation_id = user.create_conversation(&[peer], None).unwrap();
     assert_eq!(user.create_conversation(&[peer], None), Ok(conversation_id));
+    let (member_ids, title) = (vec![peer.id], Some("Retried".into()));
+    let request = user.build_request(ConversationRequest::CreateConversation { member_ids, title });
+    let group = cluster.execute_request(&request).unwrap();
+    assert_eq!(cluster.execute_request(&request), Ok(group));
     assert_eq!(user.create_conversation(&[peer], Some("Group")), Err(ErrorCode::RateLimited));
 }
 
