@@ -8,8 +8,10 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{CellId, Error, ErrorCode, Priority};
-use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, StreamKey};
+use zimra_protocol::{CellId, Error, ErrorCode, PostKey, Priority};
+use zimra_social::streams::{
+    Append, AppendOutcome, Record, RecordId, RestoreReplyList, StreamKey, build_header_record,
+};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use crate::Service;
@@ -86,6 +88,9 @@ impl Service {
         stream: StreamKey,
         retry: &Record,
     ) -> Result<KeyLookup, Error> {
+        if let StreamKey::Replies(post) = stream {
+            Box::pin(self.restore_reply_list(post)).await?;
+        }
         let (last_sequence, tail_match, lookup) = {
             let state = self.host.read_cell(stream.get_home_cell())?;
             let lookup = state
@@ -111,6 +116,26 @@ impl Service {
         Ok(KeyLookup::AbsentThrough(last_sequence))
     }
 
+    /// Returns the length of the reply list of `post`, whose header is then in its cell.
+    pub(crate) async fn restore_reply_list(&self, post: PostKey) -> Result<u64, Error> {
+        let (stream, headers) = (StreamKey::Replies(post), StreamKey::ReplyHeaders(post.author));
+        loop {
+            let checked_sequence = {
+                let state = self.host.read_cell(post.author.cell)?;
+                if !state.streams.may_be_evicted(stream) {
+                    return Ok(state.streams.get_last_sequence(stream));
+                }
+                state.streams.get_last_sequence(headers)
+            };
+            let record = match self.look_up_key(headers, &build_header_record(post)).await? {
+                KeyLookup::Found(_, record) => Some(record),
+                KeyLookup::AbsentThrough(_) => None,
+            };
+            let command = RestoreReplyList { post, record, checked_sequence };
+            self.propose_command(post.author.cell, command).await?;
+        }
+    }
+
     /// Returns one record, or `None` if the stream has no such sequence number.
     pub(crate) async fn read_record(
         &self,
@@ -127,11 +152,15 @@ impl Service {
         stream: StreamKey,
         sequences: RangeInclusive<u64>,
     ) -> Result<Vec<(u64, Record)>, Error> {
+        if let StreamKey::Replies(post) = stream {
+            Box::pin(self.restore_reply_list(post)).await?;
+        }
         let mut results = self.read_ranges(stream.get_home_cell(), &[(stream, sequences)]).await?;
         Ok(results.pop().unwrap_or_default())
     }
 
-    /// Like [`Self::read_records`] for several streams of `cell`, in one archive round trip.
+    /// Like [`Self::read_records`] for several streams of `cell` other than reply lists, in one
+    /// archive round trip.
     pub(crate) async fn read_ranges(
         &self,
         cell: CellId,

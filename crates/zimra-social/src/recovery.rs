@@ -69,7 +69,7 @@ impl Gaps {
             StreamKey::Conversation(_) => recovery_count * MESSAGES_PER_RECOVERY,
             StreamKey::Posts(_) => recovery_count << POST_NUMBER_BITS,
             // Their numbers name nothing outside the archive, where the newest record wins.
-            StreamKey::Replies(_) | StreamKey::Changes(_) => 0,
+            StreamKey::Replies(_) | StreamKey::Changes(_) | StreamKey::ReplyHeaders(_) => 0,
         }
     }
 

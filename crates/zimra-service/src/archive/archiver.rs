@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp};
-use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
+use zimra_social::streams::{EvictReplyLists, Manifest, Partition, SealBatch, TrimBatch};
 
 use super::PartitionId;
 use super::calls::{AuditPartition, BACKGROUND_OPTIONS, WriteBatch};
@@ -29,6 +29,7 @@ const MAX_RUNNERS: usize = 8;
 /// So inspections start some time apart, and the worker serves requests in between.
 const SPACING_PER_ACCOUNT: Duration = Duration::from_micros(20);
 const MAX_SPACING: Duration = Duration::from_millis(25);
+const AUTHORS_PER_EVICTION: usize = 16;
 /// A batch is due once old records add this much to each account's share of a handoff.
 const BATCH_BYTES_PER_ACCOUNT: usize = 256;
 const MIN_DUE_BYTES: usize = 4 * 1024;
@@ -195,7 +196,19 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
         // An unreachable holder must not occupy a runner. There is one such task per inspection.
         service.spawn_task(async move |service| audit_holders(&service, id, &partition).await);
     }
+    if !has_more && inspection.is_audit {
+        evict_reply_lists(service, id).await?;
+    }
     Ok(has_more)
+}
+
+async fn evict_reply_lists(service: &Service, id: PartitionId) -> Result<(), Error> {
+    let authors = service.host.read_cell(id.cell)?.streams.list_evictable_authors(id.number);
+    for author_indexes in authors.chunks(AUTHORS_PER_EVICTION).map(Vec::from) {
+        let now = service.host.get_time().wall;
+        service.propose_command(id.cell, EvictReplyLists { author_indexes, now }).await?;
+    }
+    Ok(())
 }
 
 fn get_partition(service: &Service, id: PartitionId) -> Result<Partition, Error> {

@@ -120,7 +120,7 @@ pub(crate) fn handle_cell_call(
     Ok(CellReply::ArchiveRead(read.list_pending_erasures(&*service.host.read_cell(cell)?)))
 }
 
-/// Returns the archived record with the sender and key of `retry`, and its sequence number.
+/// Returns the newest archived record with the sender and key of `retry`, and its sequence number.
 ///
 /// A lost index entry looks like an unused key, so two holders must answer.
 pub(crate) fn find_key<'a>(
@@ -136,7 +136,8 @@ pub(crate) fn find_key<'a>(
             let replies = query_holders(service, partition, call.clone(), 2).await?;
             let matches =
                 replies.into_iter().filter_map(|(version, found)| Some((version, found?)));
-            let Some((version, (sequence, record))) = matches.max_by_key(|(version, _)| *version)
+            let Some((version, (sequence, record))) =
+                matches.max_by_key(|(version, found)| (*version, found.0))
             else {
                 return Ok(None);
             };

@@ -135,11 +135,11 @@ pub(super) async fn read_reply_links(
     append_pending_links(service, reader, parent).await?;
     let (stream, skipped_count) = (StreamKey::Replies(parent), u64::from(skipped_count));
     let sequences = skipped_count + 1..=skipped_count + check_limit(count)? as u64;
+    let total_count = service.restore_reply_list(parent).await? as u32;
     let records = service.read_records(stream, sequences).await?;
-    let state = service.host.read_cell(parent.author.cell)?;
     Ok(ReplyLinks {
         replies: records.iter().filter_map(|(_, record)| ReplyLink::decode_reply(record)).collect(),
-        total_count: state.streams.get_last_sequence(stream) as u32,
+        total_count,
     })
 }
 

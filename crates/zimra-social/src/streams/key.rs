@@ -29,6 +29,8 @@ pub enum StreamKey {
     Replies(PostKey),
     /// The old entries of an account's change log.
     Changes(AccountKey),
+    /// The headers of an author's evicted reply lists.
+    ReplyHeaders(AccountKey),
 }
 
 impl StreamKey {
@@ -36,7 +38,9 @@ impl StreamKey {
     pub fn get_home_cell(self) -> CellId {
         match self {
             Self::Conversation(conversation) => conversation.get_home_cell(),
-            Self::Posts(account) | Self::Changes(account) => account.cell,
+            Self::Posts(account) | Self::Changes(account) | Self::ReplyHeaders(account) => {
+                account.cell
+            }
             Self::Replies(post) => post.author.cell,
         }
     }
@@ -46,6 +50,7 @@ impl StreamKey {
         let (owner, kind, value) = match self {
             Self::Posts(author) => (author, ACCOUNT_KIND, 0),
             Self::Changes(account) => (account, ACCOUNT_KIND, 1),
+            Self::ReplyHeaders(author) => (author, ACCOUNT_KIND, 2),
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
             Self::Conversation(ConversationKey::Group { creator, number }) => {
                 (creator, GROUP_KIND, number.into())
@@ -111,7 +116,9 @@ impl StreamId {
         self.discriminator == ACCOUNT_KIND
     }
 
-    pub(super) fn is_reply_list(self) -> bool {
-        self.discriminator % (1 << KIND_BITS) == REPLIES_KIND
+    /// Returns the number of the post whose replies the stream holds, if it is a reply list.
+    pub(super) fn get_parent_sequence(self) -> Option<u32> {
+        let is_reply_list = self.discriminator % (1 << KIND_BITS) == REPLIES_KIND;
+        is_reply_list.then_some((self.discriminator >> KIND_BITS) as u32)
     }
 }

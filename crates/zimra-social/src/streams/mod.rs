@@ -10,6 +10,7 @@ mod key;
 mod partition;
 mod record;
 mod refusals;
+mod reply_lists;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ pub use partition::{
     BatchPlan, Command, Manifest, Outcome, Partition, RecordRange, SealBatch, TrimBatch,
 };
 pub use record::{Body, Record, RecordRef};
+pub use reply_lists::{EvictReplyLists, RestoreReplyList, build_header_record};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::table::FlatTable;
@@ -166,6 +168,8 @@ impl Streams {
             {
                 return Ok(AppendOutcome::NeedsArchiveCheck);
             }
+        } else if self.may_be_evicted(stream) {
+            return Ok(AppendOutcome::NeedsArchiveCheck);
         }
         self.refusals.check_permission(id, &record, permission)?;
         Ok(AppendOutcome::Appended(self.push_record(stream, &record)))

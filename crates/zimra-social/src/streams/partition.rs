@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Timestamp, codec};
 
-use super::{Record, RecordId, RecordRef, StreamId, Streams};
+use super::{EvictReplyLists, Record, RecordId, RecordRef, RestoreReplyList, StreamId, Streams};
 use crate::{Shared, define_requests};
 
 /// Bounds the time for which trimming a batch occupies a worker.
@@ -103,6 +103,8 @@ define_requests! {
     Streams: Command -> Outcome {
         SealBatch -> (),
         TrimBatch -> (),
+        EvictReplyLists -> (),
+        RestoreReplyList -> (),
     }
 }
 
@@ -132,7 +134,7 @@ impl Streams {
             size_bytes: 0,
         };
         // Holders' clocks differ, so an old record can follow a recent one. Only a prefix leaves.
-        let old_records = self.tails.list_tails(first..=last).flat_map(|tail| {
+        let old_records = self.tails.list_tails(first_owner..=last_owner).flat_map(|tail| {
             // A range cannot span the gap of a forced recovery.
             let mut next_sequence = None;
             (tail.list_records(0..=u64::MAX))
@@ -172,6 +174,14 @@ impl Streams {
             Command::TrimBatch(command) => {
                 self.trim_batch(&command);
                 Outcome::TrimBatch(())
+            }
+            Command::EvictReplyLists(command) => {
+                self.evict_reply_lists(&command);
+                Outcome::EvictReplyLists(())
+            }
+            Command::RestoreReplyList(command) => {
+                self.restore_reply_list(&command);
+                Outcome::RestoreReplyList(())
             }
         }
     }

@@ -29,6 +29,13 @@ impl Header {
     }
 }
 
+/// The header of a reply list whose records are all archived.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct EvictedHeader {
+    record_count: u32,
+    watermarks: Watermarks,
+}
+
 #[derive(Default)]
 pub(super) struct Tails {
     headers: Table<StreamId, Header>,
@@ -46,9 +53,24 @@ impl Tails {
 
     pub(super) fn list_tails(
         &self,
-        streams: RangeInclusive<StreamId>,
-    ) -> impl Iterator<Item = Tail<'_>> {
-        self.headers.range(streams).map(|(&stream, header)| Tail { stream, header, tails: self })
+        owners: RangeInclusive<u32>,
+    ) -> impl DoubleEndedIterator<Item = Tail<'_>> {
+        let first = StreamId { owner: *owners.start(), discriminator: 0 };
+        let last = StreamId { owner: *owners.end(), discriminator: u64::MAX };
+        let headers = self.headers.range(first..=last);
+        headers.map(|(&stream, header)| Tail { stream, header, tails: self })
+    }
+
+    /// Removes a stream without a tail, and returns its header unless it has no record.
+    pub(super) fn remove_header(&mut self, stream: StreamId) -> Option<EvictedHeader> {
+        let Header { archived_sequence, watermarks, .. } = self.headers.remove(&stream)?;
+        let record_count = archived_sequence as u32;
+        (record_count > 0).then_some(EvictedHeader { record_count, watermarks })
+    }
+
+    pub(super) fn insert_header(&mut self, stream: StreamId, header: EvictedHeader) {
+        let (archived_sequence, watermarks) = (header.record_count.into(), header.watermarks);
+        self.headers.insert(stream, Header { archived_sequence, watermarks, open_block: None });
     }
 
     pub(super) fn prefetch_ends<'a>(streams: impl Iterator<Item = (&'a Self, StreamId)>) {

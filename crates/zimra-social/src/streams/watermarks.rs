@@ -49,6 +49,7 @@ fn compute_watermark(stream: StreamId, record: &Record<impl AsRef<[u8]>>) -> Opt
         return Some(UNORDERED_WATERMARK);
     };
     let sender_hash = hash_integer(record.sender.to_bits());
-    let bucket = if stream.is_reply_list() { REPLY_BUCKET } else { 1 + sender_hash % BUCKET_MASK };
+    let bucket =
+        stream.get_parent_sequence().map_or(1 + sender_hash % BUCKET_MASK, |_| REPLY_BUCKET);
     Some(time_ms << BUCKET_BITS | bucket)
 }

@@ -1,5 +1,6 @@
 //! Creating, retrying, deleting and listing posts and replies.
 
+use zimra_protocol::PostKey;
 use zimra_protocol::limits::MAX_TEXT_BYTES;
 use zimra_social::outbox::{self, ApplyNotices};
 use zimra_social::publishing::{Notice, ReplyLink};
@@ -157,4 +158,37 @@ fn retry_of_an_archived_reply_does_not_search_the_reply_list() {
     let metrics = cluster.get_holder(alice.key.cell).list_metrics();
     assert!(metrics.contains(&("archive_queries_total", 1)), "{metrics:?}");
     assert_eq!(load_replies(bob, parent_id), ["reply"]);
+}
+
+#[test]
+fn old_reply_lists_leave_the_cell_and_still_take_each_reply_once() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let unanswered_id = create_post(alice, "unanswered");
+    let (parent_id, link) = create_late_link(alice, bob);
+    let post_ids = create_posts(alice, 0..30);
+    for &post_id in &post_ids {
+        create_reply(bob, "reply", Some(post_id)).unwrap();
+    }
+    let count_resident_lists = || {
+        let streams = &cluster.get_state(alice.key.cell).streams;
+        let lists =
+            (1..=32).map(|sequence| StreamKey::Replies(PostKey { sequence, ..link.parent }));
+        lists.filter(|&list| streams.get_last_sequence(list) > 0).count()
+    };
+    for _ in 0..3 {
+        wait_for_archiving(&cluster);
+        assert_eq!(count_resident_lists(), 16);
+        assert_eq!(load_replies(bob, post_ids[0]), ["reply"]);
+        assert!(load_replies(bob, unanswered_id).is_empty());
+        deliver_after_archiving(&cluster, link);
+        cluster.move_lease(alice.key.cell);
+        wait_for_delivery(&cluster);
+        assert_eq!(load_replies(alice, parent_id), ["first", "late"]);
+    }
+    wait_for_archiving(&cluster);
+    for (post_id, expected) in [(unanswered_id, &["new"][..]), (post_ids[1], &["reply", "new"])] {
+        create_reply(bob, "new", Some(post_id)).unwrap();
+        assert_eq!(load_replies(bob, post_id), expected);
+    }
 }
