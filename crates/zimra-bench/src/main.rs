@@ -47,7 +47,7 @@ use crate::report::Outcome;
 struct Arguments {
     #[command(subcommand)]
     command: Command,
-    /// The largest difference between the clocks of two generators or hosts
+    /// The largest difference between the clocks of two generators
     #[arg(long, global = true, value_name = "MS", default_value_t = 1)]
     clock_allowance_ms: u32,
 }
@@ -61,7 +61,7 @@ enum Command {
         /// The history, or all parts of it
         #[arg(required = true)]
         history: Vec<PathBuf>,
-        /// Raise it to find the violations that late delivery does not explain
+        /// The time within which posts and messages must be delivered
         #[arg(long, value_name = "SECONDS", default_value_t = 10)]
         lag_limit_s: u32,
     },

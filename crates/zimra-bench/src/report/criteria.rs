@@ -1,5 +1,7 @@
 //! The product's targets and a scenario's own criteria, evaluated on a run's metrics.
 
+use std::time::Duration;
+
 use serde::Serialize;
 
 use super::metrics::Metrics;
@@ -66,7 +68,28 @@ pub(super) struct Evaluation {
     pub(super) verdict: Verdict,
 }
 
-pub(super) fn evaluate_criteria(scenario: &Scenario, metrics: &Metrics) -> Vec<Evaluation> {
+/// Lists the counts that cannot be 0 under `scenario`, so that no target is met for lack of samples.
+fn list_required_counts(scenario: &Scenario, tenure_length: Duration) -> Vec<&'static str> {
+    let load = &scenario.load;
+    let (has_sends, has_feed_loads) = (load.sends_per_s.0 > 0.0, load.feed_loads_per_s.0 > 0.0);
+    let has_handoffs = scenario.duration_s.0 >= tenure_length.as_secs_f64();
+    let counts = [
+        ("send.count", has_sends),
+        ("delivery.count", has_sends),
+        ("feed_load.count", has_feed_loads),
+        ("feed_lag.count", has_feed_loads && load.posts_per_s.0 > 0.0),
+        ("handoffs.total", has_handoffs),
+        ("send.handoff.count", has_handoffs && has_sends),
+        ("feed_load.handoff.count", has_handoffs && has_feed_loads),
+    ];
+    counts.into_iter().filter_map(|(name, is_required)| is_required.then_some(name)).collect()
+}
+
+pub(super) fn evaluate_criteria(
+    scenario: &Scenario,
+    tenure_length: Duration,
+    metrics: &Metrics,
+) -> Vec<Evaluation> {
     use Verdict::{Failed, Met, Missed, NotMeasured};
     let evaluate = |metric: &str, bounds: Bounds, if_outside, if_absent| {
         let value = metrics.get_value(metric);
@@ -82,5 +105,14 @@ pub(super) fn evaluate_criteria(scenario: &Scenario, metrics: &Metrics) -> Vec<E
     let failures = ["satellites.crashes", "faults.unhealthy_groups"]
         .map(|name| evaluate(name, create_upper_bound(0.0), Failed, Failed));
     let own = scenario.criteria.iter().map(|(name, it)| evaluate(name, *it, Failed, Failed));
-    latencies.into_iter().chain(resources).chain(failures).chain(own).collect()
+    let missing_counts = (list_required_counts(scenario, tenure_length).into_iter())
+        .map(|name| evaluate(name, Bounds { minimum: Some(1.0), maximum: None }, if_slow, if_slow))
+        .filter(|evaluation| evaluation.verdict != Met);
+    latencies
+        .into_iter()
+        .chain(missing_counts)
+        .chain(resources)
+        .chain(failures)
+        .chain(own)
+        .collect()
 }

@@ -20,6 +20,8 @@ const COMPARED_METRICS: [&str; 3] =
 struct Handoffs {
     /// Each cell's release to a successor that has not acquired the lease yet.
     releases: FxHashMap<CellId, (Timestamp, SatelliteId)>,
+    /// Each cell's newest lease. By two hosts' clocks, a lease can begin before the previous ends.
+    lease_numbers: FxHashMap<CellId, u64>,
     /// The time of each planned handoff, and the sessions of its cell.
     transfers: Vec<(Timestamp, u32)>,
     /// The planned handoffs of each cell of the scope.
@@ -100,11 +102,14 @@ impl Handoffs {
     ) {
         self.lease_counts.entry(satellite).or_default().add_event(event);
         match event {
-            LeaseEvent::Released { cell, successor: Some(_), .. } => {
+            LeaseEvent::Released { cell, successor: Some(_), lease_number }
+                if self.lease_numbers.get(&cell) <= Some(&lease_number) =>
+            {
                 self.releases.insert(cell, (time, satellite));
             }
             LeaseEvent::Released { .. } => {}
-            LeaseEvent::Acquired { cell, by_transfer, .. } => {
+            LeaseEvent::Acquired { cell, by_transfer, lease_number } => {
+                self.lease_numbers.insert(cell, lease_number);
                 if by_transfer {
                     *self.transfer_counts.entry(cell).or_default() += 1;
                     let cell = observations.population.find_cell(cell);

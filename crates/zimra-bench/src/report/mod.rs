@@ -85,8 +85,9 @@ impl Report {
     pub(crate) fn new(observations: Observations<'_>) -> Result<Self> {
         let metrics = compute_metrics(&observations)?;
         let satellite_counters = resources::sum_counters(&observations);
-        let Observations { plan, faults, findings, .. } = observations;
-        let criteria = criteria::evaluate_criteria(&plan.scenario, &metrics);
+        let Observations { plan, schedule, faults, findings, .. } = observations;
+        let criteria =
+            criteria::evaluate_criteria(&plan.scenario, schedule.get_tenure_length(), &metrics);
         let outcome = if !findings.violations.is_empty() {
             Outcome::PromiseBroken
         } else if criteria.iter().any(|criterion| criterion.verdict == Verdict::Failed) {

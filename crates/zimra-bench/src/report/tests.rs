@@ -3,6 +3,7 @@ use std::time::Duration;
 use zimra_admin::FaultKind;
 use zimra_protocol::{CellId, ErrorCode, codec};
 
+use super::timeline::Period;
 use super::*;
 use crate::samples::{Sample, SampleKind, TerminalMove};
 
@@ -92,6 +93,11 @@ fn samples_are_split_by_handoffs_and_faults() {
         unhealthy_group_count: 0,
         findings,
     };
+    let timeline = Timeline::new(&observations, Vec::new());
+    for (start_ms, expected) in [(48_500, Period::Steady), (49_500, Period::Disturbed)] {
+        let interval = create_time(start_ms)..create_time(50_500);
+        assert_eq!(timeline.classify_interval(&[cell], None, &interval), expected);
+    }
     let report = Report::new(observations).unwrap();
     let expected_values = [
         ("local_send.steady.count", 2.0),
@@ -114,7 +120,15 @@ fn samples_are_split_by_handoffs_and_faults() {
     let failed = report.criteria.iter().filter(|criterion| criterion.verdict == Verdict::Failed);
     assert_eq!(
         failed.map(|criterion| &criterion.metric).collect::<Vec<_>>(),
-        ["local_send.handoff_penalty_ms", "errors.unexpected", "celebrity_posts.0.p99_ms"]
+        [
+            "local_send.handoff_penalty_ms",
+            "errors.unexpected",
+            "delivery.count",
+            "feed_load.count",
+            "feed_lag.count",
+            "feed_load.handoff.count",
+            "celebrity_posts.0.p99_ms"
+        ]
     );
     assert_eq!(report.outcome, Outcome::CriterionFailed);
     let error = validate_criteria(plan, population, schedule).unwrap_err();

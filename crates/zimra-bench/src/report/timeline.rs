@@ -19,6 +19,8 @@ use crate::samples::TerminalMove;
 const HANDOFF_WINDOW: Duration = Duration::from_secs(1);
 /// A failed satellite or link drops other cells' traffic until routes detour and senders retry.
 const REROUTING_TIME: Duration = Duration::from_secs(1);
+/// A disturbance does not excuse an operation that had already waited this long.
+const MAX_EXCUSED_AGE: Duration = Duration::from_secs(1);
 
 /// The circumstances of an operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +112,7 @@ impl<'a> Timeline<'a> {
         interval: &Range<Timestamp>,
     ) -> Period {
         let cells = cells.iter().filter_map(|id| self.cells.get(id));
+        let interval = &(interval.start..interval.end.min(interval.start + MAX_EXCUSED_AGE));
         let rerouting_window = interval.start - REROUTING_TIME..interval.end;
         if contains_time(&self.fault_starts, |time| *time, &rerouting_window)
             || cells.clone().flat_map(|cell| &cell.disturbances).any(|it| is_overlap(it, interval))
