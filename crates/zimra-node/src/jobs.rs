@@ -1,10 +1,10 @@
 //! [`JobPools`]: background threads for blocking work, started as the work needs them.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use zimra_protocol::JobPool;
@@ -16,6 +16,8 @@ const BACKGROUND_NICENESS: i32 = 10;
 const MAX_PASSWORD_HASH_THREAD_COUNT: usize = 4;
 /// More than one, so that reads do not wait for a write's sync.
 const ARCHIVE_THREAD_COUNT: usize = 4;
+/// An idle thread ends, which frees its stack and its cache in the allocator.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const NOT_POISONED: &str = "no thread panics while it holds the lock";
 
 type Task = Box<dyn FnOnce() + Send>;
@@ -48,7 +50,7 @@ impl JobPools {
         };
         if pool.push_task(Box::new(task)) {
             let pool = pool.clone();
-            self.threads.spawn_thread(pool.name, move || pool.run_tasks());
+            self.threads.spawn_finite_thread(pool.name, move || pool.run_tasks());
         }
     }
 }
@@ -91,14 +93,18 @@ impl Pool {
         needs_thread
     }
 
-    fn run_tasks(&self) -> Result<Infallible> {
+    fn run_tasks(&self) -> Result<()> {
         // On Linux, niceness belongs to the calling thread.
         rustix::process::nice(self.niceness)?;
         let mut state = self.state.lock().expect(NOT_POISONED);
         loop {
+            (state, _) = self
+                .has_task
+                .wait_timeout_while(state, IDLE_TIMEOUT, |it| it.tasks.is_empty())
+                .expect(NOT_POISONED);
             let Some(task) = state.tasks.pop_front() else {
-                state = self.has_task.wait(state).expect(NOT_POISONED);
-                continue;
+                state.thread_count -= 1;
+                return Ok(());
             };
             state.running_task_count += 1;
             drop(state);
@@ -112,7 +118,6 @@ impl Pool {
 #[cfg(test)]
 mod tests {
     use std::sync::{Barrier, mpsc};
-    use std::time::Duration;
 
     use super::*;
 

@@ -1,4 +1,4 @@
-//! [`Threads`]: starts the satellite's threads, and turns the end of any into a failure of all.
+//! [`Threads`]: starts the satellite's threads, and turns the failure of any into that of all.
 
 use std::convert::Infallible;
 use std::panic::{self, AssertUnwindSafe};
@@ -24,11 +24,20 @@ impl Threads {
         name: &str,
         body: impl FnOnce() -> Result<Infallible> + Send + 'static,
     ) {
+        self.spawn_finite_thread(name, || body().map(drop));
+    }
+
+    pub(crate) fn spawn_finite_thread(
+        &self,
+        name: &str,
+        body: impl FnOnce() -> Result<()> + Send + 'static,
+    ) {
         let (threads, context) = (self.clone(), format!("the {name} thread failed"));
         let result = thread::Builder::new().name(name.to_owned()).spawn(move || {
             let result = panic::catch_unwind(AssertUnwindSafe(body));
-            let Err(error) = result.unwrap_or_else(|_| Err(anyhow!("it panicked")));
-            threads.report_failure(error.context(context));
+            if let Err(error) = result.unwrap_or_else(|_| Err(anyhow!("it panicked"))) {
+                threads.report_failure(error.context(context));
+            }
         });
         if let Err(error) = result {
             self.report_failure(anyhow!("cannot start the {name} thread: {error}"));

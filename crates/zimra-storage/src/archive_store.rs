@@ -2,16 +2,20 @@
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
+use fjall::compaction::Leveled;
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
 use zimra_protocol::{EntryVisitor, KeyValueStore, StoreError};
 
 /// Most satellites are nearly idle, so the store relies on the operating system's page cache.
-const BLOCK_CACHE_BYTES: u64 = 2 * 1024 * 1024;
-const MEMTABLE_BYTES: u64 = 2 * 1024 * 1024;
+const BLOCK_CACHE_BYTES: u64 = 1024 * 1024;
+/// An idle store keeps two memtables, since fjall frees a flushed one only when the next is full.
+const MEMTABLE_BYTES: u64 = 768 * 1024;
+/// Every fourth flush rewrites the first level, which holds four tables.
+const TABLE_BYTES: u64 = 8 * 1024 * 1024;
 /// The least value that fjall accepts. Journal files are sparse.
 const MAX_JOURNAL_BYTES: u64 = 64 * 1024 * 1024;
 const MAX_OPEN_FILES: usize = 64;
@@ -55,6 +59,9 @@ impl ArchiveStore {
         let create_options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(MEMTABLE_BYTES)
+                .compaction_strategy(Arc::new(
+                    Leveled::default().with_table_target_size(TABLE_BYTES),
+                ))
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };

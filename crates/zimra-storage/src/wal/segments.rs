@@ -17,7 +17,7 @@ use crate::directory::sync_parent;
 use crate::error::IoContext;
 
 const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const RETAINED_BUFFER_BYTES: usize = 1024 * 1024;
+const RETAINED_BUFFER_BYTES: usize = 256 * 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Segment {
