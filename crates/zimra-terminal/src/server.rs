@@ -11,8 +11,8 @@ use axum::{Router, middleware};
 use axum_server::Server;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use tower_http::compression::CompressionLayer;
 use tower_http::compression::predicate::{DefaultPredicate, Predicate, SizeAbove};
+use tower_http::compression::{CompressionLayer, CompressionLevel};
 use tower_http::set_header::SetResponseHeaderLayer;
 use tower_http::timeout::RequestBodyTimeoutLayer;
 use zimra_client::Client;
@@ -25,6 +25,8 @@ use crate::{problem, routes, web};
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Compression saves no packet below this size.
 const MIN_COMPRESSED_BYTES: u16 = 256;
+/// The fastest level that builds Huffman tables, from which most of a short reply's gain comes.
+const GZIP_LEVEL: CompressionLevel = CompressionLevel::Precise(2);
 
 /// The PEM files of a terminal that serves HTTPS.
 #[derive(Clone, Debug)]
@@ -122,16 +124,22 @@ fn add_middleware(router: Router, monitor: Monitor) -> Router {
         |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     // The default predicate excludes event streams, whose events a compressor would hold back.
     let is_compressible = DefaultPredicate::new().and(SizeAbove::new(MIN_COMPRESSED_BYTES.into()));
+    // Outermost first. Each call of `Router::layer` would box and clone the route once more.
+    let layers = (
+        middleware::from_fn_with_state(monitor.clone(), monitoring::record_request),
+        // Brotli saves 3% of a feed page for several times the CPU time, so gzip has precedence.
+        CompressionLayer::new().no_gzip().compress_when(is_compressible.clone()),
+        CompressionLayer::new().no_br().quality(GZIP_LEVEL).compress_when(is_compressible),
+        set_default_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        set_default_header(header::CACHE_CONTROL, "no-store"),
+        RequestBodyTimeoutLayer::new(READ_TIMEOUT),
+        DefaultBodyLimit::max(MAX_REQUEST_BYTES),
+    );
     router
-        .merge(monitoring::build_router(monitor.clone()))
+        .merge(monitoring::build_router(monitor))
         .fallback(problem::reject_unknown_route)
         .method_not_allowed_fallback(problem::reject_unknown_method)
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .layer(RequestBodyTimeoutLayer::new(READ_TIMEOUT))
-        .layer(set_default_header(header::CACHE_CONTROL, "no-store"))
-        .layer(set_default_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
-        .layer(CompressionLayer::new().compress_when(is_compressible))
-        .layer(middleware::from_fn_with_state(monitor, monitoring::record_request))
+        .layer(layers)
 }
 
 #[cfg(test)]
