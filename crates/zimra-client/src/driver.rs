@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use tokio::time::{self, Instant, Sleep};
 use zimra_orbit::Location;
+use zimra_protocol::prefetch::{prefetch_range, prefetch_whole_value};
 use zimra_protocol::{MonotonicTime, Now};
 
 use crate::Cluster;
@@ -48,6 +49,9 @@ impl Driver {
     }
 
     fn poll_turn(&mut self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) -> Poll<()> {
+        // Among thousands of clients, each turn finds its state out of the processor's cache.
+        prefetch_range(self.handles.as_ptr().cast(), size_of::<Shared>());
+        prefetch_whole_value(self);
         let Some(handles) = self.handles.upgrade() else { return Poll::Ready(()) };
         let (has_timer_expired, now) = (timer.is_elapsed(), Instant::now());
         let monotonic = MonotonicTime(0) + (now - self.origin);

@@ -22,6 +22,15 @@ pub fn prefetch_value<T: ?Sized>(value: &T) -> &T {
     value
 }
 
+/// Starts loading all of `value`, whose fields are not read in sequence.
+#[inline]
+pub fn prefetch_whole_value<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    for offset in (0..size_of::<T>()).step_by(MAX_PREFETCH_BYTES) {
+        prefetch_range(start.wrapping_add(offset), size_of::<T>() - offset);
+    }
+}
+
 /// Starts loading each of `values`, and returns them.
 #[inline]
 pub fn prefetch_values<'a, T>(values: impl Iterator<Item = &'a T>) -> PrefetchBatch<&'a T> {

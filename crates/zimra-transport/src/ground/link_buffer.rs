@@ -1,8 +1,8 @@
 //! [`LinkBuffer`]: the bytes of one direction of a connection, and when each leaves the link.
 
-use std::collections::VecDeque;
-
+use smallvec::SmallVec;
 use tokio::time::Instant;
+use zimra_protocol::prefetch::prefetch_value;
 
 /// Bytes arrive in order, so a delayed frame also holds back its successors, as in TCP.
 #[derive(Default)]
@@ -12,26 +12,29 @@ pub(super) struct LinkBuffer {
     consumed_bytes: usize,
     arrived_bytes: usize,
     /// The arrival time and length of each segment that follows the arrived bytes.
-    in_flight: VecDeque<(Instant, usize)>,
+    in_flight: SmallVec<[(Instant, usize); 2]>,
 }
 
 impl LinkBuffer {
     /// Announces that `length_bytes` were appended. Without an `arrival`, they arrive at once.
     pub(super) fn schedule_arrival(&mut self, length_bytes: usize, arrival: Option<Instant>) {
         match arrival {
-            Some(arrival) => self.in_flight.push_back((arrival, length_bytes)),
+            Some(arrival) => self.in_flight.push((arrival, length_bytes)),
             None => self.arrived_bytes += length_bytes,
         }
     }
 
     pub(super) fn get_timeout(&self) -> Option<Instant> {
-        self.in_flight.front().map(|(arrival, _)| *arrival)
+        self.in_flight.first().map(|(arrival, _)| *arrival)
     }
 
     pub(super) fn handle_timeout(&mut self, now: Instant) {
-        while let Some((_, length_bytes)) = self.in_flight.pop_front_if(|it| it.0 <= now) {
-            self.arrived_bytes += length_bytes;
+        let count = self.in_flight.iter().take_while(|(arrival, _)| *arrival <= now).count();
+        self.arrived_bytes += self.in_flight.drain(..count).map(|it| it.1).sum::<usize>();
+        if self.in_flight.is_empty() {
+            self.in_flight.shrink_to_fit();
         }
+        prefetch_value(self.get_arrived_bytes());
     }
 
     /// Counts the bytes that are not consumed, including those in flight.

@@ -70,6 +70,8 @@ impl TlsStream {
 
     /// Queues `plaintext` for the next [`Self::poll_flush`]. The handshake must be complete.
     pub(super) fn encrypt_bytes(&mut self, plaintext: &[u8]) -> Result<(), TransportError> {
+        // After a pause, Linux would acknowledge the reply at once instead of with the next request.
+        self.socket.set_quickack(false)?;
         // `poll_read` leaves no whole record, so nothing is received here.
         self.process_records(plaintext, &mut Vec::new())
     }
