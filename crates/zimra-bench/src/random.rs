@@ -8,33 +8,37 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zimra_protocol::limits::MAX_TEXT_BYTES;
 
 use crate::scenario::SizeDistribution;
 
 const FEISTEL_ROUND_COUNT: u64 = 4;
+/// A label consists of literals and numbers, never of input.
+const MAX_LABEL_BYTES: usize = 96;
 
 /// Returns the stream that `seed` and `label` identify.
 pub(crate) fn create_stream(seed: u32, label: impl Hash) -> SmallRng {
-    let mut hasher = LabelHasher::default();
+    let mut hasher = LabelHasher { bytes: [0; MAX_LABEL_BYTES], length: 0 };
     (seed, label).hash(&mut hasher);
     SmallRng::seed_from_u64(hasher.finish())
 }
 
-/// XXH3 of a short input, without the 500 bytes of state that streaming needs.
-#[derive(Default)]
-struct LabelHasher(SmallVec<[u8; 64]>);
+/// XXH3 of at most [`MAX_LABEL_BYTES`], without the 500 bytes of state that streaming needs.
+struct LabelHasher {
+    bytes: [u8; MAX_LABEL_BYTES],
+    length: usize,
+}
 
 impl Hasher for LabelHasher {
     #[inline]
     fn write(&mut self, bytes: &[u8]) {
-        self.0.extend_from_slice(bytes);
+        self.bytes[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len();
     }
 
     fn finish(&self) -> u64 {
-        xxh3_64(&self.0)
+        xxh3_64(&self.bytes[..self.length])
     }
 }
 

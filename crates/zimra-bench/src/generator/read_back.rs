@@ -22,7 +22,9 @@ use super::{Generator, Terminal, celebrities};
 use crate::clock;
 
 /// For all generators of a part together.
-const MAX_CONCURRENT_WRITERS: usize = 2048;
+const MIN_CONCURRENT_WRITERS: usize = 2048;
+/// Most reads wait for the archive, so this is about a quarter of a generator's request rate.
+const CONCURRENT_WRITERS_PER_GENERATOR: usize = 256;
 const MAX_CONCURRENT_PRELOAD_READERS: usize = 256;
 const MAX_CONCURRENT_FOLLOWERS_PER_CELL: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -42,7 +44,9 @@ impl WriteLog {
 }
 
 pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Terminal>]) {
-    let concurrency = MAX_CONCURRENT_WRITERS.div_ceil(generator.plan.list_generators().count());
+    let concurrency = MIN_CONCURRENT_WRITERS
+        .div_ceil(generator.plan.list_generators().count())
+        .max(CONCURRENT_WRITERS_PER_GENERATOR);
     generator.final_read_answered_at.set(clock::get_time());
     stream::iter(generator.write_log.take().0.into_values())
         .map(|(device, streams)| generator.tasks.spawn_local(read_streams(device, streams)))
