@@ -2,10 +2,14 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use zimra_config::{ClusterConfig, ConfigError, DataDirectory};
-use zimra_orbit::Schedule;
-use zimra_transport::{Connector, Credential, CredentialError, Role};
+use zimra_orbit::{Location, Schedule};
+use zimra_protocol::{SatelliteId, WorkerAddress};
+use zimra_transport::{
+    Connector, Credential, CredentialError, Role, TerminalConnection, TransportError,
+};
 
 /// Why a cluster's files cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +28,7 @@ pub struct Cluster {
     config: Arc<ClusterConfig>,
     schedule: Arc<Schedule>,
     connector: Connector,
+    batch_interval: Duration,
 }
 
 impl Cluster {
@@ -39,7 +44,17 @@ impl Cluster {
     pub fn new(config: Arc<ClusterConfig>, credential: Credential) -> Result<Self, ConfigError> {
         let schedule = Arc::new(config.build_schedule()?);
         let connector = Connector::new(credential, config.clone(), schedule.clone());
-        Ok(Self { config, schedule, connector })
+        Ok(Self { config, schedule, connector, batch_interval: Duration::ZERO })
+    }
+
+    /// Makes each new client write at most once in `interval`. After an idle interval, a request
+    /// does not wait.
+    ///
+    /// The default is zero, because a request may wait for all of `interval`. Set a few milliseconds
+    /// if a client carries hundreds of sessions and packets are scarce: its requests, and their
+    /// replies, then share packets. journal/client-packets.md has measurements.
+    pub fn with_batch_interval(self, interval: Duration) -> Self {
+        Self { batch_interval: interval, ..self }
     }
 
     /// Returns the configuration.
@@ -52,7 +67,15 @@ impl Cluster {
         &self.schedule
     }
 
-    pub(crate) fn get_connector(&self) -> &Connector {
-        &self.connector
+    /// Connects to the worker of `satellite` that carries the cell of `location`.
+    pub(crate) async fn connect_terminal(
+        self,
+        satellite: SatelliteId,
+        location: Location,
+    ) -> Result<TerminalConnection, TransportError> {
+        let worker = location.to_cell().select_worker(self.config.worker_count);
+        let address = WorkerAddress { satellite, worker };
+        let connection = self.connector.connect_terminal(address, location).await?;
+        Ok(connection.with_batch_interval(self.batch_interval))
     }
 }

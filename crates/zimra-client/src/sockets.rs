@@ -7,9 +7,9 @@ use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 use zimra_orbit::Location;
+use zimra_protocol::SatelliteId;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
-use zimra_protocol::{SatelliteId, WorkerAddress};
-use zimra_transport::{Connector, TerminalConnection, TransportError};
+use zimra_transport::{TerminalConnection, TransportError};
 
 use crate::Cluster;
 use crate::dispatcher::Network;
@@ -47,21 +47,13 @@ pub(crate) struct Sockets {
     sockets: SmallVec<[(SatelliteId, Socket); 1]>,
     /// Whether a socket is new or has failed to send. Neither wakes the task by itself.
     needs_poll: bool,
-    connector: Connector,
+    cluster: Cluster,
     location: Location,
-    /// The worker that carries the cell of `location` on every satellite.
-    worker: u8,
 }
 
 impl Sockets {
     pub(crate) fn new(cluster: &Cluster, location: Location) -> Self {
-        Self {
-            sockets: SmallVec::new(),
-            needs_poll: false,
-            connector: cluster.get_connector().clone(),
-            location,
-            worker: location.to_cell().select_worker(cluster.get_config().worker_count),
-        }
+        Self { sockets: SmallVec::new(), needs_poll: false, cluster: cluster.clone(), location }
     }
 
     pub(crate) fn needs_poll(&self) -> bool {
@@ -104,9 +96,7 @@ impl Sockets {
 
 impl Network for Sockets {
     fn open_connection(&mut self, satellite: SatelliteId) {
-        let (connector, location) = (self.connector.clone(), self.location);
-        let address = WorkerAddress { satellite, worker: self.worker };
-        let handshake = async move { connector.connect_terminal(address, location).await };
+        let handshake = self.cluster.clone().connect_terminal(satellite, self.location);
         self.sockets.push((satellite, Socket::Connecting(handshake.boxed())));
         self.needs_poll = true;
     }

@@ -107,12 +107,14 @@ impl Generator {
         let admin_view = zimra_admin::Cluster::open(&plan.cluster_directory)?;
         zimra_admin::raise_descriptor_limit(&admin_view)?;
         let cipher = load_cipher(&admin_view)?;
+        let batch_interval = Duration::from_millis(plan.scenario.load.batch_interval_ms.into());
         let files = plan.get_files(index);
         Ok(Self {
             index,
             measurement: plan.get_measurement(),
             population: Population::new(&plan.scenario, &admin_view.schedule)?,
-            cluster: zimra_client::Cluster::open(&plan.cluster_directory)?,
+            cluster: zimra_client::Cluster::open(&plan.cluster_directory)?
+                .with_batch_interval(batch_interval),
             translator: Translator::new(cipher.clone()),
             cipher,
             plan,
@@ -132,8 +134,12 @@ impl Generator {
     }
 
     fn start_terminals(self: &Rc<Self>) -> Vec<Rc<Terminal>> {
-        (0..)
-            .zip(terminal::list_terminals(&self.plan.scenario, &self.population))
+        let terminals = terminal::list_terminals(&self.plan.scenario, &self.population);
+        let mut terminals: Vec<_> = (0..).zip(terminals).collect();
+        // Terminals are assigned round-robin in order of size, which balances the generators.
+        terminals.sort_by_key(|(_, (_, workload))| workload.count_ordinary_sessions());
+        terminals
+            .into_iter()
             .skip(self.index.into())
             .step_by(self.plan.generator_count.into())
             .map(|(id, (cell, workload))| Terminal::start(self, id, cell, workload))

@@ -53,6 +53,7 @@ pub(super) async fn run_ordinary_sessions(terminal: Rc<Terminal>, slot: u32, mut
     let Generator { plan, population, measurement, last_account, .. } = &*terminal.generator;
     let load = &plan.scenario.load;
     let mut random = terminal.create_stream(slot);
+    clock::sleep_until(start).await;
     while start < measurement.end {
         let is_roaming = load.roaming_share.sample(&mut random);
         let home = population.find_cell(terminal.cell).filter(|_| !is_roaming);

@@ -1,4 +1,4 @@
-//! Terminals: one client each, at the centre of a cell, shared by up to 32 sessions.
+//! Terminals: one client each, at the centre of a cell, shared by several sessions.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -14,6 +14,9 @@ use crate::samples::TerminalMove;
 use crate::scenario::{Outage, Scenario};
 use crate::{clock, random};
 
+/// The sessions of a terminal that start together. Thousands at once would overflow its client.
+const SESSIONS_PER_START: u32 = 32;
+
 /// What the users of a terminal do. Numbers are indexes into the scenario's lists.
 pub(super) enum Workload {
     Ordinary { session_count: u32 },
@@ -21,6 +24,12 @@ pub(super) enum Workload {
     Celebrity { number: usize },
     Followers { number: usize, block: AccountBlock, reply_count: u32 },
     SignIns { number: usize },
+}
+
+impl Workload {
+    pub(super) fn count_ordinary_sessions(&self) -> u32 {
+        if let Self::Ordinary { session_count } = self { *session_count } else { 0 }
+    }
 }
 
 /// Returns the cell of each terminal, by its id.
@@ -122,12 +131,19 @@ impl Terminal {
     async fn run_workload(self: Rc<Self>) {
         let Generator { plan, tasks, .. } = &*self.generator;
         // Terminals connect throughout the first half of the warm-up.
-        let fraction = self.create_stream("start").random_range(0.0..0.5);
-        let start = plan.load_start + plan.scenario.warmup_s.to_duration().mul_f64(fraction);
+        let (warmup, mut random) =
+            (plan.scenario.warmup_s.to_duration(), self.create_stream("start"));
+        let start_count =
+            self.workload.count_ordinary_sessions().div_ceil(SESSIONS_PER_START).max(1);
+        let sample_start = |_| plan.load_start + warmup.mul_f64(random.random_range(0.0..0.5));
+        let mut starts: Vec<_> = (0..start_count).map(sample_start).collect();
+        starts.sort_unstable();
+        let start = starts[0];
         clock::sleep_until(start).await;
         match self.workload {
             Workload::Ordinary { session_count } => {
                 for slot in 0..session_count {
+                    let start = starts[(slot / SESSIONS_PER_START) as usize];
                     tasks.spawn_local(session::run_ordinary_sessions(self.clone(), slot, start));
                 }
             }

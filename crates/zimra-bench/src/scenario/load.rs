@@ -16,6 +16,8 @@ pub(crate) struct Load {
     pub(crate) session_count: NonZeroU32,
     pub(crate) session_duration_s: Seconds,
     pub(crate) sessions_per_terminal: NonZeroU32,
+    /// The least time between two writes of a terminal.
+    pub(crate) batch_interval_ms: u8,
     pub(crate) feed_loads_per_s: Quantity,
     pub(crate) sends_per_s: Quantity,
     pub(crate) posts_per_s: Quantity,
@@ -53,6 +55,7 @@ impl Default for Load {
             session_count: const { NonZeroU32::new(3_000_000).unwrap() },
             session_duration_s: Seconds(600.0),
             sessions_per_terminal: const { NonZeroU32::new(32).unwrap() },
+            batch_interval_ms: 0,
             feed_loads_per_s: Quantity(2_000_000.0),
             sends_per_s: Quantity(400_000.0),
             posts_per_s: Quantity(50_000.0),

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -10,6 +11,7 @@ use tokio::time::{self, Instant};
 use zimra_protocol::codec;
 use zimra_protocol::limits::MAX_FRAME_BYTES;
 
+use super::batch_schedule::BatchSchedule;
 use super::link::GroundLink;
 use super::link_buffer::LinkBuffer;
 use super::tls_stream::TlsStream;
@@ -32,6 +34,7 @@ const TYPICAL_FRAME_BYTES: usize = 256;
 pub struct Connection<S, R> {
     stream: TlsStream,
     link: Option<GroundLink>,
+    batches: BatchSchedule,
     outbound: LinkBuffer,
     inbound: LinkBuffer,
     send_limit_bytes: usize,
@@ -61,6 +64,7 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
         Self {
             stream,
             link: None,
+            batches: BatchSchedule::default(),
             outbound: LinkBuffer::default(),
             inbound: LinkBuffer::default(),
             send_limit_bytes,
@@ -68,6 +72,11 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
             read_error: None,
             frame_types: PhantomData,
         }
+    }
+
+    /// Keeps writes `interval` apart. Call it before the first [`Self::send`].
+    pub fn with_batch_interval(self, interval: Duration) -> Self {
+        Self { batches: BatchSchedule::new(interval), ..self }
     }
 
     /// Queues `frame`. After `FrameTooLarge` or `QueueFull` the frame was not sent, and the
@@ -82,8 +91,10 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
         self.outbound.bytes.reserve(TYPICAL_FRAME_BYTES);
         append_frame(&mut self.outbound.bytes, frame, self.send_limit_bytes)?;
         let length_bytes = self.outbound.count_bytes() - queued_bytes;
-        let arrival = self.sample_arrival(length_bytes);
-        self.outbound.schedule_arrival(length_bytes, arrival);
+        let now = Instant::now();
+        let departure = self.batches.schedule_departure(now);
+        let arrival = self.sample_arrival(departure.unwrap_or(now), length_bytes);
+        self.outbound.schedule_arrival(length_bytes, arrival.or(departure));
         Ok(())
     }
 
@@ -162,7 +173,7 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
             let result = ready!(self.stream.poll_read(context, &mut self.inbound.bytes));
             self.read_error = result.err().map(Box::new);
             let length_bytes = self.inbound.count_bytes() - queued_bytes;
-            let arrival = self.sample_arrival(length_bytes);
+            let arrival = self.sample_arrival(Instant::now(), length_bytes);
             self.inbound.schedule_arrival(length_bytes, arrival);
         }
     }
@@ -179,7 +190,7 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
         }
     }
 
-    fn sample_arrival(&mut self, length_bytes: usize) -> Option<Instant> {
-        Some(self.link.as_mut()?.sample_arrival(Instant::now(), length_bytes))
+    fn sample_arrival(&mut self, sent_at: Instant, length_bytes: usize) -> Option<Instant> {
+        Some(self.link.as_mut()?.sample_arrival(sent_at, length_bytes))
     }
 }

@@ -4,6 +4,7 @@
 //! no task or timer of its own, and frees a buffer as soon as it is empty: the allocator then
 //! returns memory that is still in the processor's cache.
 
+mod batch_schedule;
 mod connection;
 mod connector;
 mod link;
