@@ -16,7 +16,7 @@ use crate::worker::Worker;
 
 /// A handoff that has not happened this long after its scheduled time counts as late.
 const LATE_HANDOFF_DELAY: Duration = Duration::from_secs(1);
-/// How often a postponed handoff checks whether the successor is ready.
+/// How often a postponed handoff, or its preparation, checks whether it can proceed.
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// In a cell with this many accounts, the event streams are too many to poll the successor at once.
 const LARGE_CELL_ACCOUNT_COUNT: u32 = 10_000;
@@ -126,6 +126,10 @@ impl Worker {
                 }
                 deadline = deadline.min(*late_at);
             }
+            // A new or newly elected holder serves a little later, and only then can it warm a cache.
+            if self.get_served_group(cell).is_none() && plan.successor.take().is_some() {
+                deadline = deadline.min(now.monotonic + READINESS_POLL_INTERVAL);
+            }
             if let Some(successor) = plan.successor.filter(|_| plan.successor != prepared_successor)
             {
                 self.prepare_successor(cell, successor, plan.tenure_end);
@@ -194,13 +198,8 @@ impl Worker {
 
     fn prepare_successor(&self, cell: CellId, successor: SatelliteId, handoff_time: Timestamp) {
         let now = self.get_time();
-        if self.get_served_group(cell).is_some() {
-            self.get_service().prepare_handoff(
-                cell,
-                successor,
-                now.monotonic + (handoff_time - now.wall),
-            );
-        }
+        let handoff_at = now.monotonic + (handoff_time - now.wall);
+        self.get_service().prepare_handoff(cell, successor, handoff_at);
         if let Some(peers) = self.router.borrow_mut().list_peers_for(now.monotonic, successor) {
             self.send_message(
                 self.get_peer_address(successor),
