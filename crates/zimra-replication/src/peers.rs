@@ -110,8 +110,11 @@ impl Peer {
         response: HeartbeatResponse,
     ) -> bool {
         let round_trip = now - response.sent_at;
-        self.recent_round_trips.rotate_right(1);
-        (self.recent_round_trips[0], self.responded_at) = (round_trip, now);
+        // The responses that a pause has held back arrive together, and are one late sample.
+        if now - self.responded_at >= config.heartbeat_interval / 2 {
+            self.recent_round_trips.rotate_right(1);
+            (self.recent_round_trips[0], self.responded_at) = (round_trip, now);
+        }
         if round_trip >= config.election_timeout
             || self.response.is_some_and(|last| response.sent_at < last.sent_at)
         {
