@@ -59,6 +59,11 @@ impl Host for WorkerHost {
         self.0.peek_cell(cell)
     }
 
+    fn prefetch_cells(&self, cells: &mut dyn Iterator<Item = CellId>) {
+        let groups = cells.filter_map(|cell| self.0.get_served_group(cell));
+        self.0.engine.borrow().prefetch_replicas(groups);
+    }
+
     fn propose(
         &self,
         cell: CellId,

@@ -26,10 +26,18 @@ impl Service {
 
     /// Starts loading the accounts of the next `requests` into the processor's cache.
     pub fn prefetch_requests<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
-        let callers = PrefetchBatch::from_iter(requests.filter_map(|request| {
+        let requests = PrefetchBatch::from_iter(requests.filter_map(|request| {
             let account = self.shared.cipher.decrypt_session(request.token?.session_id)?.account;
-            Some((self.host.peek_cell(account.cell)?, account, &request.operation))
+            Some((account, &request.operation))
         }));
+        self.host.prefetch_cells(&mut requests.iter().map(|(account, _)| account.cell));
+        let callers =
+            PrefetchBatch::from_iter(requests.iter().filter_map(|&(account, operation)| {
+                let state = self.host.peek_cell(account.cell)?;
+                prefetch_value(&state.accounts);
+                prefetch_value(&state.publishing.feeds);
+                Some((state, account, operation))
+            }));
         let mut feeds = PrefetchBatch::new();
         for (state, account, operation) in &callers {
             state.accounts.get(account.index).map(prefetch_value);

@@ -34,6 +34,9 @@ pub trait Host {
     /// Returns the committed state of any local replica, which may be stale.
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>>;
 
+    /// Starts loading what [`Self::read_cell`] accesses for `cells` into the processor's cache.
+    fn prefetch_cells(&self, _cells: &mut dyn Iterator<Item = CellId>) {}
+
     /// Queues `command` in call order, even if the future is dropped, and resolves once it is
     /// applied. After `NotHolder` it may or may not be applied; after `Overloaded` it is not.
     /// With the `priority` `Bulk`, it may wait up to 100 ms to share another command's log syncs.

@@ -11,7 +11,7 @@ use crate::message::{AppendResponse, GroupMessage, Message, Notice};
 
 impl<M: StateMachine> Engine<M> {
     /// Starts loading the replicas of `groups` into the processor's cache.
-    pub(super) fn prefetch_replicas(&self, groups: impl Iterator<Item = GroupId>) {
+    pub fn prefetch_replicas(&self, groups: impl Iterator<Item = GroupId>) {
         let replicas = prefetch_values(groups.filter_map(|it| Some(&**self.replicas.get(&it)?)));
         replicas.iter().for_each(|replica| replica.prefetch_allocations());
         replicas.iter().for_each(|replica| replica.prefetch_followers());

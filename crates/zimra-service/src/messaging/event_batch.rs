@@ -219,7 +219,7 @@ fn find_record(
     let row = state.messaging.inboxes.get_row(reader, conversation);
     let deletion_count = row.map_or(0, |row| row.progress.deletion_count);
     if let Some(record) = cache.get_record(conversation, sequence, deletion_count) {
-        return Lookup::Ready(Some(record.clone()));
+        return Lookup::Ready(Some(record.into_owned()));
     }
     match fetched.pages.get(&conversation).filter(|(_, sequences)| sequences.contains(&sequence)) {
         Some((ListedPage::Found(page), _)) if page.min_deletion_count >= deletion_count => {

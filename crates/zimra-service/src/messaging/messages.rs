@@ -91,7 +91,7 @@ async fn send_to_other_cell(
     let (sequence, deletion_count) = (view.progress.last_sequence, view.progress.deletion_count);
     // The sender's own event streams need the record as soon as the view commits.
     let cache = &service.messaging.record_cache;
-    cache.borrow_mut().insert_record(conversation, sequence, record.clone(), deletion_count);
+    cache.borrow_mut().insert_record(conversation, sequence, &record, deletion_count);
     send.finish_send(view, intent_commit.await.is_ok()).await?;
     Ok(StoredRecord { sequence, record, receipt })
 }

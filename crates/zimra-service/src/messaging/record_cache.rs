@@ -6,16 +6,16 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
-use zimra_protocol::ConversationKey;
+use zimra_protocol::{ConversationKey, codec};
 use zimra_social::CellState;
 use zimra_social::messaging::{Topic, build_notices};
 use zimra_social::outbox::{Notice, Versions};
-use zimra_social::streams::Record;
+use zimra_social::streams::{Record, RecordRef};
 
 use crate::{Service, outbox};
 
 /// The cache holds one to two generations. A record is needed for about one commit.
-const GENERATION_BYTES: usize = 512 * 1024;
+const GENERATION_BYTES: usize = 384 * 1024;
 const MAX_ATTACHMENT_BYTES: usize = 64 * 1024;
 
 /// The newest records that a notice announces.
@@ -26,13 +26,18 @@ pub(crate) struct Attachment {
     records: Vec<(u64, Record)>,
 }
 
-/// The record and its deletion count, by conversation and sequence number.
-type Generation = FxHashMap<(ConversationKey, u64), (Record, u64)>;
+/// Records are encoded in one buffer, so that discarding them frees nothing one by one.
+#[derive(Default)]
+struct Generation {
+    /// Pairs of a deletion count and a record.
+    bytes: Vec<u8>,
+    /// By conversation and sequence number.
+    offsets: FxHashMap<(ConversationKey, u64), usize>,
+}
 
 #[derive(Default)]
 pub(super) struct RecordCache {
     current: Generation,
-    current_bytes: usize,
     previous: Generation,
 }
 
@@ -41,16 +46,16 @@ impl RecordCache {
         &mut self,
         conversation: ConversationKey,
         sequence: u64,
-        record: Record,
+        record: &Record,
         deletion_count: u64,
     ) {
-        if self.current_bytes >= GENERATION_BYTES {
+        if self.current.bytes.len() >= GENERATION_BYTES {
             std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.clear();
-            self.current_bytes = 0;
+            self.current.bytes.clear();
+            self.current.offsets.clear();
         }
-        self.current_bytes += estimate_size(&record);
-        self.current.insert((conversation, sequence), (record, deletion_count));
+        self.current.offsets.insert((conversation, sequence), self.current.bytes.len());
+        codec::encode_into(&(deletion_count, record), &mut self.current.bytes);
     }
 
     /// Returns a copy that reflects at least `min_deletion_count` deletions.
@@ -59,11 +64,12 @@ impl RecordCache {
         conversation: ConversationKey,
         sequence: u64,
         min_deletion_count: u64,
-    ) -> Option<&Record> {
-        let key = (conversation, sequence);
-        let (record, deletion_count) =
-            self.current.get(&key).or_else(|| self.previous.get(&key))?;
-        (*deletion_count >= min_deletion_count).then_some(record)
+    ) -> Option<RecordRef<'_>> {
+        let mut encoding = [&self.current, &self.previous].into_iter().find_map(|generation| {
+            Some(&generation.bytes[*generation.offsets.get(&(conversation, sequence))?..])
+        })?;
+        let (deletion_count, record): (u64, _) = codec::decode_next(&mut encoding).ok()?;
+        (deletion_count >= min_deletion_count).then_some(record)
     }
 }
 
@@ -115,6 +121,6 @@ pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {
     let Attachment { conversation, deletion_count, ref records } = *attachment;
     let mut cache = service.messaging.record_cache.borrow_mut();
     for (sequence, record) in records {
-        cache.insert_record(conversation, *sequence, record.clone(), deletion_count);
+        cache.insert_record(conversation, *sequence, record, deletion_count);
     }
 }

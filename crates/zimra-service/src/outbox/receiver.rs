@@ -226,7 +226,12 @@ async fn commit_notices(
     if !delay.is_zero() {
         service.sleep_for(delay).await;
     }
-    let call = ApplyNotices(notices.iter().copied().cloned().collect());
+    let build_command = || ApplyNotices(notices.iter().copied().cloned().collect());
+    // A call costs more than its command, and is needed only if the lease has moved.
+    match service.propose_in_background(cell, build_command()).await {
+        Err(error) if error.code == ErrorCode::NotHolder => {}
+        result => return result.map_err(|_| cell),
+    }
     let options = CallOptions { timeout: CELL_TIMEOUT, ..CallOptions::default() };
-    service.call_cell_with(cell, call, options).await.map_err(|_| cell)
+    service.call_cell_with(cell, build_command(), options).await.map_err(|_| cell)
 }
