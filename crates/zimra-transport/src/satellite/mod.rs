@@ -10,6 +10,7 @@ mod peer;
 mod poller;
 mod resolver;
 mod stream;
+mod tls_socket;
 mod writer;
 
 pub use connection::ConnectionId;

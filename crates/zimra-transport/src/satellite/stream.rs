@@ -1,25 +1,26 @@
 //! [`Stream`]: TLS over a non-blocking socket, with one system call per read and per flush.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::mem;
 use std::sync::Arc;
 
 use mio::net::TcpStream;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConnection, ServerConnection};
 
-use super::writer::{SharedSocket, Writer};
+use super::tls_socket::TlsSocket;
+use super::writer::Writer;
 use crate::handshake::{Preamble, Service};
 use crate::tls::TlsConfig;
 use crate::{Role, TransportError};
 
-/// The most ciphertext that one system call writes.
-const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;
-/// Beyond this size, copying output to the [`Writer`] costs more than the system call.
+/// The most plaintext that is encrypted before the socket has taken it.
+const MAX_WRITE_BYTES: usize = 256 * 1024;
+/// Larger output is encrypted by the worker, in whose processor cache it is.
 const MAX_DEFERRED_BYTES: usize = 16 * 1024;
 
 pub(super) struct Stream {
-    pub(super) socket: Arc<SharedSocket>,
-    tls: rustls::Connection,
+    pub(super) socket: Arc<TlsSocket>,
     /// Decrypted bytes that do not form a whole frame yet.
     pub(super) input: Vec<u8>,
     /// Bytes to send, of which the first `encrypted_bytes` have been passed to TLS.
@@ -45,10 +46,9 @@ impl Stream {
     }
 
     fn new(socket: TcpStream, mut tls: rustls::Connection, preamble: Option<Preamble>) -> Self {
-        tls.set_buffer_limit(Some(MAX_CIPHERTEXT_BYTES));
+        tls.set_buffer_limit(None);
         Self {
-            socket: SharedSocket::new(socket),
-            tls,
+            socket: TlsSocket::new(socket, tls),
             input: Vec::new(),
             output: Vec::new(),
             encrypted_bytes: 0,
@@ -58,9 +58,10 @@ impl Stream {
     }
 
     /// Returns the remote end's verified certificate, if it also negotiated the wire version.
-    pub(super) fn get_remote_certificate(&self) -> Result<&CertificateDer<'_>, TransportError> {
-        self.tls.alpn_protocol().ok_or(TransportError::OtherVersion)?;
-        let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
+    pub(super) fn get_remote_certificate(&self) -> Result<CertificateDer<'static>, TransportError> {
+        let tls = &self.socket.lock_state().tls;
+        tls.alpn_protocol().ok_or(TransportError::OtherVersion)?;
+        let certificate = tls.peer_certificates().and_then(<[_]>::first).cloned();
         Ok(certificate.ok_or(rustls::Error::NoCertificatesPresented)?)
     }
 
@@ -77,10 +78,11 @@ impl Stream {
             result => result?,
         };
         let mut ciphertext = &scratch[..byte_count];
+        let tls = &mut self.socket.lock_state().tls;
         while !ciphertext.is_empty() && !self.has_remote_finished {
-            self.tls.read_tls(&mut ciphertext)?;
-            self.has_remote_finished = self.tls.process_new_packets()?.peer_has_closed();
-            let mut reader = self.tls.reader();
+            tls.read_tls(&mut ciphertext)?;
+            self.has_remote_finished = tls.process_new_packets()?.peer_has_closed();
+            let mut reader = tls.reader();
             while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
                 let length = plaintext.len();
                 self.input.extend(plaintext);
@@ -103,17 +105,19 @@ impl Stream {
             (&self.socket.tcp).write_all(&preamble)?;
             self.unsent_preamble = None;
         }
-        self.socket.flush_queue()?;
+        let mut state = self.socket.lock_state();
         loop {
-            if self.count_unsent_bytes() > 0 {
-                self.encrypted_bytes +=
-                    self.tls.writer().write(&self.output[self.encrypted_bytes..])?;
-                self.discard_encrypted_output();
+            let result = state.write_pending_output(&self.socket.tcp);
+            *sent_bytes += mem::take(&mut state.uncounted_bytes);
+            if result.is_err() || self.count_unsent_bytes() == 0 {
+                return result;
             }
-            if !self.tls.wants_write() {
-                return Ok(());
+            let plaintext = &self.output[self.encrypted_bytes..];
+            let plaintext = &plaintext[..plaintext.len().min(MAX_WRITE_BYTES)];
+            self.encrypted_bytes += state.tls.writer().write(plaintext)?;
+            if self.encrypted_bytes >= self.count_unsent_bytes() {
+                self.output.drain(..mem::take(&mut self.encrypted_bytes));
             }
-            *sent_bytes += self.tls.write_tls(&mut &self.socket.tcp)? as u64;
         }
     }
 
@@ -123,40 +127,35 @@ impl Stream {
         sent_bytes: &mut u64,
         writer: &mut Writer,
     ) -> io::Result<()> {
-        let mut queue = self.socket.lock_queue();
-        let may_defer = !queue.is_stalled
-            && !self.tls.wants_write()
-            && queue.ciphertext.len() + self.count_unsent_bytes() <= MAX_DEFERRED_BYTES;
-        if may_defer && self.count_unsent_bytes() == 0 {
+        let mut state = self.socket.lock_state();
+        *sent_bytes += mem::take(&mut state.uncounted_bytes);
+        let may_defer = !state.tls.wants_write()
+            && self.encrypted_bytes == 0
+            && state.deferred_output.len() + self.output.len() <= MAX_DEFERRED_BYTES;
+        if may_defer && self.output.is_empty() {
             return Ok(());
         }
         if !may_defer || !writer.count_write() {
-            drop(queue);
+            drop(state);
             return self.flush_output(sent_bytes);
         }
-        self.tls.writer().write_all(&self.output[std::mem::take(&mut self.encrypted_bytes)..])?;
-        self.output.clear();
-        while self.tls.wants_write() {
-            *sent_bytes += self.tls.write_tls(&mut queue.ciphertext)? as u64;
+        if state.deferred_output.is_empty() {
+            state.deferred_output = mem::take(&mut self.output);
+            writer.push_socket(self.socket.clone());
+        } else {
+            state.deferred_output.append(&mut self.output);
         }
-        writer.push_socket(self.socket.clone());
         Ok(())
     }
 
     /// Announces, at the next flush, that this end sends nothing more. Reading continues.
     pub(super) fn finish_output(&mut self) {
-        self.tls.send_close_notify();
+        self.socket.lock_state().tls.send_close_notify();
     }
 
     /// Frees the output buffer if it is empty.
     pub(super) fn release_output(&mut self) {
         release_if_empty(&mut self.output);
-    }
-
-    fn discard_encrypted_output(&mut self) {
-        if self.encrypted_bytes >= self.count_unsent_bytes() {
-            self.output.drain(..std::mem::take(&mut self.encrypted_bytes));
-        }
     }
 }
 

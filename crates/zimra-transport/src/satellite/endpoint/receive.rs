@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use zimra_protocol::MonotonicTime;
-use zimra_protocol::prefetch::prefetch_value;
+use zimra_protocol::prefetch::{prefetch_value, prefetch_values};
 
 use super::fair_queue::FairQueue;
 use super::{Endpoint, Event};
@@ -93,12 +93,13 @@ impl Endpoint {
     }
 
     fn queue_ready_connections(&mut self) {
-        for (id, _) in self.poller.list_events().take(CLIENT_BUDGET.turn_bytes / READ_COST_BYTES) {
-            self.connections.get(&id).map(|connection| prefetch_value(&**connection));
+        let events = self.poller.list_events().take(CLIENT_BUDGET.turn_bytes / READ_COST_BYTES);
+        let connections = events.filter_map(|(id, _)| Some(&**self.connections.get(&id)?));
+        for connection in prefetch_values(connections) {
+            prefetch_value(&*connection.stream.socket);
         }
         for (id, event) in self.poller.list_events() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
-            prefetch_value(&*connection.stream.socket);
             connection.is_hung_up |= event.is_read_closed() || event.is_error();
             if event.is_readable() || connection.is_hung_up {
                 self.readable.push_connection(id, connection, self.now.monotonic);
