@@ -183,7 +183,7 @@ fn get_spacing(service: &Service, id: PartitionId) -> Duration {
 async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<bool, Error> {
     let id = inspection.partition;
     let mut has_more = get_partition(service, id)?.sealed_batch.is_some();
-    if !has_more && let Some((manifest, is_full)) = plan_due_batch(service, inspection)? {
+    if !has_more && let Some((manifest, is_full)) = plan_due_batch(service, inspection).await? {
         service.propose_command(id.cell, SealBatch { partition: id.number, manifest }).await?;
         has_more = is_full;
     }
@@ -222,7 +222,7 @@ fn get_partition(service: &Service, id: PartitionId) -> Result<Partition, Error>
 }
 
 /// Returns the next batch if it is worth its connections and syncs, and whether it is full.
-fn plan_due_batch(
+async fn plan_due_batch(
     service: &Service,
     Inspection { partition: id, is_audit, is_continuation }: Inspection,
 ) -> Result<Option<(Manifest, bool)>, Error> {
@@ -232,9 +232,12 @@ fn plan_due_batch(
     } else {
         now - Duration::from_secs(service.cluster.archive_tail_age_s.into())
     };
-    let state = service.host.read_cell(id.cell)?;
-    let plan = state.streams.plan_batch(id.number, cutoff, now);
-    let account_bytes = state.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;
+    let read_cell = || service.host.read_cell(id.cell);
+    let mut plan = read_cell()?.streams.start_plan(id.number, now);
+    while read_cell()?.streams.extend_plan(&mut plan, cutoff) {
+        service.sleep_for(Duration::ZERO).await;
+    }
+    let account_bytes = read_cell()?.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;
     let due_bytes = if is_audit || is_continuation {
         1
     } else {

@@ -83,11 +83,16 @@ impl PostCache {
         Some(Encoded::from_bytes(body))
     }
 
-    /// Returns the posts of `versions`, or `None` if any is missing.
-    pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<Encoded<Vec<Post>>> {
+    /// Starts loading the index entries of `versions` into the processor's cache.
+    pub(super) fn prefetch_locations(&mut self, versions: &[PostVersion]) {
         for &PostVersion { post, .. } in versions {
             self.get_shard(post).iter_hash(hash_key(post)).next().map(prefetch_value);
         }
+    }
+
+    /// Returns the posts of `versions`, or `None` if any is missing.
+    pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<Encoded<Vec<Post>>> {
+        self.prefetch_locations(versions);
         let mut locations = SmallVec::<[_; DEFAULT_PAGE_ITEMS as usize]>::new();
         for &version in versions {
             locations.push(*self.find_location(version)?);

@@ -123,7 +123,10 @@ impl Transfer {
         for &(index, remaining_s) in self.readers[sent_count..].iter().take(MAX_BATCH_READERS) {
             batch.readers.push((AccountKey { cell, index }, remaining_s));
             let feed = state.publishing.feeds.get_feed(index);
-            for version in feed.select_page(FeedRange::Newest, DEFAULT_PAGE_ITEMS as usize)?.items {
+            feed.prefetch_page(false);
+            let versions = feed.select_page(FeedRange::Newest, DEFAULT_PAGE_ITEMS as usize)?.items;
+            cache.prefetch_locations(&versions);
+            for version in versions {
                 cache.export_post(version, successor, &mut batch.bodies);
             }
             if batch.bodies.get_size_bytes() >= MAX_BATCH_BYTES {

@@ -72,7 +72,7 @@ impl<const N: usize> PackedRows<N> {
     /// Appends rows of zeros until there are at least `row_count`.
     pub(super) fn grow_to(&mut self, row_count: usize) {
         if row_count > self.len() {
-            let size_bytes = compute_size_bytes(row_count, self.widths_bits);
+            let size_bytes = compute_capacity_bytes(row_count, self.widths_bits);
             let mut bytes = std::mem::take(&mut self.bytes).into_vec();
             bytes.reserve_exact(size_bytes - bytes.len());
             bytes.resize(size_bytes, 0);
@@ -93,7 +93,7 @@ impl<const N: usize> PackedRows<N> {
     }
 
     fn create_zeroed(row_count: usize, widths_bits: [u8; N]) -> Self {
-        let bytes = vec![0; compute_size_bytes(row_count, widths_bits)].into();
+        let bytes = vec![0; compute_capacity_bytes(row_count, widths_bits)].into();
         Self { bytes, row_count: row_count as u32, widths_bits }
     }
 
@@ -146,6 +146,11 @@ fn compute_size_bytes<const N: usize>(row_count: usize, widths_bits: [u8; N]) ->
     }
 }
 
+/// An allocator rounds up as much, and a growing feed then reallocates for one entry in 16.
+fn compute_capacity_bytes<const N: usize>(row_count: usize, widths_bits: [u8; N]) -> usize {
+    compute_size_bytes(row_count, widths_bits).next_multiple_of(WORD_BYTES)
+}
+
 impl<const N: usize> Default for PackedRows<N> {
     fn default() -> Self {
         Self::create_zeroed(0, [0; N])
@@ -154,8 +159,8 @@ impl<const N: usize> Default for PackedRows<N> {
 
 impl<const N: usize> Serialize for PackedRows<N> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.row_count, ByteArray::new(self.widths_bits), Bytes::new(&self.bytes))
-            .serialize(serializer)
+        let bytes = &self.bytes[..compute_size_bytes(self.len(), self.widths_bits)];
+        (self.row_count, ByteArray::new(self.widths_bits), Bytes::new(bytes)).serialize(serializer)
     }
 }
 
@@ -170,7 +175,9 @@ impl<'de, const N: usize> Deserialize<'de> for PackedRows<N> {
         {
             return Err(de::Error::custom("packed rows do not match row_count and widths_bits"));
         }
-        Ok(Self { bytes: bytes[..].into(), row_count, widths_bits })
+        let padding_bytes = compute_capacity_bytes(row_count as usize, widths_bits) - bytes.len();
+        let bytes = [&bytes[..], &[0; WORD_BYTES][..padding_bytes]].concat().into();
+        Ok(Self { bytes, row_count, widths_bits })
     }
 }
 

@@ -60,6 +60,11 @@ impl Block {
         self.bytes.len() >= FULL_BLOCK_BYTES
     }
 
+    pub(super) fn prefetch_start(&self) {
+        prefetch_range(self.bytes.as_ptr(), self.bytes.len().min(TYPICAL_RECORD_BYTES));
+        prefetch_range(self.slots.as_ptr().cast(), 1);
+    }
+
     /// Starts loading the last record, and the memory that the next one overwrites.
     pub(super) fn prefetch_end(&self) {
         let start = self.bytes.len().saturating_sub(TYPICAL_RECORD_BYTES);

@@ -111,6 +111,12 @@ impl StreamId {
         last.saturating_sub(PARTITION_ACCOUNTS - 1)..=last
     }
 
+    /// Returns the range that contains exactly the streams of `owners`.
+    pub(super) fn get_range(owners: RangeInclusive<u32>) -> RangeInclusive<Self> {
+        let first = Self { owner: *owners.start(), discriminator: 0 };
+        first..=Self { owner: *owners.end(), discriminator: u64::MAX }
+    }
+
     /// Returns whether the stream holds an author's posts.
     pub fn is_post_list(self) -> bool {
         self.discriminator == ACCOUNT_KIND

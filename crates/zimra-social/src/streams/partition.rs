@@ -4,15 +4,20 @@
 //! the same records under one version. A record deleted after sealing may reach one archive holder
 //! as a payload and another as a tombstone; its erasure in the next batch makes them equal.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Timestamp, codec};
 
+use super::tail::{Tail, Tails};
 use super::{EvictReplyLists, Record, RecordId, RecordRef, RestoreReplyList, StreamId, Streams};
-use crate::{Shared, define_requests};
+use crate::{PREFETCH_BATCH_LENGTH, Shared, define_requests};
 
 /// Bounds the time for which trimming a batch occupies a worker.
 const MAX_BATCH_RECORDS: usize = 2048;
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
+/// Bounds one step of planning to about a millisecond. A partition has about 100,000 streams.
+pub(super) const PLAN_STEP_STREAMS: usize = 4096;
 
 /// Consecutive records of one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +82,8 @@ pub struct BatchPlan {
     pub size_bytes: usize,
     /// Whether the batch reached a size limit.
     pub is_full: bool,
+    record_count: usize,
+    remaining_streams: Option<RangeInclusive<StreamId>>,
 }
 
 /// Fixes the content of a partition's next batch. It does nothing if the plan is out of date.
@@ -84,7 +91,7 @@ pub struct BatchPlan {
 pub struct SealBatch {
     /// The partition's number.
     pub partition: u32,
-    /// The content, from [`Streams::plan_batch`].
+    /// The content, from [`Streams::start_plan`].
     pub manifest: Manifest,
 }
 
@@ -119,47 +126,61 @@ impl Streams {
         self.partitions.iter().map(|(number, partition)| (*number, partition))
     }
 
-    /// Plans a batch of the pending erasures of `partition` and its records created by `cutoff`.
-    pub fn plan_batch(&self, partition: u32, cutoff: Timestamp, now: Timestamp) -> BatchPlan {
-        let (first_owner, last_owner) = StreamId::list_owners(partition).into_inner();
-        let first = StreamId { owner: first_owner, discriminator: 0 };
-        let last = StreamId { owner: last_owner, discriminator: u64::MAX };
+    /// Starts the plan of a batch with the pending erasures of `partition`.
+    pub fn start_plan(&self, partition: u32, now: Timestamp) -> BatchPlan {
+        let (first, last) = StreamId::get_range(StreamId::list_owners(partition)).into_inner();
         let erasures = self.erasures.range((first, 0)..=(last, u64::MAX)).map(|(id, ())| *id);
         let erasures: Vec<_> = erasures.take(MAX_BATCH_RECORDS).collect();
         let base_version = self.get_partition(partition).map_or(0, |partition| partition.version);
         let version = now.0.max(base_version + 1);
-        let mut plan = BatchPlan {
-            is_full: erasures.len() == MAX_BATCH_RECORDS,
+        let is_full = erasures.len() == MAX_BATCH_RECORDS;
+        BatchPlan {
+            is_full,
             manifest: Manifest { base_version, version, ranges: Vec::new(), erasures },
             size_bytes: 0,
-        };
-        // Holders' clocks differ, so an old record can follow a recent one. Only a prefix leaves.
-        let old_records = self.tails.list_tails(first_owner..=last_owner).flat_map(|tail| {
-            // A range cannot span the gap of a forced recovery.
+            record_count: 0,
+            remaining_streams: Some(first..=last),
+        }
+    }
+
+    /// Adds to `plan` the records of its next streams that were created by `cutoff`. Returns whether
+    /// further streams remain. The state may change between two calls.
+    pub fn extend_plan(&self, plan: &mut BatchPlan, cutoff: Timestamp) -> bool {
+        let Some(streams) = plan.remaining_streams.take() else { return false };
+        let mut tails = self.tails.list_tails(streams.clone());
+        let step = Vec::from_iter(tails.by_ref().take(PLAN_STEP_STREAMS).filter(Tail::has_records));
+        let step = step.chunks(PREFETCH_BATCH_LENGTH).inspect(|it| Tail::prefetch_starts(it));
+        for tail in step.flatten() {
+            // Holders' clocks differ, so an old record can follow a recent one. Only a prefix
+            // leaves, and a range cannot span the gap of a forced recovery.
             let mut next_sequence = None;
-            (tail.list_records(0..=u64::MAX))
-                .take_while(move |(it, _)| {
-                    next_sequence.replace(it + 1).is_none_or(|next| next == *it)
-                })
-                .take_while(move |(_, record)| record.created_at <= cutoff)
-                .map(move |(sequence, record)| ((tail.stream, sequence), record))
-        });
-        for (record_count, (id, record)) in (1..).zip(old_records) {
-            plan.add_record(id, &record);
-            if record_count == MAX_BATCH_RECORDS || plan.size_bytes >= MAX_BATCH_BYTES {
-                plan.is_full = true;
-                break;
+            let old_records = tail.list_records(0..=u64::MAX).take_while(|(sequence, record)| {
+                record.created_at <= cutoff
+                    && next_sequence.replace(sequence + 1).is_none_or(|next| next == *sequence)
+            });
+            for (sequence, record) in old_records {
+                plan.add_record((tail.stream, sequence), &record);
+                if plan.record_count == MAX_BATCH_RECORDS || plan.size_bytes >= MAX_BATCH_BYTES {
+                    plan.is_full = true;
+                    return false;
+                }
             }
         }
-        plan
+        plan.remaining_streams = tails.next().map(|tail| tail.stream..=*streams.end());
+        plan.remaining_streams.is_some()
     }
 
     /// Returns the records of a sealed batch, in the order of its ranges.
     pub fn copy_batch_records(&self, manifest: &Manifest) -> Vec<Record> {
-        let ranges = manifest.ranges.iter().filter_map(|range| {
+        let batches = manifest.ranges.chunks(PREFETCH_BATCH_LENGTH);
+        let ranges = batches.inspect(|it| self.prefetch_ranges(it)).flatten().filter_map(|range| {
             Some(self.tails.get_tail(range.stream)?.list_records(range.first..=range.last))
         });
         ranges.flatten().map(|(_, record)| record.into_owned()).collect()
+    }
+
+    fn prefetch_ranges(&self, ranges: &[RecordRange]) {
+        Tails::prefetch_ends(ranges.iter().map(|range| (&self.tails, range.stream)));
     }
 
     pub(crate) fn apply_command(&mut self, command: Command) -> Outcome {
@@ -207,9 +228,14 @@ impl Streams {
             partition.erasure_version = command.version;
             self.erasures.remove(id);
         }
-        for range in &manifest.ranges {
-            partition.tail_bytes -= self.tails.trim_records(range.stream, range.last);
+        let mut removed_bytes = 0;
+        for ranges in manifest.ranges.chunks(PREFETCH_BATCH_LENGTH) {
+            self.prefetch_ranges(ranges);
+            for range in ranges {
+                removed_bytes += self.tails.trim_records(range.stream, range.last);
+            }
         }
+        self.partitions.get_or_default(command.partition).tail_bytes -= removed_bytes;
     }
 }
 
@@ -220,5 +246,6 @@ impl BatchPlan {
             _ => self.manifest.ranges.push(RecordRange { stream, first: sequence, last: sequence }),
         }
         self.size_bytes += codec::measure_size(record);
+        self.record_count += 1;
     }
 }

@@ -57,7 +57,7 @@ impl Streams {
 
     /// Lists the accounts of `partition` for which [`EvictReplyLists`] has an effect.
     pub fn list_evictable_authors(&self, partition: u32) -> Vec<u32> {
-        let tails = self.tails.list_tails(StreamId::list_owners(partition));
+        let tails = self.tails.list_tails(StreamId::get_range(StreamId::list_owners(partition)));
         let lists = tails.filter(|tail| tail.stream.get_parent_sequence().is_some());
         let mut indexes = Vec::from_iter(lists.map(|tail| tail.stream.owner));
         indexes.dedup();
@@ -72,7 +72,7 @@ impl Streams {
         if self.get_archived_sequence(headers) < self.get_last_sequence(headers) {
             return Vec::new();
         }
-        (self.tails.list_tails(index..=index).rev())
+        (self.tails.list_tails(StreamId::get_range(index..=index)).rev())
             .filter_map(|tail| Some((tail.stream.get_parent_sequence()?, tail)))
             .skip(RETAINED_LIST_COUNT)
             .filter(|(_, tail)| tail.get_archived_sequence() == tail.get_last_sequence())

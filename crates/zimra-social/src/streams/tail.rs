@@ -53,12 +53,9 @@ impl Tails {
 
     pub(super) fn list_tails(
         &self,
-        owners: RangeInclusive<u32>,
+        streams: RangeInclusive<StreamId>,
     ) -> impl DoubleEndedIterator<Item = Tail<'_>> {
-        let first = StreamId { owner: *owners.start(), discriminator: 0 };
-        let last = StreamId { owner: *owners.end(), discriminator: u64::MAX };
-        let headers = self.headers.range(first..=last);
-        headers.map(|(&stream, header)| Tail { stream, header, tails: self })
+        self.headers.range(streams).map(|(&stream, header)| Tail { stream, header, tails: self })
     }
 
     /// Removes a stream without a tail, and returns its header unless it has no record.
@@ -157,6 +154,17 @@ pub(super) struct Tail<'a> {
 }
 
 impl<'a> Tail<'a> {
+    /// Starts loading the first record of the open block of each of `tails`.
+    pub(super) fn prefetch_starts(tails: &[Self]) {
+        let blocks = tails.iter().filter_map(|tail| tail.header.open_block.as_ref());
+        blocks.clone().for_each(|block| _ = block.prefetch_target());
+        blocks.for_each(|block| block.prefetch_start());
+    }
+
+    pub(super) fn has_records(&self) -> bool {
+        self.header.open_block.is_some()
+    }
+
     pub(super) fn get_last_sequence(self) -> u64 {
         self.header.get_last_sequence()
     }

@@ -35,7 +35,9 @@ fn seal_batch(streams: &mut Streams) -> Manifest {
 }
 
 fn seal_records(streams: &mut Streams, cutoff: Timestamp) -> Manifest {
-    let manifest = streams.plan_batch(0, cutoff, Timestamp(0)).manifest;
+    let mut plan = streams.start_plan(0, Timestamp(0));
+    while streams.extend_plan(&mut plan, cutoff) {}
+    let manifest = plan.manifest;
     streams
         .apply_command(Command::SealBatch(SealBatch { partition: 0, manifest: manifest.clone() }));
     manifest
@@ -258,4 +260,18 @@ fn append_to_a_stream_of_another_cell_is_refused() {
     let mut streams = Streams::new(BOB.cell);
     assert_eq!(append_text(&mut streams, ALICE, 5, "a"), Err(ErrorCode::InvalidRequest));
     assert_eq!(streams.get_last_sequence(CHAT), 0);
+}
+
+#[test]
+fn plan_of_several_steps_lists_each_old_record_once() {
+    let (mut streams, step_length) = (Streams::new(CELL), partition::PLAN_STEP_STREAMS as u32);
+    let to_stream = |sequence| StreamKey::Replies(PostKey { author: ALICE, sequence });
+    let old_numbers = [0, step_length - 1, step_length, 2 * step_length];
+    for number in 0..=2 * step_length {
+        let mut record = build_append(ALICE, build_key(1), "text").record;
+        record.created_at = Timestamp(if old_numbers.contains(&number) { 1 } else { 2 });
+        streams.push_record(to_stream(number), &record);
+    }
+    let expected = old_numbers.map(|number| (to_stream(number).to_id(), 1));
+    assert_eq!(Vec::from_iter(seal_batch(&mut streams).list_ids()), expected);
 }
