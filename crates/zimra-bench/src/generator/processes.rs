@@ -21,9 +21,8 @@ use crate::population::Population;
 use crate::scenario::Scenario;
 use crate::{clock, progress};
 
-/// Each tick of a generator starts with cold caches, so few generators are cheaper than many. But
-/// all terminals of one must be able to reconnect at once within the client's timeouts.
-const TERMINALS_PER_GENERATOR: usize = 3000;
+/// All terminals of a generator must be able to reconnect at once within the client's timeouts.
+const TERMINALS_PER_GENERATOR: usize = 1000;
 /// About 8,000 operations a second at the default rates, which keeps a generator half idle.
 const SESSIONS_PER_GENERATOR: usize = 10_000;
 /// Without a terminal, progress is printed once in this many intervals.
