@@ -13,12 +13,15 @@ use zimra_service::CallOptions;
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
 use crate::admission::TaskKind;
+use crate::congestion::MAX_BACKLOG;
 use crate::io::{ConnectionId, Outputs};
 use crate::wire::{HolderCall, Reply, Target};
 use crate::worker::{TaskHandle, Worker};
 
 /// Leaves time for the ground link within the 2 s in which a write must be answered.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
+/// A write with less time left is refused, because starting it would leave its outcome unknown.
+const MIN_REMAINING_TIME: Duration = Duration::from_millis(250);
 /// Password operations queue for a hashing thread, and a sign-up may create a cell.
 const PASSWORD_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -56,8 +59,10 @@ impl Clients {
     ) {
         while let length @ 1.. = frames.len().min(PREFETCH_BATCH_LENGTH) {
             let requests =
-                frames.as_slice()[..length].iter().filter_map(|(_, frame, _)| match frame {
-                    ClientFrame::Request { request, .. } => Some(request),
+                frames.as_slice()[..length].iter().filter_map(|(_, frame, backlog)| match frame {
+                    ClientFrame::Request { request, .. } if *backlog <= MAX_BACKLOG => {
+                        Some(request)
+                    }
                     _ => None,
                 });
             self.worker.get_service().prefetch_requests(requests);
@@ -187,7 +192,10 @@ impl Worker {
             return (result.ok_or(ErrorCode::OutcomeUnknown)?)
                 .map_err(|error| convert_to_retry_signal(error, request.operation.is_write()));
         };
-        let _permit = self.admit_forwarding(cell, request.operation.is_write())?;
+        let forwarding_permit = self.admit_forwarding(cell, request.operation.is_write())?;
+        if timeout < MIN_REMAINING_TIME && forwarding_permit.is_none() {
+            return Err(self.refuse_work());
+        }
         let call = HolderCall::Client { request, terminal };
         let options = CallOptions { timeout, ..CallOptions::default() };
         match self.call_holder(Target::Cell(cell), &call, options).await? {

@@ -13,7 +13,7 @@ use zimra_protocol::{MonotonicTime, SatelliteId};
 use crate::worker::Worker;
 
 /// The backlog above which a request is refused, once the backlog is persistent.
-const MAX_BACKLOG: Duration = Duration::from_millis(100);
+pub(crate) const MAX_BACKLOG: Duration = Duration::from_millis(100);
 /// The limit until then. A client suspects a satellite that is silent for much longer.
 const MAX_TRANSIENT_BACKLOG: Duration = Duration::from_millis(300);
 /// A backlog is persistent after this time above `MAX_BACKLOG`, until it is below for as long.

@@ -28,7 +28,7 @@ const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const OVERLOADED_RESPONSE_TIME: Duration = Duration::from_secs(1);
 /// A refused request is retried only within this time of its start. Later retries would compete with
 /// new requests, and prolong an overload whose cause has ended.
-const OVERLOADED_RETRY_PERIOD: Duration = Duration::from_millis(2500);
+const OVERLOADED_RETRY_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AttemptState {
@@ -164,6 +164,9 @@ impl PendingRequest {
         {
             self.attempts[index].state = AttemptState::Sent;
             self.transmission_count += 1;
+            // A satellite that has just completed a slow handshake is alive.
+            self.next_attempt_at = self.next_attempt_at.max(context.now.monotonic + HEDGE_DELAY);
+            self.is_probed = false;
             if self.transmission_count > 1 {
                 self.trace.retry_count += 1;
                 context.status.lock().statistics.retry_count += 1;

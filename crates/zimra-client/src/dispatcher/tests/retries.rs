@@ -120,7 +120,7 @@ fn write_with_unknown_outcome_outlasts_an_overload_that_ends_other_retries() {
     let interrupted_write = harness.submit_write();
     harness.get_network().default_behaviour = Behaviour::Failing(ErrorCode::Overloaded.into());
     let refused_write = harness.submit_write();
-    harness.run_for(2750);
+    harness.run_for(2250);
     harness.get_network().default_behaviour = Behaviour::Healthy;
     assert_eq!(harness.wait_for_reply(refused_write).0, Err(ErrorCode::Overloaded.into()));
     assert!(harness.wait_for_reply(interrupted_write).0.is_ok());

@@ -3,6 +3,8 @@
 //! Peers and clients have separate budgets, so a turn is short and no amount of client input keeps
 //! a heartbeat unread. Within each, connections take turns. Unread input stays in the kernel, where
 //! TCP slows its sender. Each client frame reports how long it waited there, for admission control.
+//! Handshakes have a third budget. Otherwise the requests of a reconnecting city would wait behind
+//! them, where admission control cannot see the delay.
 
 use std::time::Duration;
 use std::{io, mem};
@@ -26,6 +28,8 @@ pub(super) struct ReadBudget {
 pub(super) const PEER_BUDGET: ReadBudget =
     ReadBudget { turn_bytes: 2 * 1024 * 1024, read_bytes: 256 * 1024 };
 const CLIENT_BUDGET: ReadBudget = ReadBudget { turn_bytes: 32 * 1024, read_bytes: 16 * 1024 };
+const HANDSHAKE_BUDGET: ReadBudget =
+    ReadBudget { turn_bytes: 32 * HANDSHAKE_READ_COST_BYTES, ..CLIENT_BUDGET };
 /// What a read is charged beside its bytes, for its system call or its public-key operations.
 const READ_COST_BYTES: usize = 256;
 const HANDSHAKE_READ_COST_BYTES: usize = 4096;
@@ -33,6 +37,7 @@ const HANDSHAKE_READ_COST_BYTES: usize = 4096;
 #[derive(Default)]
 pub(super) struct ReadQueues {
     peers: FairQueue,
+    handshakes: FairQueue,
     clients: FairQueue,
 }
 
@@ -50,7 +55,8 @@ impl ReadQueues {
         match connection.state {
             State::Connecting(_) | State::Peer(..) => self.peers.push_connection(None, id),
             State::Terminal(cell) => self.clients.push_connection(Some(cell), id),
-            State::Accepting(_) | State::Admin => self.clients.push_connection(None, id),
+            State::Accepting(_) => self.handshakes.push_connection(None, id),
+            State::Admin => self.clients.push_connection(None, id),
         }
     }
 }
@@ -63,6 +69,7 @@ impl Endpoint {
         self.now = read_clocks();
         self.queue_ready_connections();
         self.read_connections(|endpoint| &mut endpoint.readable.peers, PEER_BUDGET);
+        self.read_connections(|endpoint| &mut endpoint.readable.handshakes, HANDSHAKE_BUDGET);
         self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
         while let Some(frame) = self.delay_queue.pop_frame(self.now) {
             self.deliver_frame(frame);
@@ -79,6 +86,7 @@ impl Endpoint {
     /// Returns whether no input or output is left over from the last turn.
     pub fn is_idle(&self) -> bool {
         self.readable.peers.is_empty()
+            && self.readable.handshakes.is_empty()
             && self.readable.clients.is_empty()
             && self.writable.is_empty()
             && self.events.is_empty()
