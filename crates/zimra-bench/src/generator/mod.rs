@@ -4,6 +4,7 @@
 //! applies per process. They share nothing but the plan, and write their results to files.
 
 mod actions;
+mod assignment;
 mod celebrities;
 mod device;
 mod processes;
@@ -26,7 +27,7 @@ use tokio_util::task::TaskTracker;
 use zimra_history::{Record, Translator};
 use zimra_protocol::{AccountKey, IdCipher, Timestamp};
 
-pub(crate) use self::processes::{run_generators, select_generator_count, serve_coordinator};
+pub(crate) use self::processes::{run_generators, serve_coordinator};
 use self::read_back::WriteLog;
 use self::terminal::Terminal;
 pub(crate) use self::terminal::list_terminal_cells;
@@ -35,6 +36,7 @@ use crate::history_files::{HistoryFile, create_file, create_history};
 use crate::plan::{RunPlan, load_cipher};
 use crate::population::Population;
 use crate::samples::{Sample, TerminalMove, write_value};
+pub(crate) use assignment::select_generator_count;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the backlog of a generator that cannot keep up, whose run would measure only itself.
@@ -138,10 +140,11 @@ impl Generator {
         let mut terminals: Vec<_> = (0..).zip(terminals).collect();
         // Terminals are assigned round-robin in order of size, which balances the generators.
         terminals.sort_by_key(|(_, (_, workload))| workload.count_ordinary_sessions());
+        let pools = assignment::TerminalPools::new(&self.plan.scenario, &self.population);
+        let mut assign_terminal = pools.into_assigner(self.plan.generator_count.into());
         terminals
             .into_iter()
-            .skip(self.index.into())
-            .step_by(self.plan.generator_count.into())
+            .filter(|(id, _)| assign_terminal(*id) == Some(self.index.into()))
             .map(|(id, (cell, workload))| Terminal::start(self, id, cell, workload))
             .collect()
     }

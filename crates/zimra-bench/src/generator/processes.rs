@@ -15,33 +15,12 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::runtime::{LocalOptions, LocalRuntime};
 
-use super::{PROGRESS_INTERVAL, Progress, run_generator, terminal};
+use super::{PROGRESS_INTERVAL, Progress, run_generator};
 use crate::plan::RunPlan;
-use crate::population::Population;
-use crate::scenario::Scenario;
 use crate::{clock, progress};
 
-/// All terminals of a generator must be able to reconnect at once within the client's timeouts.
-const TERMINALS_PER_GENERATOR: usize = 1000;
-/// About 8,000 operations a second at the default rates, which keeps a generator half idle.
-const SESSIONS_PER_GENERATOR: usize = 10_000;
 /// Without a terminal, progress is printed once in this many intervals.
 const INTERVALS_PER_LINE: u64 = 10;
-
-pub(crate) fn select_generator_count(
-    scenario: &Scenario,
-    population: &Population,
-    part_count: usize,
-) -> u16 {
-    let terminal_count = terminal::list_terminals(scenario, population).len();
-    let session_count: usize = population.cells.iter().map(|it| it.session_count as usize).sum();
-    let required_count = terminal_count
-        .div_ceil(TERMINALS_PER_GENERATOR)
-        .max(session_count.div_ceil(SESSIONS_PER_GENERATOR))
-        .next_multiple_of(part_count)
-        .clamp(1, u16::MAX.into());
-    scenario.generator_count.map_or(required_count as u16, u16::from)
-}
 
 /// Runs this part's generators as child processes, and shows their progress.
 pub(crate) async fn run_generators(plan: &RunPlan) -> Result<()> {

@@ -31,6 +31,8 @@ pub(super) const OPERATION_CLASSES: [&str; 10] = [
 ];
 /// A city with fewer handoff sends has no meaningful 99th percentile.
 const MIN_CITY_SAMPLES: u64 = 100;
+/// All requests of a reconnect are due at one instant, and a generator needs time to start them.
+const RECONNECT_BURST_DURATION: Duration = Duration::from_millis(500);
 const ROUTE_LIFETIME_US: u64 = 10_000_000;
 
 fn list_classes(kind: SampleKind) -> &'static [&'static str] {
@@ -72,6 +74,7 @@ pub(super) struct LatencyAnalysis<'a> {
     /// The one-way delay from the author's owner to each polling follower's.
     fan_out_routes: Distribution,
     generator_lag: Distribution,
+    reconnect_lag: Distribution,
     errors: BTreeMap<ErrorCode, u64>,
     unexpected_error_count: u64,
     retry_signals: BTreeMap<ErrorCode, u64>,
@@ -90,6 +93,7 @@ impl<'a> LatencyAnalysis<'a> {
             fan_outs: FxHashMap::default(),
             fan_out_routes: Distribution::default(),
             generator_lag: Distribution::default(),
+            reconnect_lag: Distribution::default(),
             errors: BTreeMap::new(),
             unexpected_error_count: 0,
             retry_signals: BTreeMap::new(),
@@ -131,7 +135,12 @@ impl<'a> LatencyAnalysis<'a> {
             }
             _ => {}
         }
-        self.generator_lag.add_sample(sample.generator_lag);
+        let lag = if self.is_in_reconnect_burst(sample) {
+            &mut self.reconnect_lag
+        } else {
+            &mut self.generator_lag
+        };
+        lag.add_sample(sample.generator_lag);
         if let Some(code) = sample.retry_signal {
             *self.retry_signals.entry(code).or_default() += 1;
         }
@@ -164,6 +173,7 @@ impl<'a> LatencyAnalysis<'a> {
         self.fan_outs.merge_parts(parts)?;
         self.fan_out_routes.merge_parts(parts)?;
         self.generator_lag.merge_parts(parts)?;
+        self.reconnect_lag.merge_parts(parts)?;
         self.errors.merge_parts(parts)?;
         self.unexpected_error_count.merge_parts(parts)?;
         self.retry_signals.merge_parts(parts)?;
@@ -181,6 +191,7 @@ impl<'a> LatencyAnalysis<'a> {
         metrics.set_distribution("far_send.over_round_trip", &self.far_send_excess);
         metrics.set_distribution("fan_outs.route", &self.fan_out_routes);
         metrics.set_distribution("generator_lag", &self.generator_lag);
+        metrics.set_distribution("generator_lag.reconnect", &self.reconnect_lag);
         let scenario = &self.observations.plan.scenario;
         let posts = scenario.population.celebrities.iter().flat_map(|it| &it.post_times_s);
         for number in 0..posts.count() as u16 {
@@ -198,6 +209,15 @@ impl<'a> LatencyAnalysis<'a> {
         let operation_count = self.main_operation_count as f64;
         metrics.set_value("operations.total", operation_count);
         metrics.set_value("operations.per_s", operation_count / scenario.duration_s.0);
+    }
+
+    fn is_in_reconnect_burst(&self, sample: &Sample) -> bool {
+        let (plan, start) =
+            (self.observations.plan, sample.scheduled_at - RECONNECT_BURST_DURATION);
+        let region =
+            self.timeline.get_cell(self.timeline.get_terminal_cell(sample.terminal)).region;
+        let outage = plan.scenario.load.find_next_outage(region, &plan.get_measurement(), start);
+        outage.is_some_and(|outage| outage.interval.end <= sample.scheduled_at)
     }
 
     fn add_latency(
