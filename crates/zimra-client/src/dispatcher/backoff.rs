@@ -14,10 +14,10 @@ pub(super) const MAX_RETRY_BURST: u32 = 512;
 /// The time without a refusal after which an overload has ended, and the budget is full again.
 const BUDGET_RESET_DELAY: Duration = Duration::from_secs(3);
 /// Each refusal prolongs batching by this time.
-const BATCHING_TIME_PER_REFUSAL: Duration = Duration::from_millis(400);
-const MAX_BATCHING_TIME: Duration = Duration::from_secs(2);
+const BATCHING_TIME_PER_REFUSAL: Duration = Duration::from_millis(250);
+const MAX_BATCHING_TIME: Duration = Duration::from_secs(1);
 /// The remaining time of batching, in intervals between batches.
-const BATCHING_INTERVAL_COUNT: u32 = 10;
+const BATCHING_INTERVAL_COUNT: u32 = 5;
 
 /// Limits the retries of requests that were refused as overloaded. A delay alone only postpones the
 /// load: in a long overload, every refused request would still arrive several times.

@@ -20,7 +20,9 @@ const EXPANSION_DURATION: Duration = Duration::from_millis(600);
 /// An expansion with fewer steps takes proportionally less time.
 const FULL_DURATION_STEP_COUNT: usize = 16;
 const MAX_CONCURRENT_STEPS: usize = 32;
-const MAX_CONCURRENT_ITEMS: usize = 32;
+/// An expansion takes two commits, and a large cell starts thousands a second.
+const MAX_CONCURRENT_EXPANSIONS: usize = 1024;
+const MAX_CONCURRENT_REPLY_LINKS: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Resumes the work that the previous holder left.
@@ -72,7 +74,7 @@ async fn expand_heads(service: &Service, cell: CellId) -> Result<(), Error> {
         .map(|(&author, _)| author)
         .collect();
     let expand = |author| expand_head(service, cell, author);
-    stream::iter(authors).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_ITEMS, expand).await
+    stream::iter(authors).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_EXPANSIONS, expand).await
 }
 
 async fn expand_head(service: &Service, cell: CellId, author: AccountKey) -> Result<(), Error> {
@@ -111,7 +113,7 @@ async fn wait_for_step(service: &Service, follower_count: usize) {
 async fn append_reply_links(service: &Service, cell: CellId) -> Result<(), Error> {
     let links: Vec<_> = (service.host.read_cell(cell)?.publishing.pending_reply_links.iter())
         .map(|(&link, ())| link)
-        .take(MAX_CONCURRENT_ITEMS)
+        .take(MAX_CONCURRENT_REPLY_LINKS)
         .collect();
     let appends = links.into_iter().map(async |link| {
         append_reply_link(service, link).await?;
