@@ -118,11 +118,13 @@ impl Clients {
         let worker = self.worker.clone();
         worker.counters.client_requests.increment();
         worker.check_backlog(backlog)?;
-        let elapsed = backlog + Duration::from_millis(elapsed_ms.into());
         if let Some(response) = worker.get_service().try_handle_request(&request) {
             return Ok(Some(response));
         }
         worker.check_queue_delay()?;
+        // The request and its answer wait in the same queues as heartbeats, and often for longer.
+        let elapsed =
+            backlog + Duration::from_millis(elapsed_ms.into()) + 3 * worker.get_queue_delay();
         let permit = worker.admit_task(if request.operation.hashes_password() {
             TaskKind::PasswordRequest
         } else {

@@ -81,7 +81,8 @@ impl Peer {
         self.min_round_trip.unwrap_or_default()
     }
 
-    /// Returns the median of the latest round trips, unless the peer has stopped answering.
+    /// Returns the median of the latest round trips, or the last one if that shows that a queue has
+    /// drained. It is `None` once the peer has stopped answering.
     pub(crate) fn get_recent_round_trip(
         &self,
         config: &Config,
@@ -89,7 +90,8 @@ impl Peer {
     ) -> Option<Duration> {
         let mut round_trips = self.recent_round_trips;
         round_trips.sort_unstable();
-        (now - self.responded_at < config.election_timeout).then_some(round_trips[1])
+        let round_trip = round_trips[1].min(self.recent_round_trips[0]);
+        (now - self.responded_at < config.election_timeout).then_some(round_trip)
     }
 
     /// Returns the time after which a response of this peer is overdue.
