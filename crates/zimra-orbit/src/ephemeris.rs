@@ -80,6 +80,14 @@ impl Ephemeris {
         )
     }
 
+    /// Returns whether any point of the orbit of `plane` is visible from `ground`.
+    pub(crate) fn is_plane_visible(&self, ground: Direction, plane: u16, time_s: f64) -> bool {
+        let plane_turns = f64::from(plane) / f64::from(self.constellation.plane_count);
+        let node_rad = TAU * plane_turns - EARTH_ROTATION_RAD_PER_S * time_s;
+        let [x, y] = [0.0, TAU / 4.0].map(|it| ground.dot(self.get_orbit_direction(node_rad, it)));
+        x.hypot(y) >= self.footprint_cosine
+    }
+
     /// Returns the point `anomaly_rad` past an ascending node at longitude `node_rad`.
     pub(crate) fn get_orbit_direction(&self, node_rad: f64, anomaly_rad: f64) -> Direction {
         let (node_sine, node_cosine) = node_rad.sin_cos();

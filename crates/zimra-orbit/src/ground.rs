@@ -65,12 +65,15 @@ impl Schedule {
         (set_time - self.get_client_overlap() * 4 / 3).clamp(tenure.end, limit)
     }
 
-    /// Returns the satellites visible from `location`, nearest first. It examines every satellite.
+    /// Returns the satellites visible from `location`, nearest first.
     pub fn list_visible(&self, location: Location, time: Timestamp) -> Vec<SatelliteId> {
         let (ground, time_s) = (Direction::from(location), self.get_orbit_time_s(time));
-        let mut visible: Vec<_> = self
-            .get_constellation()
-            .list_satellites()
+        let constellation = self.get_constellation();
+        let is_plane_visible: Vec<_> = (0..constellation.plane_count)
+            .map(|plane| self.ephemeris.is_plane_visible(ground, plane, time_s))
+            .collect();
+        let mut visible: Vec<_> = (constellation.list_satellites())
+            .filter(|id| is_plane_visible[usize::from(constellation.get_plane(*id))])
             .filter_map(|id| Some((self.compute_ground_delay(ground, id, time_s)?, id)))
             .collect();
         visible.sort_unstable();

@@ -220,6 +220,21 @@ fn every_band_of_slots_is_spread_over_all_hosts() {
 }
 
 #[test]
+fn visible_satellites_are_those_with_a_ground_link() {
+    for schedule in build_both_schedules() {
+        for degrees in (-58..=58).map(f64::from) {
+            let location = Location::new(degrees, 3.0 * degrees).unwrap();
+            let expected: Vec<_> = (schedule.get_constellation().list_satellites())
+                .filter(|id| schedule.get_ground_delay(location, *id, START).is_some())
+                .collect();
+            let mut visible = schedule.list_visible(location, START);
+            visible.sort_unstable();
+            assert_eq!(visible, expected, "at {location}");
+        }
+    }
+}
+
+#[test]
 fn ground_link_closes_at_the_set_time() {
     for schedule in build_both_schedules() {
         let visible = schedule.list_visible(Location::LAGOS, START);
