@@ -106,6 +106,7 @@ impl Network for Sockets {
             && let Socket::Established(connection) = socket
             && let Err(error) = connection.send(frame)
         {
+            // The next poll reports the error, as it does that of a handshake.
             *socket = Socket::Connecting(async { Err(error) }.boxed());
             self.needs_poll = true;
         }
