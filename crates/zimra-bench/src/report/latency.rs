@@ -63,11 +63,9 @@ struct ClassLatency {
 
 merge_fields!(ClassLatency { all, undisturbed, steady, handoff, recovered });
 
-pub(super) struct LatencyAnalysis<'a> {
-    observations: &'a Observations<'a>,
-    timeline: &'a Timeline<'a>,
-    /// By region, or `None` for the whole world, and class.
-    classes: FxHashMap<(Option<&'a str>, &'static str), ClassLatency>,
+/// The results that are not split by region and class.
+#[derive(Default, Serialize, Deserialize)]
+struct Totals {
     handoff_sends_by_city: FxHashMap<CellId, Distribution>,
     far_send_excess: Distribution,
     fan_outs: FxHashMap<u16, Distribution>,
@@ -79,6 +77,27 @@ pub(super) struct LatencyAnalysis<'a> {
     unexpected_error_count: u64,
     retry_signals: BTreeMap<ErrorCode, u64>,
     main_operation_count: u64,
+}
+
+merge_fields!(Totals {
+    handoff_sends_by_city,
+    far_send_excess,
+    fan_outs,
+    fan_out_routes,
+    generator_lag,
+    reconnect_lag,
+    errors,
+    unexpected_error_count,
+    retry_signals,
+    main_operation_count
+});
+
+pub(super) struct LatencyAnalysis<'a> {
+    observations: &'a Observations<'a>,
+    timeline: &'a Timeline<'a>,
+    /// By region, or `None` for the whole world, and class.
+    classes: FxHashMap<(Option<&'a str>, &'static str), ClassLatency>,
+    totals: Totals,
     routes: FxHashMap<(SatelliteId, u64), Routes>,
 }
 
@@ -88,16 +107,7 @@ impl<'a> LatencyAnalysis<'a> {
             observations,
             timeline,
             classes: FxHashMap::default(),
-            handoff_sends_by_city: FxHashMap::default(),
-            far_send_excess: Distribution::default(),
-            fan_outs: FxHashMap::default(),
-            fan_out_routes: Distribution::default(),
-            generator_lag: Distribution::default(),
-            reconnect_lag: Distribution::default(),
-            errors: BTreeMap::new(),
-            unexpected_error_count: 0,
-            retry_signals: BTreeMap::new(),
-            main_operation_count: 0,
+            totals: Totals::default(),
             routes: FxHashMap::default(),
         }
     }
@@ -122,43 +132,50 @@ impl<'a> LatencyAnalysis<'a> {
         match (kind, period) {
             (LocalSend, Period::Handoff) => {
                 let city = self.timeline.get_cell(cells[0]).city;
-                self.handoff_sends_by_city.entry(city).or_default().add_sample(latency);
+                self.totals.handoff_sends_by_city.entry(city).or_default().add_sample(latency);
             }
             (FarSend, Period::Steady | Period::Handoff) => {
                 let round_trip = 2 * self.compute_route_delay(cells, scheduled_at);
-                self.far_send_excess.add_sample(latency.saturating_sub(round_trip));
+                self.totals.far_send_excess.add_sample(latency.saturating_sub(round_trip));
             }
             (FanOut(number), _) => {
-                self.fan_outs.entry(number).or_default().add_sample(latency);
+                self.totals.fan_outs.entry(number).or_default().add_sample(latency);
                 let delay = self.compute_route_delay([cells[1], cells[0]], scheduled_at);
-                self.fan_out_routes.add_sample(delay);
+                self.totals.fan_out_routes.add_sample(delay);
             }
             _ => {}
         }
         let lag = if self.is_in_reconnect_burst(sample) {
-            &mut self.reconnect_lag
+            &mut self.totals.reconnect_lag
         } else {
-            &mut self.generator_lag
+            &mut self.totals.generator_lag
         };
         lag.add_sample(sample.generator_lag);
         if let Some(code) = sample.retry_signal {
-            *self.retry_signals.entry(code).or_default() += 1;
+            *self.totals.retry_signals.entry(code).or_default() += 1;
         }
         if let Some(code) = sample.error {
-            *self.errors.entry(code).or_default() += 1;
+            *self.totals.errors.entry(code).or_default() += 1;
             let is_expected = period == Period::Disturbed
                 || kind == BulkSend
                 || (kind, code) == (SampleKind::SignIn, ErrorCode::Overloaded)
                 || code == ErrorCode::Blocked;
-            self.unexpected_error_count += u64::from(!is_expected);
+            self.totals.unexpected_error_count += u64::from(!is_expected);
         } else if matches!(kind, LocalSend | FarSend | Post | FeedPage | FeedRefresh) {
-            self.main_operation_count += 1;
+            self.totals.main_operation_count += 1;
         }
     }
 
     pub(super) fn add_delivery(&mut self, &Delivery { sent_at, delay, cells }: &Delivery) {
         let period = self.timeline.classify_interval(&cells, None, &(sent_at..sent_at + delay));
         self.add_latency("delivery", cells[0], period, sent_at, delay);
+    }
+
+    pub(super) fn merge(&mut self, other: Self) {
+        for (key, class) in other.classes {
+            self.classes.entry(key).or_default().merge(class);
+        }
+        self.totals.merge(other.totals);
     }
 
     pub(super) fn merge_parts(&mut self) -> Result<()> {
@@ -168,16 +185,7 @@ impl<'a> LatencyAnalysis<'a> {
                 self.classes.entry((region, class)).or_default().merge_parts(parts)?;
             }
         }
-        self.handoff_sends_by_city.merge_parts(parts)?;
-        self.far_send_excess.merge_parts(parts)?;
-        self.fan_outs.merge_parts(parts)?;
-        self.fan_out_routes.merge_parts(parts)?;
-        self.generator_lag.merge_parts(parts)?;
-        self.reconnect_lag.merge_parts(parts)?;
-        self.errors.merge_parts(parts)?;
-        self.unexpected_error_count.merge_parts(parts)?;
-        self.retry_signals.merge_parts(parts)?;
-        self.main_operation_count.merge_parts(parts)
+        self.totals.merge_parts(parts)
     }
 
     pub(super) fn write_metrics(mut self, metrics: &mut Metrics) {
@@ -188,25 +196,27 @@ impl<'a> LatencyAnalysis<'a> {
             }
         }
         self.write_worst_city(metrics);
-        metrics.set_distribution("far_send.over_round_trip", &self.far_send_excess);
-        metrics.set_distribution("fan_outs.route", &self.fan_out_routes);
-        metrics.set_distribution("generator_lag", &self.generator_lag);
-        metrics.set_distribution("generator_lag.reconnect", &self.reconnect_lag);
+        metrics.set_distribution("far_send.over_round_trip", &self.totals.far_send_excess);
+        metrics.set_distribution("fan_outs.route", &self.totals.fan_out_routes);
+        metrics.set_distribution("generator_lag", &self.totals.generator_lag);
+        metrics.set_distribution("generator_lag.reconnect", &self.totals.reconnect_lag);
         let scenario = &self.observations.plan.scenario;
         let posts = scenario.population.celebrities.iter().flat_map(|it| &it.post_times_s);
         for number in 0..posts.count() as u16 {
-            let distribution = self.fan_outs.entry(number).or_default();
+            let distribution = self.totals.fan_outs.entry(number).or_default();
             metrics.set_distribution(&format!("celebrity_posts.{number}"), distribution);
         }
-        for (prefix, counts) in [("errors", &self.errors), ("retry_signals", &self.retry_signals)] {
+        for (prefix, counts) in
+            [("errors", &self.totals.errors), ("retry_signals", &self.totals.retry_signals)]
+        {
             metrics.set_value(format!("{prefix}.total"), counts.values().sum::<u64>() as f64);
             for code in ErrorCode::ALL {
                 let count = counts.get(code).copied().unwrap_or(0);
                 metrics.set_value(format!("{prefix}.{}", code.as_str()), count as f64);
             }
         }
-        metrics.set_value("errors.unexpected", self.unexpected_error_count as f64);
-        let operation_count = self.main_operation_count as f64;
+        metrics.set_value("errors.unexpected", self.totals.unexpected_error_count as f64);
+        let operation_count = self.totals.main_operation_count as f64;
         metrics.set_value("operations.total", operation_count);
         metrics.set_value("operations.per_s", operation_count / scenario.duration_s.0);
     }
@@ -245,7 +255,7 @@ impl<'a> LatencyAnalysis<'a> {
     }
 
     fn write_worst_city(&self, metrics: &mut Metrics) {
-        let worst = (self.handoff_sends_by_city.iter())
+        let worst = (self.totals.handoff_sends_by_city.iter())
             .filter(|(_, sends)| sends.get_count() >= MIN_CITY_SAMPLES)
             .filter_map(|(city, sends)| Some((sends.get_quantile_ms(0.99)?, *city, sends)))
             .max_by(|first, second| first.0.total_cmp(&second.0));

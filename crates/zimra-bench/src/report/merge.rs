@@ -28,7 +28,7 @@ macro_rules! merge_fields {
     ($name:ident { $($field:ident),+ $(,)? }) => {
         impl Merge for $name {
             fn merge(&mut self, Self { $($field),+ }: Self) {
-                $(self.$field.merge($field);)+
+                $(Merge::merge(&mut self.$field, $field);)+
             }
         }
     };

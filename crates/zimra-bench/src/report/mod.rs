@@ -18,6 +18,7 @@ mod windows;
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use rayon::prelude::*;
 use serde::Serialize;
 use zimra_history::{Findings, Statistics, Violations};
 use zimra_orbit::Schedule;
@@ -35,7 +36,7 @@ use self::windows::WindowAnalysis;
 use crate::faults::PlannedFault;
 use crate::monitor::SatelliteLogs;
 use crate::parts::Parts;
-use crate::plan::RunPlan;
+use crate::plan::{GeneratorFiles, RunPlan};
 use crate::population::Population;
 use crate::samples::read_values;
 use crate::scenario::Scenario;
@@ -142,16 +143,7 @@ fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
         read_values(&files.terminal_moves, |change| moves.push(change))?;
     }
     let timeline = Timeline::new(observations, moves);
-    let mut latency = LatencyAnalysis::new(observations, &timeline);
-    let mut stalls = StallAnalysis::new(observations, &timeline);
-    let mut windows = WindowAnalysis::new(observations, &timeline);
-    for files in plan.list_files() {
-        read_values(&files.samples, |sample| {
-            latency.add_sample(&sample);
-            stalls.add_sample(&sample);
-            windows.add_sample(&sample);
-        })?;
-    }
+    let (mut latency, mut stalls, mut windows) = analyse_samples(observations, &timeline)?;
     let measurement = plan.get_measurement();
     for delivery in findings.deliveries.iter().filter(|it| measurement.contains(&it.sent_at)) {
         latency.add_delivery(delivery);
@@ -172,6 +164,36 @@ fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
     write_read_back(&findings.statistics, &mut metrics);
     write_population(observations.population, &mut metrics);
     Ok(metrics)
+}
+
+/// Reads the generators' samples on all cores.
+fn analyse_samples<'a>(
+    observations: &'a Observations<'a>,
+    timeline: &'a Timeline<'a>,
+) -> Result<(LatencyAnalysis<'a>, StallAnalysis<'a>, WindowAnalysis<'a>)> {
+    let create_analyses = || {
+        (
+            LatencyAnalysis::new(observations, timeline),
+            StallAnalysis::new(observations, timeline),
+            WindowAnalysis::new(observations, timeline),
+        )
+    };
+    let analyse_file = |files: GeneratorFiles| {
+        let (mut latency, mut stalls, mut windows) = create_analyses();
+        read_values(&files.samples, |sample| {
+            latency.add_sample(&sample);
+            stalls.add_sample(&sample);
+            windows.add_sample(&sample);
+        })?;
+        Ok((latency, stalls, windows))
+    };
+    let files = Vec::from_iter(observations.plan.list_files()).into_par_iter();
+    files.map(analyse_file).try_reduce(create_analyses, |mut merged, (latency, stalls, windows)| {
+        merged.0.merge(latency);
+        merged.1.merge(stalls);
+        merged.2.merge(windows);
+        Ok(merged)
+    })
 }
 
 fn write_feed_lag(Findings { feed_lag, .. }: &Findings, metrics: &mut Metrics) {

@@ -80,6 +80,11 @@ impl<'a> StallAnalysis<'a> {
         self.stale_owner_write_count += u64::from(is_stale_owner_write);
     }
 
+    pub(super) fn merge(&mut self, other: Self) {
+        Merge::merge(&mut self.stalls, other.stalls);
+        self.stale_owner_write_count += other.stale_owner_write_count;
+    }
+
     pub(super) fn merge_parts(&mut self) -> Result<()> {
         self.stalls.merge_parts(self.observations.parts)?;
         self.stale_owner_write_count.merge_parts(self.observations.parts)

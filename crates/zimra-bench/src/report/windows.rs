@@ -114,9 +114,19 @@ impl<'a> WindowAnalysis<'a> {
         }
     }
 
+    pub(super) fn merge(&mut self, mut other: Self) {
+        for (results, other) in self.list_results().zip(other.list_results()) {
+            results.merge(std::mem::take(other));
+        }
+    }
+
     pub(super) fn merge_parts(&mut self, parts: &Parts) -> Result<()> {
+        self.list_results().try_for_each(|it| it.merge_parts(parts))
+    }
+
+    fn list_results(&mut self) -> impl Iterator<Item = &mut Results> {
         let results = self.windows.iter_mut().flat_map(|it| [&mut it.inside, &mut it.elsewhere]);
-        results.chain(&mut self.fan_out_results).try_for_each(|it| it.merge_parts(parts))
+        results.chain(&mut self.fan_out_results)
     }
 
     pub(super) fn write_metrics(self, metrics: &mut Metrics) {
