@@ -24,7 +24,7 @@ use crate::{clock, distributed_check, generator, history_files, preload, progres
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 const SATELLITE_NICE_INCREMENT: i32 = 10;
 /// The time that generators get to start.
-const GENERATOR_START_DELAY: Duration = Duration::from_millis(500);
+const GENERATOR_START_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {

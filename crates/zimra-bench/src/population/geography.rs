@@ -1,6 +1,7 @@
 //! Decides which cells are inhabited, and how many accounts and sessions each has.
 
 use std::collections::BTreeMap;
+use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -176,7 +177,9 @@ fn select_cells(
 
 /// Returns `centre`, then the cells around it ring by ring.
 fn list_rings(centre: CellId) -> impl Iterator<Item = CellId> {
-    to_index(centre).grid_disk_safe(MAX_SEARCH_RING).map(|index| CellId::from_h3(index.into()))
+    // A search allocates 10 MB, and most places need only their own cell.
+    let disk = iter::once_with(move || to_index(centre).grid_disk_safe(MAX_SEARCH_RING)).flatten();
+    iter::once(centre).chain(disk.skip(1).map(|index| CellId::from_h3(index.into())))
 }
 
 /// Returns the central cell of the city that contains `cell`.
