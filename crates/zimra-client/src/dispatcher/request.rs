@@ -20,6 +20,9 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time without completed work after which a late request's satellite is probed. One that is cut
 /// off serves reads for 500 ms, so the hedge then follows when the next holder has just been elected.
 const PROBE_THRESHOLD: Duration = Duration::from_millis(100);
+/// The first hedge's satellite may have failed too. It need not hold a replica, so that is no second
+/// fault of the cell, and the write must still end within the failover target.
+const SECOND_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// Password hashes wait in a queue, and a hedge computes a second one.
 const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The interval at which a late request that could not be hedged is examined again.
@@ -126,8 +129,12 @@ impl PendingRequest {
             self.transmit_attempt(satellite, context);
         }
         let active_count = self.list_active_satellites().count().max(1) as u32;
-        let hedge_delay = if self.hashes_password { PASSWORD_HEDGE_DELAY } else { HEDGE_DELAY };
-        self.next_attempt_at = context.now.monotonic + hedge_delay * active_count;
+        let hedge_delay = match active_count {
+            _ if self.hashes_password => PASSWORD_HEDGE_DELAY * active_count,
+            2 => SECOND_HEDGE_DELAY,
+            _ => HEDGE_DELAY * active_count,
+        };
+        self.next_attempt_at = context.now.monotonic + hedge_delay;
         self.is_probed = false;
     }
 

@@ -90,6 +90,21 @@ fn owner_failure_stalls_writes_for_under_1500_ms_and_client_returns() {
 }
 
 #[test]
+fn failure_of_the_first_alternative_too_stalls_writes_for_under_1100_ms() {
+    for interval_ms in [2, 1000] {
+        let [mut first_run, mut harness] = [0, 0].map(Harness::start);
+        let owner = harness.tenure.owner;
+        first_run.get_network().set_behaviour(owner, Behaviour::CutOff);
+        first_run.execute_write().0.unwrap();
+        let alternative = first_run.status.lock().changes.back().unwrap().to;
+        for satellite in [owner, alternative] {
+            harness.get_network().set_behaviour(satellite, Behaviour::CutOff);
+        }
+        assert!(harness.measure_worst_latency_ms(2000 / interval_ms, interval_ms) < 1100);
+    }
+}
+
+#[test]
 fn client_stays_with_overloaded_owner() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;
@@ -143,7 +158,7 @@ fn slow_satellite_is_hedged_only_until_it_answers() {
     let statistics = harness.get_statistics();
     assert_eq!(
         (statistics.retry_count, statistics.failover_count),
-        (MAX_HEDGED_REQUESTS as u64, 0)
+        (2 * MAX_HEDGED_REQUESTS as u64, 0)
     );
 }
 
