@@ -82,7 +82,7 @@ impl Peer {
     }
 
     /// Returns the median of the latest round trips, or the last one if that shows that a queue has
-    /// drained. It is `None` once the peer has stopped answering.
+    /// drained. It is `None` once the peer has stopped answering, or answers too late for any write.
     pub(crate) fn get_recent_round_trip(
         &self,
         config: &Config,
@@ -91,7 +91,8 @@ impl Peer {
         let mut round_trips = self.recent_round_trips;
         round_trips.sort_unstable();
         let round_trip = round_trips[1].min(self.recent_round_trips[0]);
-        (now - self.responded_at < config.election_timeout).then_some(round_trip)
+        (now - self.responded_at < config.election_timeout && round_trip < config.proposal_timeout)
+            .then_some(round_trip)
     }
 
     /// Returns the time after which a response of this peer is overdue.
@@ -112,6 +113,12 @@ impl Peer {
         response: HeartbeatResponse,
     ) -> bool {
         let round_trip = now - response.sent_at;
+        // Once a long queue has drained, its samples say nothing about the present.
+        if round_trip < 3 * config.heartbeat_interval
+            && self.recent_round_trips[0] >= round_trip + config.election_timeout
+        {
+            self.recent_round_trips = Default::default();
+        }
         // The responses that a pause has held back arrive together, and are one late sample.
         if now - self.responded_at >= config.heartbeat_interval / 2 {
             self.recent_round_trips.rotate_right(1);
