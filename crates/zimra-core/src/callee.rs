@@ -214,7 +214,9 @@ impl Worker {
         }
         match result {
             None => return false,
-            Some(Err(error)) if route.attempt_count > 1 && !error.code.is_retryable() => {
+            Some(Err(error))
+                if !error.code.is_retryable() && !call.is_refusal_final(error.code) =>
+            {
                 send_reply(route.attempt_count, Err(error.clone()));
                 self.executing_calls.borrow_mut().insert(caller, Execution::Refused(error.into()));
                 self.timers.sleep_until(self.compute_wait_deadline(route)).await;
