@@ -1,4 +1,4 @@
-//! The calls that an archive holder answers. Each runs as a blocking job.
+//! The calls that an archive holder answers or makes. Each use of its store is a blocking job.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use zimra_social::streams::{Record, RecordId, StreamId};
 
 use super::holder::{Batch, Holder, HolderError};
 use super::key_index::IndexedKey;
+use super::prefetch::{self, PushRecords, PushedRecords};
 use super::{PartitionId, repair};
 use crate::{CallOptions, Service};
 
@@ -66,6 +67,8 @@ define_requests! {
         FindKey -> (u64, Option<(u64, Record)>),
         AuditPartition -> (),
         ReadBatches -> Vec<Batch>,
+        PushRecords -> (),
+        PushedRecords -> (),
     }
 }
 
@@ -73,11 +76,21 @@ pub(crate) async fn handle_worker_call(
     service: &Service,
     call: &WorkerCall,
 ) -> Result<WorkerReply, Error> {
-    let (WorkerCall::WriteBatch(WriteBatch { partition, .. })
-    | WorkerCall::ReadRecords(ReadRecords { partition, .. })
-    | WorkerCall::FindKey(FindKey { partition, .. })
-    | WorkerCall::AuditPartition(AuditPartition { partition, .. })
-    | WorkerCall::ReadBatches(ReadBatches { partition, .. })) = *call;
+    let partition = match *call {
+        WorkerCall::WriteBatch(WriteBatch { partition, .. })
+        | WorkerCall::ReadRecords(ReadRecords { partition, .. })
+        | WorkerCall::FindKey(FindKey { partition, .. })
+        | WorkerCall::AuditPartition(AuditPartition { partition, .. })
+        | WorkerCall::ReadBatches(ReadBatches { partition, .. }) => partition,
+        WorkerCall::PushRecords(ref call) => {
+            prefetch::start_push(service, call.clone());
+            return Ok(WorkerReply::PushRecords(()));
+        }
+        WorkerCall::PushedRecords(ref push) => {
+            prefetch::accept_push(service, push.clone()).await;
+            return Ok(WorkerReply::PushedRecords(()));
+        }
+    };
     let call = call.clone();
     let result = run_holder_job(service, partition, |holder| execute_call(holder, call)).await?;
     result.map_err(|error| {
@@ -117,6 +130,9 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
                 stored.read_intact_batches(version, REPAIR_REPLY_BYTES)
             })
             .map(WorkerReply::ReadBatches),
+        WorkerCall::PushRecords(_) | WorkerCall::PushedRecords(_) => {
+            unreachable!("a push is answered without a job")
+        }
     }
 }
 

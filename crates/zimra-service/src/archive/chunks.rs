@@ -29,8 +29,16 @@ fn get_window_length(stream: StreamId) -> u64 {
 }
 
 impl StoredPartition<'_> {
-    /// Returns the records of `ids`, with one scan for each run of consecutive ids.
+    /// Returns the records of `ids`, which the partition must have.
     pub(super) fn read_records(&self, ids: &[RecordId]) -> Result<Vec<Record>, HolderError> {
+        self.find_records(ids)?.into_iter().collect::<Option<_>>().ok_or(HolderError::Damaged)
+    }
+
+    /// Looks up each of `ids`, with one scan for each run of consecutive ids.
+    pub(super) fn find_records(
+        &self,
+        ids: &[RecordId],
+    ) -> Result<Vec<Option<Record>>, HolderError> {
         let mut records = Vec::with_capacity(ids.len());
         for run in ids.chunk_by(|&(stream, sequence), next| {
             Some(*next) == sequence.checked_add(1).map(|it| (stream, it))
@@ -44,9 +52,9 @@ impl StoredPartition<'_> {
                     }
                 }
             }
-            records.extend(slots.into_iter().flatten());
+            records.extend(slots);
         }
-        if records.len() == ids.len() { Ok(records) } else { Err(HolderError::Damaged) }
+        Ok(records)
     }
 
     /// Returns the chunks of `batch`, whose records must match its manifest.

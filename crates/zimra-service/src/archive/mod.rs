@@ -16,6 +16,7 @@ mod key_index;
 mod layout;
 mod memory_store;
 mod placement;
+mod prefetch;
 mod reader;
 mod repair;
 #[cfg(test)]
@@ -30,6 +31,7 @@ pub(crate) use calls::{WorkerCall, WorkerReply};
 pub(crate) use holder::Holder;
 pub use memory_store::MemoryStore;
 pub use placement::select_first_archive_shard;
+pub(crate) use prefetch::prefetch_ranges;
 pub(crate) use reader::{ArchiveRead, CellCall, CellReply, find_key, handle_cell_call};
 
 use crate::Service;
@@ -40,9 +42,11 @@ use placement::PartitionId;
 pub(crate) struct WorkerState {
     archiver: Archiver,
     repairing_partitions: RefCell<BTreeSet<PartitionId>>,
+    push_waiters: RefCell<prefetch::Waiters>,
     batch_count: Cell<u64>,
     record_count: Cell<u64>,
     query_count: Cell<u64>,
+    pushed_read_count: Cell<u64>,
     repaired_batch_count: Cell<u64>,
 }
 
@@ -52,6 +56,7 @@ pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
         ("archive_batches_total", state.batch_count.get()),
         ("archive_records_total", state.record_count.get()),
         ("archive_queries_total", state.query_count.get()),
+        ("archive_pushed_reads_total", state.pushed_read_count.get()),
         ("archive_repaired_batches_total", state.repaired_batch_count.get()),
         ("archive_under_replicated_partitions", archiver::count_under_replicated(service)),
     ]

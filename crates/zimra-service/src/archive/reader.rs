@@ -1,6 +1,7 @@
 //! Reads the archive on behalf of a cell's holder, in one round trip to the nearest archive holder.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select, try_join_all};
@@ -14,10 +15,11 @@ use zimra_social::{CellState, TypedRequest, define_requests};
 use super::PartitionId;
 use super::calls::{FindKey, ReadRecords};
 use super::key_index::IndexedKey;
+use super::prefetch::wait_for_push;
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
 
 /// With the longest texts, a reply is half of the largest frame.
-const MAX_RECORDS_PER_CALL: usize = 256;
+pub(super) const MAX_RECORDS_PER_CALL: usize = 256;
 /// The next holder is asked once a reply is this much later than the round trip.
 const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 /// The second holder is asked early enough to reply within this time, the target for a history page.
@@ -60,8 +62,7 @@ impl ArchiveRead {
             let version = std::mem::replace(version, u64::MAX);
             for ids in ids.iter().copied().collect::<Vec<_>>().chunks(MAX_RECORDS_PER_CALL) {
                 let call = ReadRecords { partition, version, ids: ids.to_vec() };
-                let replies = query_holders(service, partition, call, 1);
-                calls.push(replies.map_ok(move |mut replies| (partition, replies.remove(0))));
+                calls.push(read_chunk(service, call).map_ok(move |reply| (partition, reply)));
             }
         }
         let mut records = Vec::new();
@@ -84,7 +85,7 @@ impl ArchiveRead {
         let mut records = BTreeMap::from_iter(self.list_ids().zip(records));
         let Some(erasures) = service.call_cell(cell, self).await? else { return Ok(None) };
         for id in erasures {
-            records.entry(id).and_modify(|record| _ = record.erase_payload());
+            records.entry(id).and_modify(Record::erase_payload);
         }
         Ok(Some(records))
     }
@@ -158,6 +159,17 @@ fn locate_stream(state: &CellState, stream: StreamId) -> (PartitionId, u64) {
     let number = stream.get_partition();
     let version = state.streams.get_partition(number).map_or(0, |partition| partition.version);
     (PartitionId { cell: state.cell, number }, version)
+}
+
+/// Returns the first usable reply or push of any holder.
+async fn read_chunk(service: &Service, call: ReadRecords) -> Result<(u64, Vec<Record>), Error> {
+    let query = pin!(query_holders(service, call.partition, call.clone(), 1));
+    let replies = match select(query, pin!(wait_for_push(service, &call))).await {
+        Either::Left((replies, _)) => replies,
+        Either::Right((Some(reply), _)) => return Ok(reply),
+        Either::Right((None, query)) => query.await,
+    };
+    Ok(replies?.remove(0))
 }
 
 /// Returns the replies of `reply_count` holders. For one reply, it asks the nearest holder first,

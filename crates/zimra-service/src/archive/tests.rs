@@ -15,8 +15,8 @@ use zimra_protocol::{AccountKey, CellId, ConversationId, ErrorCode, IdempotencyK
 use zimra_social::streams::{Partition, StreamKey};
 
 use super::PartitionId;
-use crate::testing::user::{LAGOS, TestUser};
-use crate::testing::{NetworkFaults, TestCluster};
+use crate::testing::user::{DHAKA, LAGOS, TestUser};
+use crate::testing::{JOB_DELAY, LINK_DELAY, NetworkFaults, TestCluster};
 
 /// Longer than the tail age, the interval between audits, and a repair.
 const AUDIT_TIME: Duration = Duration::from_secs(55);
@@ -461,4 +461,37 @@ fn r27_repair_does_not_wait_for_an_unreachable_holder() {
         assert_eq!(chat.send_request(&request), Err(ErrorCode::Unavailable));
         assert_eq!(chat.send_request(&request), Ok(original));
     }
+}
+
+#[test]
+fn push_shortens_a_far_read_unless_its_holder_is_stale() {
+    let cluster = TestCluster::with_config(|config| {
+        config.archive_tail_age_s = 4;
+        // This raises only the estimates. Every link of the test cluster has the same delay.
+        config.emulation.hop_delay_ms = 100.0;
+    });
+    let chat = Chat::new(&cluster);
+    let reader = TestUser::sign_up(&cluster, "carol", DHAKA);
+    let (member_ids, title) = (vec![reader.id], Some("Group".into()));
+    let group = chat.user.execute(ConversationRequest::CreateConversation { member_ids, title });
+    let Ok(Response::Conversation(group)) = group else { panic!("expected a conversation") };
+    let chat = Chat { conversation_id: group.conversation_id, ..chat };
+    chat.archive_texts(&["one", "two"]);
+    // The reader's own satellite is then the holder on the shortest triangle.
+    cluster.move_lease_to(reader.key.cell, chat.holders[0]);
+    let measure_read = || {
+        let start = cluster.get_time().monotonic;
+        let history = Chat { user: reader, ..chat }.read_history().unwrap();
+        (history, cluster.get_time().monotonic - start)
+    };
+    assert_eq!(measure_read(), ("one two".into(), 2 * LINK_DELAY + JOB_DELAY));
+
+    let store = cluster.get_archive_store(chat.holders[0]);
+    let old_entries = store.lock_entries().clone();
+    chat.delete_message(1).unwrap();
+    cluster.advance_time(AUDIT_TIME);
+    *store.lock_entries() = old_entries;
+    assert_eq!(measure_read().0, "- two");
+    assert_eq!(chat.read_history().unwrap(), "- two");
+    assert!(cluster.get_holder(chat.user.key.cell).archive.push_waiters.borrow().is_empty());
 }

@@ -1,5 +1,6 @@
 //! The one read of a conversation's home cell, which serves history, lists and event streams.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -7,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{MessageRange, Role};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
 use zimra_social::messaging::{View, create_not_found_error, get_view};
-use zimra_social::streams::Record;
+use zimra_social::streams::{Record, StreamKey};
 
 use super::reachability::call_reachable_cells;
 use super::{Membership, commit_view};
-use crate::Service;
+use crate::{Service, archive};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct PageQuery {
@@ -24,6 +25,21 @@ pub(super) struct PageQuery {
 impl PageQuery {
     pub(super) fn new(conversation: ConversationKey, range: MessageRange, limit: usize) -> Self {
         Self { conversation, range, limit, includes_members: false }
+    }
+
+    /// Returns the likely records of the page, if they are known without the conversation's state.
+    fn predict_records(&self) -> Option<(StreamKey, RangeInclusive<u64>)> {
+        let limit = self.limit as u64;
+        let sequences = match self.range {
+            MessageRange::Newest => return None,
+            MessageRange::After(sequence) => {
+                sequence.checked_add(1)?..=sequence.checked_add(limit)?
+            }
+            MessageRange::Before(sequence) => {
+                sequence.saturating_sub(limit)..=sequence.checked_sub(1)?
+            }
+        };
+        Some((self.conversation.into(), sequences))
     }
 }
 
@@ -64,6 +80,7 @@ pub(super) async fn read_pages(
     caller: AccountKey,
     queries: &[PageQuery],
 ) -> Result<Vec<ListedPage>, Error> {
+    archive::prefetch_ranges(service, queries.iter().filter_map(PageQuery::predict_records));
     let items = queries.iter().map(|query| (query.conversation.get_home_cell(), *query));
     let build_call = |queries| ReadPages { reader: caller, queries };
     let replies = call_reachable_cells(service, items, build_call).await?;
@@ -81,6 +98,7 @@ pub(super) async fn read_pages(
 
 /// Reads any page, and commits the conversation's current version to the caller's inbox.
 pub(super) async fn read_page(membership: Membership<'_>, query: PageQuery) -> Result<Page, Error> {
+    archive::prefetch_ranges(membership.service, query.predict_records());
     let call = ReadPages { reader: membership.caller, queries: vec![query] };
     let mut pages = membership.service.call_cell(query.conversation.get_home_cell(), call).await?;
     let page = pages.pop().flatten().ok_or_else(create_not_found_error)?;

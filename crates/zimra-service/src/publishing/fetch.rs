@@ -100,10 +100,10 @@ pub(super) async fn read_local_posts(
 }
 
 fn merge_into_ranges(
-    sorted_posts: impl Iterator<Item = PostKey>,
+    posts: impl Iterator<Item = PostKey>,
 ) -> Vec<(StreamKey, std::ops::RangeInclusive<u64>)> {
     let mut ranges: Vec<(_, std::ops::RangeInclusive<u64>)> = Vec::new();
-    for post in sorted_posts {
+    for post in posts {
         let (stream, sequence) = (StreamKey::Posts(post.author), u64::from(post.sequence));
         match ranges.last_mut() {
             Some((last_stream, range)) if *last_stream == stream && range.end() + 1 == sequence => {
@@ -126,6 +126,8 @@ pub(super) async fn fetch_posts(
     service: &Service,
     keys: impl IntoIterator<Item = PostKey>,
 ) -> Result<Vec<FetchedPost>, Error> {
+    let keys = Vec::from_iter(keys);
+    crate::archive::prefetch_ranges(service, merge_into_ranges(keys.iter().copied()));
     service.call_cells(keys.into_iter().map(|key| (key.author.cell, key)), FetchPosts).await
 }
 

@@ -17,7 +17,7 @@ use zimra_protocol::{
 };
 use zimra_social::{CellState, Command, Outcome};
 
-use super::world::{COMMIT_DELAY, World};
+use super::world::{COMMIT_DELAY, JOB_DELAY, World};
 use crate::{CallOptions, CellCall, CellReply, Host, JobOutput, WorkerCall, WorkerReply};
 
 /// The time after which an unanswered cell call is sent again, beyond its `handler_time`.
@@ -175,6 +175,6 @@ impl Host for TestHost {
         _: JobPool,
         work: Box<dyn FnOnce() -> JobOutput + Send>,
     ) -> Pending<JobOutput> {
-        self.world.sleep_for(Duration::from_millis(1)).map(|()| Ok(work())).boxed_local()
+        self.world.sleep_for(JOB_DELAY).map(|()| Ok(work())).boxed_local()
     }
 }

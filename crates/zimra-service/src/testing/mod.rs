@@ -19,7 +19,7 @@ use zimra_protocol::api::{Request, Response};
 use zimra_protocol::{CellId, Error, Now, SatelliteId, StateMachine, WorkerAddress};
 use zimra_social::{CellState, Command};
 
-pub(crate) use world::{COMMIT_DELAY, LINK_DELAY, NetworkFaults};
+pub(crate) use world::{COMMIT_DELAY, JOB_DELAY, LINK_DELAY, NetworkFaults};
 
 use crate::{MemoryStore, Service};
 use world::World;

@@ -29,6 +29,7 @@ use super::host::TestHost;
 use crate::{MemoryStore, Service, SharedState};
 
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+pub(crate) const JOB_DELAY: Duration = Duration::from_millis(1);
 pub(crate) const LINK_DELAY: Duration = Duration::from_millis(30);
 pub(crate) const COMMIT_DELAY: Duration = Duration::from_millis(5);
 
