@@ -17,6 +17,8 @@ use zimra_protocol::{SatelliteId, Timestamp};
 use crate::clock;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// Waking all satellites of a machine at once would delay the measured requests.
+const POLL_SPREAD: Duration = Duration::from_secs(4);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A shorter interval between two polls would exaggerate a peak rate.
 const MIN_RATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,13 +70,26 @@ impl Monitor {
 
     /// Polls at both ends of `measurement`, and regularly in between.
     pub(crate) async fn poll_during(&self, measurement: Range<Timestamp>) {
-        let times = std::iter::successors(Some(measurement.start), |it| Some(*it + POLL_INTERVAL));
-        for time in times.take_while(|time| *time < measurement.end).chain([measurement.end]) {
-            clock::sleep_until(time).await;
-            stream::iter(self.admin.list_satellites())
-                .for_each_concurrent(MAX_CONCURRENT_POLLS, |it| self.poll_satellite(it))
-                .await;
+        self.poll_all(measurement.start, Duration::ZERO).await;
+        let mut time = measurement.start + POLL_INTERVAL;
+        while time + POLL_SPREAD < measurement.end {
+            self.poll_all(time, POLL_SPREAD).await;
+            time = time + POLL_INTERVAL;
         }
+        self.poll_all(measurement.end, Duration::ZERO).await;
+    }
+
+    /// Polls each satellite once, at even intervals within `spread` after `start`.
+    async fn poll_all(&self, start: Timestamp, spread: Duration) {
+        let satellites = Vec::from_iter(self.admin.list_satellites());
+        let step = spread / satellites.len() as u32;
+        let poll = async |(index, satellite)| {
+            clock::sleep_until(start + step * index).await;
+            self.poll_satellite(satellite).await;
+        };
+        stream::iter((0_u32..).zip(satellites))
+            .for_each_concurrent(MAX_CONCURRENT_POLLS, poll)
+            .await;
     }
 
     /// A satellite that does not answer reports its increments at a later poll.
