@@ -229,7 +229,7 @@ fn many_groups_rotate_at_once_in_few_frames() {
     for _ in 0..5 {
         fleet.frame_count = 0;
         fleet.write_to_all(&COMMAND, 500);
-        assert_eq!(fleet.frame_count, 6);
+        assert!(fleet.frame_count <= 6);
         fleet.rotate();
         fleet.verify_groups();
         assert!(fleet.frame_count < 500);

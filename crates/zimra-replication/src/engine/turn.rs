@@ -30,7 +30,7 @@ impl<M: StateMachine> Engine<M> {
             self.timers.pop_first();
             self.update_replica(group, |replica, _| replica.deadline = None);
         }
-        let due_groups = self.context.catch_up.take_due_groups(is_heartbeat_due);
+        let due_groups = self.context.catch_up.take_due_groups(now, is_heartbeat_due);
         for &group in due_groups.iter().flatten() {
             self.update_replica(group, |replica, _| replica.start_catch_up());
         }

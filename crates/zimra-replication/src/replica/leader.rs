@@ -392,7 +392,7 @@ impl<M: StateMachine> Replica<M> {
                     || (is_behind && only_follower.is_none());
                 if is_behind && leader.catch_up == CatchUpState::Idle {
                     leader.catch_up = CatchUpState::Queued;
-                    context.catch_up.groups.push(self.group);
+                    context.catch_up.groups.push_back(self.group);
                 }
             }
         }

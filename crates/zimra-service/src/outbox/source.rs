@@ -23,7 +23,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// The number of delivered entries that justifies a commit of its own.
 const MAX_UNSETTLED_ENTRIES: u64 = 1024;
 /// The least time between two settlements that accompany other proposals.
-const SETTLE_INTERVAL: Duration = Duration::from_millis(500);
+const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The occasion on which a source may settle.
 #[derive(Clone, Copy)]
