@@ -22,7 +22,7 @@ pub struct SatelliteDirectory {
 
 impl SatelliteDirectory {
     /// Opens or creates the directory at `path`. It refuses one that is in use, or that has
-    /// another cluster, satellite or format.
+    /// another cluster or satellite, or a newer format.
     pub fn open(
         path: &Path,
         cluster_id: &str,
@@ -56,7 +56,11 @@ impl SatelliteDirectory {
         let path = self.path.clone();
         match parse_identity(&content) {
             Some((FORMAT_VERSION, found)) if found == owner => Ok(()),
-            Some((FORMAT_VERSION, found)) => {
+            // Raising the version keeps an earlier release from taking new records for damage.
+            Some((1..FORMAT_VERSION, found)) if found == owner => {
+                write_identity(&identity_path, &owner)
+            }
+            Some((1..=FORMAT_VERSION, found)) => {
                 Err(StorageError::OtherOwner { path, found: found.to_owned(), expected: owner })
             }
             Some((version, _)) => Err(StorageError::OtherFormat { path, version }),

@@ -20,7 +20,7 @@ pub enum StorageError {
     )]
     OtherOwner { path: PathBuf, found: String, expected: String },
     #[error(
-        "{} has disk format {version}, but this version of Zimra reads format {FORMAT_VERSION}; \
+        "{} has disk format {version}, but this version of Zimra reads up to {FORMAT_VERSION}; \
          run the version that wrote it, or a newer one",
         path.display()
     )]

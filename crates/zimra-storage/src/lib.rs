@@ -14,5 +14,5 @@ pub use directory::SatelliteDirectory;
 pub use error::StorageError;
 pub use wal::{DiskFault, Replay, Wal, WalEvent};
 
-/// The version of every file in a satellite's directory.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of a satellite's directory. Each version can read the records of all earlier ones.
+pub const FORMAT_VERSION: u32 = 2;

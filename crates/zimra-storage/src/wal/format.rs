@@ -8,9 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{GroupId, codec};
 
-use crate::FORMAT_VERSION;
-
 const MAGIC: &[u8; 8] = b"ZIMRAWAL";
+const SEGMENT_VERSION: u32 = 1;
 const FIELD_BYTES: usize = size_of::<u32>();
 
 /// An operation as it is stored. `index` counts a group's records from its first one, which lets
@@ -43,13 +42,13 @@ impl Checksum {
 
 pub(super) fn append_header(buffer: &mut Vec<u8>, previous: Checksum) {
     buffer.extend(MAGIC);
-    buffer.extend(FORMAT_VERSION.to_le_bytes());
+    buffer.extend(SEGMENT_VERSION.to_le_bytes());
     buffer.extend(previous.0.to_le_bytes());
 }
 
 /// Removes a valid header from `input`, and returns the checksum that precedes the segment.
 pub(super) fn take_header(input: &mut &[u8]) -> Option<Checksum> {
-    let rest = input.strip_prefix(MAGIC)?.strip_prefix(&FORMAT_VERSION.to_le_bytes())?;
+    let rest = input.strip_prefix(MAGIC)?.strip_prefix(&SEGMENT_VERSION.to_le_bytes())?;
     let (previous, rest) = rest.split_first_chunk()?;
     *input = rest;
     Some(Checksum(u32::from_le_bytes(*previous)))

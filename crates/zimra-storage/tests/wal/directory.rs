@@ -33,15 +33,18 @@ fn directory_of_another_cluster_or_satellite_is_refused_with_its_owner() {
 }
 
 #[test]
-fn newer_format_is_refused() {
+fn older_format_is_raised_and_newer_format_is_refused() {
     let root = tempdir().unwrap();
-    let body = "format 2\nanything\n";
-    let content = format!("{body}crc32 {:08x}\n", crc32fast::hash(body.as_bytes()));
-    fs::write(root.path().join("identity"), content).unwrap();
-    assert!(matches!(
-        open_directory(root.path()),
-        Err(StorageError::OtherFormat { version: 2, .. })
-    ));
+    let path = root.path().join("identity");
+    let open_with_format = |version| {
+        let body = format!("format {version}\nsatellite 3 of cluster \"alpha\"\n");
+        fs::write(&path, format!("{body}crc32 {:08x}\n", crc32fast::hash(body.as_bytes())))
+            .unwrap();
+        open_directory(root.path())
+    };
+    open_with_format(1).unwrap();
+    assert!(fs::read_to_string(&path).unwrap().starts_with("format 2\n"));
+    assert!(matches!(open_with_format(3), Err(StorageError::OtherFormat { version: 3, .. })));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use rustls::{ClientConnection, ServerConnection};
 use super::tls_socket::TlsSocket;
 use super::writer::Writer;
 use crate::handshake::{Preamble, Service};
-use crate::tls::TlsConfig;
+use crate::tls::{TlsConfig, format_protocol};
 use crate::{Role, TransportError};
 
 /// The most plaintext that is encrypted before the socket has taken it.
@@ -57,12 +57,17 @@ impl Stream {
         }
     }
 
-    /// Returns the remote end's verified certificate, if it also negotiated the wire version.
+    /// Returns the remote end's verified certificate, if it also negotiated a wire version.
     pub(super) fn get_remote_certificate(&self) -> Result<CertificateDer<'static>, TransportError> {
         let tls = &self.socket.lock_state().tls;
         tls.alpn_protocol().ok_or(TransportError::OtherVersion)?;
         let certificate = tls.peer_certificates().and_then(<[_]>::first).cloned();
         Ok(certificate.ok_or(rustls::Error::NoCertificatesPresented)?)
+    }
+
+    pub(super) fn has_current_wire_version(&self) -> bool {
+        let protocol = format_protocol(zimra_protocol::WIRE_VERSION);
+        self.socket.lock_state().tls.alpn_protocol() == Some(&protocol)
     }
 
     pub(super) fn count_unsent_bytes(&self) -> usize {
