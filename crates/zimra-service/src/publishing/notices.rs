@@ -68,7 +68,12 @@ fn encode_new_posts(
 pub(crate) fn accept_attachment(service: &Service, bodies: &Bodies, destinations: &[CellId]) {
     let Some((PostVersion { post, .. }, _)) = bodies.iter().next() else { return };
     let now = service.host.get_time().monotonic;
+    let (mut is_cached, mut warmed_successor) = (false, None);
     for &cell in destinations {
+        let successor = service.publishing.handoffs.borrow().successors.get(&cell).copied();
+        if is_cached && (successor.is_none() || successor == warmed_successor) {
+            continue;
+        }
         let has_active_follower = match service.host.peek_cell(cell) {
             Some(state) => {
                 let followers = state.publishing.feeds.list_followers(post.author);
@@ -76,11 +81,12 @@ pub(crate) fn accept_attachment(service: &Service, bodies: &Bodies, destinations
                 service.publishing.readers.borrow().is_any_active(cell, indexes, now)
             }
             // The replica was retired after its handoff, so the followers are unknown.
-            None => service.publishing.handoffs.borrow().successors.contains_key(&cell),
+            None => successor.is_some(),
         };
         if has_active_follower {
             cache_posts(service, bodies.iter());
             warming::forward_posts(service, cell, None, bodies.iter().map(|(version, _)| version));
+            (is_cached, warmed_successor) = (true, successor);
         }
     }
 }
