@@ -143,7 +143,9 @@ fn select_region_cells(region: &Region, schedule: &Schedule) -> Result<Vec<CellI
     let reference_time = Timestamp(0) + 2 * schedule.get_tenure_length();
     let handoff = schedule.get_tenure(region.location.to_cell(), reference_time).end;
     let has_same_owners = |cell, duration: Duration| {
-        let tenures = schedule.list_tenures(region.location.to_cell(), schedule.get_epoch());
+        // With an epoch of 0, the start of the first tenure is truncated.
+        let start = schedule.get_epoch() + schedule.get_tenure_length();
+        let tenures = schedule.list_tenures(region.location.to_cell(), start);
         tenures.take_while(|tenure| tenure.start < schedule.get_epoch() + duration).all(|tenure| {
             let midpoint = tenure.start + (tenure.end - tenure.start) / 2;
             schedule.get_tenure(cell, midpoint).owner == tenure.owner
