@@ -13,6 +13,7 @@ use zimra_social::streams::{Body, Record};
 
 use super::intents::PendingSend;
 use super::pages::{PageQuery, read_page};
+use super::record_cache::cache_record;
 use super::{Membership, commit_view};
 use crate::Service;
 use crate::records::StoredRecord;
@@ -90,8 +91,7 @@ async fn send_to_other_cell(
     }
     let (sequence, deletion_count) = (view.progress.last_sequence, view.progress.deletion_count);
     // The sender's own event streams need the record as soon as the view commits.
-    let cache = &service.messaging.record_cache;
-    cache.borrow_mut().insert_record(conversation, sequence, &record, deletion_count);
+    cache_record(service, conversation, sequence, &record, deletion_count);
     send.finish_send(view, intent_commit.await.is_ok()).await?;
     Ok(StoredRecord { sequence, record, receipt })
 }

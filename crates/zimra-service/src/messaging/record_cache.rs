@@ -3,6 +3,9 @@
 //! A copy is tagged with its conversation's deletion count at the time it was read. It is valid for
 //! an account whose inbox has no higher count, so a deletion needs no invalidation message.
 
+use std::mem;
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -16,6 +19,8 @@ use crate::{Service, outbox};
 
 /// The cache holds one to two generations. A record is needed for about one commit.
 const GENERATION_BYTES: usize = 384 * 1024;
+/// A generation ends at least this often, so an idle worker keeps nothing.
+const GENERATION_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_ATTACHMENT_BYTES: usize = 64 * 1024;
 
 /// The newest records that a notice announces.
@@ -39,10 +44,16 @@ struct Generation {
 pub(super) struct RecordCache {
     current: Generation,
     previous: Generation,
+    /// Whether a generation has filled in this `GENERATION_INTERVAL`.
+    has_filled: bool,
 }
 
 impl RecordCache {
-    pub(super) fn insert_record(
+    pub(super) fn is_empty(&self) -> bool {
+        self.current.bytes.is_empty() && self.previous.bytes.is_empty()
+    }
+
+    fn insert_record(
         &mut self,
         conversation: ConversationKey,
         sequence: u64,
@@ -50,7 +61,8 @@ impl RecordCache {
         deletion_count: u64,
     ) {
         if self.current.bytes.len() >= GENERATION_BYTES {
-            std::mem::swap(&mut self.current, &mut self.previous);
+            self.has_filled = true;
+            mem::swap(&mut self.current, &mut self.previous);
             self.current.bytes.clear();
             self.current.offsets.clear();
         }
@@ -119,8 +131,31 @@ fn build_attachment(
 
 pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {
     let Attachment { conversation, deletion_count, ref records } = *attachment;
-    let mut cache = service.messaging.record_cache.borrow_mut();
     for (sequence, record) in records {
-        cache.insert_record(conversation, *sequence, record, deletion_count);
+        cache_record(service, conversation, *sequence, record, deletion_count);
+    }
+}
+
+pub(super) fn cache_record(
+    service: &Service,
+    conversation: ConversationKey,
+    sequence: u64,
+    record: &Record,
+    deletion_count: u64,
+) {
+    let mut cache = service.messaging.record_cache.borrow_mut();
+    if cache.is_empty() {
+        service.spawn_task(async |service| expire_generations(&service).await);
+    }
+    cache.insert_record(conversation, sequence, record, deletion_count);
+}
+
+async fn expire_generations(service: &Service) {
+    while !service.messaging.record_cache.borrow().is_empty() {
+        service.sleep_for(GENERATION_INTERVAL).await;
+        let mut cache = service.messaging.record_cache.borrow_mut();
+        if !mem::take(&mut cache.has_filled) {
+            cache.previous = mem::take(&mut cache.current);
+        }
     }
 }

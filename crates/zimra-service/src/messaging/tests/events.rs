@@ -86,6 +86,9 @@ fn live_delivery_fetches_no_record_and_a_closed_stream_leaves_no_waiter() {
     drop(stream);
     cluster.advance_time(DELIVERY_TIME);
     assert_eq!(holder.messaging.waiters.count_accounts(), 0);
+    assert!(!holder.messaging.record_cache.borrow().is_empty());
+    cluster.advance_time(Duration::from_secs(60));
+    assert!(holder.messaging.record_cache.borrow().is_empty());
 }
 
 #[test]
