@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rustix::mm::{Advice, madvise};
+use rustix::thread::disable_transparent_huge_pages;
 use tikv_jemalloc_ctl::{Access, AsName, epoch, opt};
 
 const MIB: usize = 1 << 20;
@@ -44,9 +45,15 @@ fn maintain_arenas() -> Result<Infallible> {
     let mut arenas = Vec::from_iter((0..arena_count).map(|index| Arena { index, is_large: false }));
     loop {
         epoch::advance()?;
+        let had_large_arena = arenas.iter().any(|arena| arena.is_large);
         let used_bytes = arenas.iter_mut().map(Arena::maintain).sum::<Result<usize>>()?;
+        let has_large_arena = arenas.iter().any(|arena| arena.is_large);
+        if had_large_arena && !has_large_arena {
+            // The kernel would refill every former huge page in which one small page is still used.
+            disable_transparent_huge_pages(true)?;
+        }
         thread::sleep(match used_bytes {
-            _ if arenas.iter().any(|arena| arena.is_large) => LARGE_HEAP_INTERVAL,
+            _ if has_large_arena => LARGE_HEAP_INTERVAL,
             ..IDLE_HEAP_BYTES => IDLE_HEAP_INTERVAL,
             _ => SMALL_HEAP_INTERVAL,
         });
@@ -65,6 +72,7 @@ impl Arena {
         let was_large = self.is_large;
         self.is_large = used_bytes >= LARGE_ARENA_BYTES / if was_large { 2 } else { 1 };
         if self.is_large {
+            disable_transparent_huge_pages(false)?;
             self.refill_reserve()?;
             // Returning a part of a huge page splits it, so free memory is returned only in bulk.
             if self.measure_bytes("pdirty") > MIN_RETAINED_BYTES + used_bytes / 2 {
