@@ -35,7 +35,7 @@ where
         let mut outputs = call_cell(service, cell, build_call(items)).await?.into_iter().flatten();
         Ok((0..item_count).map(|_| outputs.next()).collect())
     };
-    map_by_cell(items, |cell, items| read_batch(cell, items)).await
+    map_by_cell(items, &read_batch).await
 }
 
 async fn call_cell<Call: TypedRequest<CellCall, CellReply>>(
