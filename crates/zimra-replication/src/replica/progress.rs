@@ -291,6 +291,24 @@ impl Progress {
         }
     }
 
+    fn may_retransmit(&self, log: &Log) -> bool {
+        self.mode == Mode::Replicating
+            && self.match_index >= log.get_start().index.max(1)
+            && log.count_bytes_after(self.match_index) <= MAX_RETRANSMISSION_BYTES
+    }
+
+    /// Repeats the unacknowledged entries, unless they are too large.
+    pub(super) fn retransmit_entries<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        source: &Source<'_>,
+    ) {
+        if self.may_retransmit(source.log) {
+            (self.sent_index, self.retransmitted_at) = (self.match_index, context.now);
+            self.send_entries(context, source);
+        }
+    }
+
     /// Repeats the unacknowledged entries while the satellite sends no frame at all, and returns
     /// when to do so again. The first frame that passes a repaired route then completes the commit,
     /// without the wait for a probe and its rejection. A satellite that is only slow is not silent.
@@ -301,10 +319,7 @@ impl Progress {
     ) -> Option<MonotonicTime> {
         let (_, sent_at) = self.lag_sample?;
         let peer = context.peers.get(self.satellite).filter(|peer| peer.is_reachable())?;
-        if self.mode != Mode::Replicating
-            || self.match_index < source.log.get_start().index.max(1)
-            || source.log.count_bytes_after(self.match_index) > MAX_RETRANSMISSION_BYTES
-        {
+        if !self.may_retransmit(source.log) {
             return None;
         }
         let overdue_at =
@@ -313,8 +328,7 @@ impl Progress {
         if context.now < due_at {
             return Some(due_at);
         }
-        (self.sent_index, self.retransmitted_at) = (self.match_index, context.now);
-        self.send_entries(context, source);
+        self.retransmit_entries(context, source);
         Some(context.now + RETRANSMISSION_INTERVAL)
     }
 

@@ -14,6 +14,7 @@
 
 use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 
+use super::progress::Source;
 use super::{Replica, RoleState};
 use crate::context::Context;
 use crate::log::Payload;
@@ -41,11 +42,23 @@ impl<M: StateMachine> Replica<M> {
                 promised_at,
                 followers: self.list_followers().collect(),
             };
+            self.retransmit_tail(context, to);
             context.outbox.send_to_group(to, self.group, GroupMessage::Transfer(transfer));
             let expires_at = context.now + context.config.election_timeout;
             self.has_transferred = true;
             self.set_role(context, RoleState::Transferring { successor: to, expires_at });
             self.raise_term(context, self.term + 1);
+        }
+    }
+
+    /// An earlier frame may be lost or overtaken, and the successor ignores a transfer after a gap.
+    fn retransmit_tail(&mut self, context: &mut Context<M>, to: SatelliteId) {
+        let commit = self.describe_commit();
+        let source = Source { group: self.group, term: self.term, log: &self.log, commit };
+        if let RoleState::Leader(leader) = &mut self.role
+            && let Some(progress) = leader.find_progress_mut(to)
+        {
+            progress.retransmit_entries(context, &source);
         }
     }
 

@@ -321,3 +321,15 @@ fn r6_learner_that_missed_the_end_of_its_lease_is_removed_despite_heartbeats() {
     assert_eq!(cluster.get_status(3).unwrap().holder.map(|holder| holder.0), Some(0));
     cluster.wait_for_convergence();
 }
+
+#[test]
+fn transfer_that_overtakes_an_append_needs_no_election() {
+    let mut cluster = Cluster::start();
+    cluster.latency = from_ms(10);
+    cluster.propose(0, 0).unwrap();
+    cluster.latency = from_ms(3);
+    cluster.set_placement(build_placement(1, [0, 1, 2], &[]));
+    cluster.wait_until(from_ms(4), |cluster| cluster.is_readable(1));
+    cluster.wait_for_convergence();
+    assert_eq!((cluster.statistics.election_count, cluster.statistics.abandoned_count), (0, 0));
+}
