@@ -51,6 +51,7 @@ pub(super) struct PendingSend<'a> {
     membership: Membership<'a>,
     id: IntentId,
     valid_until: MonotonicTime,
+    is_stored: bool,
 }
 
 impl<'a> PendingSend<'a> {
@@ -60,21 +61,23 @@ impl<'a> PendingSend<'a> {
         service.host.fill_random(&mut nonce);
         let id = IntentId { index: caller.index, nonce: u64::from_le_bytes(nonce) };
         service.messaging.intents.unanswered_ids.borrow_mut().insert(id);
-        Self { membership, id, valid_until: service.host.get_time().monotonic + INTENT_VALIDITY }
+        let valid_until = service.host.get_time().monotonic + INTENT_VALIDITY;
+        Self { membership, id, valid_until, is_stored: false }
     }
 
     /// Proposes the intent at once, and resolves when it is committed.
     pub(super) fn open_intent(
         &self,
         intent: SendIntent,
-    ) -> impl Future<Output = Result<(), Error>> {
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
         let Membership { service, caller, .. } = self.membership;
         service.propose_command(caller.cell, OpenIntent { id: self.id, intent })
     }
 
     /// Closes the intent with the `view` that ends at the stored message. Resolves as soon as the
     /// send may be acknowledged, which is at once if the intent is committed and still valid.
-    pub(super) async fn finish_send(&self, view: View, is_committed: bool) -> Result<(), Error> {
+    pub(super) async fn finish_send(mut self, view: View, is_committed: bool) -> Result<(), Error> {
+        self.is_stored = true;
         let Membership { service, caller, .. } = self.membership;
         let command = build_close_command(self.membership, self.id, Some(view));
         if is_committed && service.host.get_time().monotonic < self.valid_until {
@@ -83,18 +86,17 @@ impl<'a> PendingSend<'a> {
         }
         service.call_cell(caller.cell, command).await
     }
-
-    /// Closes the intent of a send that is answered with an error.
-    pub(super) fn abandon_send(&self) {
-        let Membership { service, caller, .. } = self.membership;
-        let command = build_close_command(self.membership, self.id, None);
-        close_in_background(service, caller.cell, command);
-    }
 }
 
+/// A send that fails or is cancelled closes its intent, so that no read waits for the other cell.
 impl Drop for PendingSend<'_> {
     fn drop(&mut self) {
-        self.membership.service.messaging.intents.unanswered_ids.borrow_mut().remove(&self.id);
+        let Membership { service, caller, .. } = self.membership;
+        service.messaging.intents.unanswered_ids.borrow_mut().remove(&self.id);
+        if !self.is_stored {
+            let command = build_close_command(self.membership, self.id, None);
+            close_in_background(service, caller.cell, command);
+        }
     }
 }
 

@@ -82,9 +82,8 @@ async fn send_to_other_cell(
     let Membership { service, conversation, .. } = membership;
     let send = PendingSend::new(membership);
     let intent_commit = send.open_intent(SendIntent { conversation, key: message.key.clone() });
-    let reply = service.call_cell(conversation.get_home_cell(), message.clone()).await;
     let StoredMessage { view, created_at, tombstone, receipt } =
-        reply.inspect_err(|_| send.abandon_send())?;
+        service.call_cell(conversation.get_home_cell(), message.clone()).await?;
     let mut record = message.into_record(created_at);
     if let Some(tombstone) = tombstone {
         record.body = tombstone;

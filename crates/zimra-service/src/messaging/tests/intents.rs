@@ -100,14 +100,16 @@ fn send_that_outlasts_its_intent_commits_the_row_before_its_acknowledgement() {
 }
 
 #[test]
-fn collector_closes_the_intents_of_cancelled_sends_whether_or_not_they_were_stored() {
+fn collector_closes_the_intents_of_a_crashed_holder_whether_or_not_their_sends_were_stored() {
     let cluster = create_cluster();
     let (near, far, conversation_id) = create_far_pair(&cluster);
     let satellite = cluster.get_holder(near.key.cell).address.satellite;
     for is_stored in [true, false] {
         cluster.set_reachable(satellite, is_stored);
         let request = far.build_send(conversation_id, "hello");
-        poll_unanswered(&cluster, pin!(cluster.send_request(&request)), 2 * COMMIT_DELAY);
+        let mut send = Box::pin(cluster.send_request(&request));
+        poll_unanswered(&cluster, &mut send, 2 * COMMIT_DELAY);
+        std::mem::forget(send);
         cluster.advance_time(COLLECTION_TIME);
         assert_eq!(count_open_intents(far), usize::from(!is_stored));
         cluster.set_reachable(satellite, true);
@@ -116,6 +118,17 @@ fn collector_closes_the_intents_of_cancelled_sends_whether_or_not_they_were_stor
         assert_eq!(count_open_intents(far), 0);
         assert_eq!(get_numbers(&far.get_conversation(conversation_id).unwrap()), (1, 1));
     }
+}
+
+#[test]
+fn cancelled_send_to_an_unreachable_cell_delays_no_read() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let cursor = far.list_conversations(SyncPosition::Newest, 1).since_cursor;
+    cluster.set_reachable(cluster.get_holder(near.key.cell).address.satellite, false);
+    let request = far.build_send(conversation_id, "hello");
+    poll_unanswered(&cluster, Box::pin(cluster.send_request(&request)), 2 * COMMIT_DELAY);
+    assert_eq!(far.list_conversations(SyncPosition::Since(cursor), 1).items, []);
 }
 
 #[test]
