@@ -7,13 +7,15 @@ use std::time::Duration;
 use std::vec;
 
 use rustc_hash::FxHashMap;
-use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
+use zimra_protocol::api::{
+    ClientFrame, ConversationRequest, Operation, Request, Response, ServerFrame,
+};
 use zimra_protocol::{Cursor, Error, ErrorCode, Token};
 use zimra_service::CallOptions;
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
 use crate::admission::TaskKind;
-use crate::congestion::MAX_BACKLOG;
+use crate::congestion::{MAX_BACKLOG, MAX_TRANSIENT_BACKLOG};
 use crate::io::{ConnectionId, Outputs};
 use crate::wire::{HolderCall, Reply, Target};
 use crate::worker::{TaskHandle, Worker};
@@ -117,7 +119,9 @@ impl Clients {
     ) -> Result<Option<Response>, Error> {
         let worker = self.worker.clone();
         worker.counters.client_requests.increment();
-        worker.check_backlog(backlog)?;
+        if backlog > MAX_TRANSIENT_BACKLOG || !starts_session(&request) {
+            worker.check_backlog(backlog)?;
+        }
         if let Some(response) = worker.get_service().try_handle_request(&request) {
             return Ok(Some(response));
         }
@@ -209,6 +213,15 @@ impl Worker {
     pub(crate) fn send_to_client(&self, connection: ConnectionId, frame: ServerFrame) {
         self.outgoing.borrow_mut().client_frames.push((connection, frame));
     }
+}
+
+/// An application repeats this request until it succeeds, because its event stream starts from the
+/// result. Refusing it only postpones the work, and the delivery of messages.
+fn starts_session(request: &Request) -> bool {
+    matches!(
+        request.operation,
+        Operation::Conversation(ConversationRequest::ListConversations { .. })
+    )
 }
 
 /// Makes the code of an admitted request's transient failure true of the whole request. A write may

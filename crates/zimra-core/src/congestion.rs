@@ -15,7 +15,7 @@ use crate::worker::Worker;
 /// The backlog above which a request is refused, once the backlog is persistent.
 pub(crate) const MAX_BACKLOG: Duration = Duration::from_millis(100);
 /// The limit until then. A client suspects a satellite that is silent for much longer.
-const MAX_TRANSIENT_BACKLOG: Duration = Duration::from_millis(300);
+pub(crate) const MAX_TRANSIENT_BACKLOG: Duration = Duration::from_millis(300);
 /// A backlog is persistent after this time above `MAX_BACKLOG`, until it is below for as long.
 const PERSISTENCE_DURATION: Duration = Duration::from_millis(500);
 /// Over this range of queue delays, the share of refused requests rises from none to all. A single
