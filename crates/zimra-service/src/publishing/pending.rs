@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use rustc_hash::FxHashSet;
 use zimra_protocol::{AccountKey, CellId, Error};
 use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReplyLink};
 
@@ -23,6 +25,8 @@ const MAX_CONCURRENT_STEPS: usize = 32;
 /// An expansion takes two commits, and a large cell starts thousands a second.
 const MAX_CONCURRENT_EXPANSIONS: usize = 1024;
 const MAX_CONCURRENT_REPLY_LINKS: usize = 32;
+/// The interval at which a cell with running expansions looks for new ones.
+const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Resumes the work that the previous holder left.
@@ -69,12 +73,25 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
     service.publishing.tasks.borrow_mut().remove(&(cell, effect));
 }
 
+/// Starts new expansions while earlier ones run, so that none waits for the end of a large one.
 async fn expand_heads(service: &Service, cell: CellId) -> Result<(), Error> {
-    let authors: Vec<_> = (service.host.read_cell(cell)?.publishing.pending_expansions.iter())
-        .map(|(&author, _)| author)
-        .collect();
-    let expand = |author| expand_head(service, cell, author);
-    stream::iter(authors).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_EXPANSIONS, expand).await
+    let (mut expansions, mut started_authors) = (FuturesUnordered::new(), FxHashSet::default());
+    loop {
+        if let Some(state) = service.host.peek_cell(cell) {
+            let free_count = MAX_CONCURRENT_EXPANSIONS - expansions.len();
+            let authors = state.publishing.pending_expansions.iter().map(|(&author, _)| author);
+            for author in authors.filter(|&it| started_authors.insert(it)).take(free_count) {
+                expansions.push(expand_head(service, cell, author).map_ok(move |()| author));
+            }
+        }
+        if expansions.is_empty() {
+            return Ok(());
+        }
+        let mut finished = expansions.by_ref().take_until(service.sleep_for(SCAN_INTERVAL));
+        while let Some(author) = finished.try_next().await? {
+            started_authors.remove(&author);
+        }
+    }
 }
 
 async fn expand_head(service: &Service, cell: CellId, author: AccountKey) -> Result<(), Error> {

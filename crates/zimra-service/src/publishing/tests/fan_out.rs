@@ -3,7 +3,8 @@
 use zimra_protocol::import::{ImportBatch, ImportedAccount};
 use zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS;
 use zimra_protocol::{AccountKey, PostKey, SessionKey, Token};
-use zimra_social::publishing::FeedRange;
+use zimra_social::outbox::{ApplyNotices, Notice};
+use zimra_social::publishing::{self, AuthorHead, FeedRange};
 
 use super::*;
 
@@ -73,6 +74,27 @@ fn large_expansion_resumes_after_a_failover_and_waits_for_no_other_cell() {
     wait_for_delivery(&cluster);
     assert_eq!(count_complete_feeds(&cluster, unreachable_cell), FOLLOWERS_PER_CELL);
     assert_eq!(get_profile(author).follower_count, 2 * u64::from(FOLLOWERS_PER_CELL));
+}
+
+#[test]
+fn small_expansion_does_not_wait_for_a_large_one() {
+    const SMALL_COUNT: u32 = 200;
+    let (cluster, cell) = (TestCluster::new(), FOLLOWER_CELLS[0]);
+    let small_author = AccountKey { index: 1, ..AUTHOR };
+    let accounts = (0..FOLLOWERS_PER_CELL).map(|index| ImportedAccount {
+        index,
+        following: vec![(if index < SMALL_COUNT { small_author } else { AUTHOR }, 0)],
+        ..ImportedAccount::default()
+    });
+    import_accounts(&cluster, cell, accounts.collect()).unwrap();
+    for author in [AUTHOR, small_author] {
+        let head = AuthorHead { sequence: 1, ..AuthorHead::default() };
+        let call = ApplyNotices(vec![Notice::Publishing(publishing::Notice::Head(author, head))]);
+        cluster.block_on(cluster.get_access_service().call_cell(cell, call)).unwrap();
+        cluster.advance_time(Duration::from_millis(120));
+    }
+    let state = cluster.get_state(cell);
+    assert!(state.publishing.pending_expansions.iter().map(|(author, _)| *author).eq([AUTHOR]));
 }
 
 #[test]
