@@ -68,7 +68,7 @@ impl Batching {
     }
 }
 
-/// Returns the delay before retrying work that started `elapsed` ago and failed with `error`.
+/// Returns the delay before retrying work that first failed `elapsed` ago, and now with `error`.
 ///
 /// A delay in proportion to `elapsed` grows exponentially. Outside overload it is at most half of
 /// `elapsed`, so an outage of 1 s stalls a request for at most 1.5 s.

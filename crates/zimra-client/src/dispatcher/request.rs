@@ -210,8 +210,9 @@ impl PendingRequest {
         let now = context.now.monotonic;
         let elapsed = now - self.started_at;
         self.trace.signal_count += 1;
-        self.trace.first_signal.get_or_insert((error.code, elapsed));
-        let delay = backoff::compute_delay(&error, elapsed, &mut context.rng);
+        // An attempt that timed out has already waited, so the backoff starts at the first signal.
+        let (_, first_signal_time) = *self.trace.first_signal.get_or_insert((error.code, elapsed));
+        let delay = backoff::compute_delay(&error, elapsed - first_signal_time, &mut context.rng);
         let is_shed = error.code == ErrorCode::Overloaded
             || (error.code == ErrorCode::Unavailable && error.retry_after_ms > 0);
         if error.code == ErrorCode::Overloaded && !self.hashes_password {
