@@ -7,8 +7,7 @@ use serde::Serialize;
 use super::metrics::Metrics;
 use crate::scenario::{Bounds, Scenario};
 
-/// Upper bounds that are pass criteria unless a scenario sets `enforce_targets = false`, or has its
-/// own criterion for the metric.
+/// Upper bounds that are pass criteria unless a scenario sets `enforce_targets = false`.
 const LATENCY_TARGETS: [(&str, f64); 18] = [
     ("local_send.handoff_penalty_ms", 15.0),
     ("far_send.handoff_penalty_ms", 15.0),
@@ -102,7 +101,6 @@ pub(super) fn evaluate_criteria(
     let if_slow = if scenario.enforce_targets { Failed } else { Missed };
     let latencies = LATENCY_TARGETS
         .into_iter()
-        .filter(|(name, _)| !scenario.criteria.contains_key(*name))
         .map(|(name, maximum)| evaluate(name, create_upper_bound(maximum), if_slow, NotMeasured));
     let resources = RESOURCE_TARGETS.map(|(name, it)| evaluate(name, it, Missed, NotMeasured));
     let failures = ["satellites.crashes", "faults.unhealthy_groups"]
