@@ -80,7 +80,7 @@ it is 3.5 and 6.8 ms, so that is the limit.
 
 ## Not solved
 
-- A stream's header stays in its cell for ever, including one for each post that has replies.
+- A conversation's header stays in its cell for ever. Those of old reply lists now leave (bounded-state.md).
 - A satellite that never returns leaves its shards at two copies.
 - An audit verifies 64 KiB or one batch, and its cursor restarts with the process. That covers a small
   partition, but a large one is in effect verified only by reads.

@@ -23,7 +23,7 @@ them move to the archive, and then reads the three largest processes. One run ea
 | With 4 arenas and thread caches up to 2 KiB, after 85 s | 16, 24, 24 MB |
 | With a 2 MiB memtable and block cache instead of 4, after 115 s | 16, 21, 22 MB |
 
-**An archive holder still misses the 15 MB target.** A satellite that has held nothing takes 1.5 MB.
+That still missed the 15 MB target. A satellite that has held nothing takes 1.5 MB.
 
 ## The hour
 
@@ -45,5 +45,52 @@ that are kept at any age, and sequence numbers that need a second byte. The limi
 After one holder was wiped and another rolled back by ten minutes, 1,635 batches were repaired, and all
 1,130,990 writes and 24,489 preloaded records read back right, with no error.
 
-Added after that commit, and not yet run for an hour: an account remembers its follow and profile changes for
-24 hours.
+## What grew
+
+A temporary patch logged the size of every section of every checkpoint, in the soak scenario at scale 0.0002.
+These are bytes per account, from one run of each version on a saturated machine:
+
+| Minutes | 5-10 | 10-15 | 15-20 | 25-30 | 35-40 |
+|---|---|---|---|---|---|
+| Inboxes, version 0.1.0 | 456 | 764 | 1,084 | 1,255 | 1,163 |
+| Inboxes, with the log archived | 199 | 228 | 235 | | |
+| Stream headers and tails | 1,596 | 1,588 | 1,576 | 1,481 | 1,533 |
+| Feeds | 467 | 475 | 479 | 491 | 493 |
+| Accounts | 60 | 63 | 66 | 72 | 77 |
+
+It was the change log, whose size followed each account's event rate. Its old entries now move to the archive
+(inbox-and-events.md). At five times the write rates, inboxes stayed between 247 and 258 bytes from the equivalent
+of minute 25 to the hour. Accounts still gain 0.6 bytes a minute, because they remember the keys of their follows
+for 24 hours.
+
+The scenario has no replies, so it could not show a real leak: every post with replies kept a stream header in
+its cell. All but an author's newest 16 now become records of an archived stream, keyed by the post's number. The
+archive's key index finds them again, and the existing watermark tells which posts need the search. Asking the
+holders for a list's last record would need no such record, but a lost entry would then look like a shorter list,
+and the next reply would overwrite history.
+
+## What a burst left behind
+
+I had blamed the store. A heap profile after importing 1,400 messages into each conversation of 800 accounts
+showed that satellites without an archive kept nearly as much. jemalloc's own statistics explained it: 13-15 MB of
+*metadata* beside 4-7 MB in use. It keeps 128 bytes for every extent that ever existed, and a 4 KiB block of
+records was a slab of its own. The largest process afterwards, which is both a former replica and an archive
+holder, in MiB, one run each unless two are shown; the peaks varied from 200 to 380:
+
+| Variant | Largest holder | Largest other satellite |
+|---|---|---|
+| Version 0.1.0 | 18.7 | 14.3 |
+| Slabs of 16 pages from 1 KiB | 18.9 | 10.3 |
+| Also slabs of 4 pages below that | 20.3 | 10.3 |
+| 16 pages from 2 KiB, smaller memtables, cache and log buffer, and idle job threads that end | 15.4 | 10.0 |
+| Also thread caches up to 8 instead of 16 KiB | 15.9 | **31.5** |
+| Final: 8 pages, fewer cached blocks, and no huge pages while idle | 12.4, 12.3 | below 10 |
+
+The 31.5 was not the caches. `smaps` showed 14 MiB of huge pages in an idle process: the kernel's `khugepaged`
+refills every former huge page in which one small page is still used. A satellite now disables huge pages for
+itself once no arena is large.
+
+fjall frees a flushed memtable only when the next one is full, so flushing when idle would have gained nothing.
+Smaller memtables mean more compactions, which smaller tables offset in bytes written (2.0-2.2 GB before, 1.9-2.2
+after) but not in CPU time (3.7-3.8 s before, 4.2-4.9 after). The profile also showed that the cache of records
+for live delivery never expired; it now does after a minute.

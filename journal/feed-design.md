@@ -83,8 +83,7 @@ command remains, so that a log of version 0.1.0 replays to the same state.
 
 ## Known costs
 
-- A deleted post keeps its entry, so a feed can show fewer than 200 posts.
-- A post with replies keeps a stream header in its cell, and an unblock keeps a row in the other
-  account's cell. Both are small, but they grow with history.
+- A deleted post, or one of an ended follow, keeps its entry, so a feed can show fewer than 200 posts.
+- An unblock keeps a row in both accounts' cells, once for each pair.
 - While a checkpoint is being encoded, a delivery copies its page of 64 feeds. In a very large cell one
   command could copy a thousand pages, an estimated 10 ms. This was not measured.

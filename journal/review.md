@@ -72,3 +72,26 @@ directory shard's lease off a draining satellite.
 
 A script made 187 checks of the specified commands, routes, fields, defaults and limits against `zimra up`, a second
 terminal and three loopback hosts. None failed. The receipt above was the one mismatch, and was found by reading.
+
+## The load generator and the web pages
+
+A later review, by a model that wrote neither, asked of each check whether it can pass without evidence.
+
+| Finding | Action |
+|---|---|
+| A latency target without samples passed, so a run without any handoff or delivery met them all | The run fails if it lacks the samples that its load and duration imply |
+| A fault excused every operation that overlapped it, which preferred the slowest | Only an operation's first second counts |
+| A failed final read of a follower's feed was skipped | It is repeated, and then an error |
+| With skewed clocks, a release was paired with the lease after next | Pairs follow lease numbers |
+| The web client showed a deleted message again if its page arrived after the deletion | Fixed, with a browser test |
+
+Left, and to be kept in mind when reading a report:
+
+- The first second of any fault counts as disturbed worldwide. The `.all` distributions include it.
+- `handoffs.bytes_per_account` counts checkpoints, not log entries or cache warming.
+- A fault that cannot be injected is only a warning, so a random kill can satisfy `faults.kill.total`.
+- `faults.stale_owner_writes` counts writes that started then, not ones that the stale owner received.
+
+`systemd-analyze verify` accepts the documented unit. Of 67 variants of a profile, a hosts file and a scenario
+(line endings, byte order marks, spacing, quoting), 54 gave the same result and 12 an error that names the cause.
+The last, an empty profile, is the `dev` profile. For the scenario, only loading was compared.
