@@ -28,8 +28,12 @@ impl<const N: usize> PackedRows<N> {
     #[inline(always)]
     pub(super) fn get(&self, index: usize) -> [u64; N] {
         debug_assert!(index < self.len());
-        let (start, shift) = self.locate_word(index);
-        let (mut row, mut bits) = ([0; N], self.read_word(start) >> shift);
+        self.unpack_row(self.read_bits(index))
+    }
+
+    #[inline(always)]
+    fn unpack_row(&self, mut bits: u128) -> [u64; N] {
+        let mut row = [0; N];
         for (value, &width_bits) in row.iter_mut().zip(&self.widths_bits) {
             *value = bits as u64 & create_mask(width_bits);
             bits >>= width_bits & MAX_WIDTH_BITS;
@@ -60,7 +64,7 @@ impl<const N: usize> PackedRows<N> {
         if (0..N).all(|column| row[column] >> self.widths_bits[column] == 0) {
             self.write_row(index, row);
         } else {
-            self.repack(|rows| rows[index] = row);
+            self.write_wider_row(index, row);
         }
     }
 
@@ -82,8 +86,7 @@ impl<const N: usize> PackedRows<N> {
 
     pub(super) fn from_rows(rows: &[[u64; N]]) -> Self {
         let widths_bits = std::array::from_fn(|column| {
-            let union = rows.iter().fold(0, |union, row| union | row[column]);
-            ((u64::BITS - union.leading_zeros()) as u8).min(MAX_WIDTH_BITS)
+            compute_width_bits(rows.iter().fold(0, |union, row| union | row[column]))
         });
         let mut packed = Self::create_zeroed(rows.len(), widths_bits);
         for (index, &row) in rows.iter().enumerate() {
@@ -95,6 +98,35 @@ impl<const N: usize> PackedRows<N> {
     fn create_zeroed(row_count: usize, widths_bits: [u8; N]) -> Self {
         let bytes = vec![0; compute_capacity_bytes(row_count, widths_bits)].into();
         Self { bytes, row_count: row_count as u32, widths_bits }
+    }
+
+    /// Equals a `repack` that replaces the row. One post can need this in a million feeds.
+    #[cold]
+    fn write_wider_row(&mut self, index: usize, row: [u64; N]) {
+        for (column, width_bits) in row.map(compute_width_bits).into_iter().enumerate() {
+            if width_bits > self.widths_bits[column] {
+                self.widen_column(column, width_bits);
+            }
+        }
+        self.write_row(index, row);
+        let union = (0..self.len()).fold(0, |union, index| union | self.read_bits(index));
+        if self.unpack_row(union).map(compute_width_bits) != self.widths_bits {
+            self.repack(|_| {});
+        }
+    }
+
+    fn widen_column(&mut self, column: usize, width_bits: u8) {
+        let mut widths_bits = self.widths_bits;
+        let low_mask: u128 = (1 << widths_bits[..=column].iter().sum::<u8>()) - 1;
+        let added_bits = width_bits - std::mem::replace(&mut widths_bits[column], width_bits);
+        let mut wider = Self::create_zeroed(self.len(), widths_bits);
+        for index in 0..self.len() {
+            let bits = self.read_bits(index);
+            let high_bits =
+                (bits & self.create_row_mask() & !low_mask) << (added_bits & MAX_WIDTH_BITS);
+            wider.write_bits(index, high_bits | bits & low_mask);
+        }
+        *self = wider;
     }
 
     #[cold]
@@ -110,9 +142,25 @@ impl<const N: usize> PackedRows<N> {
         let bits = columns.rfold(0, |bits: u128, (&value, &width_bits)| {
             bits << (width_bits & MAX_WIDTH_BITS) | u128::from(value & create_mask(width_bits))
         });
+        self.write_bits(index, bits);
+    }
+
+    #[inline(always)]
+    fn create_row_mask(&self) -> u128 {
+        (1 << sum_widths(self.widths_bits)) - 1
+    }
+
+    /// Returns a word whose lowest bits are the row at `index`.
+    #[inline(always)]
+    fn read_bits(&self, index: usize) -> u128 {
         let (start, shift) = self.locate_word(index);
-        let row_mask: u128 = (1 << sum_widths(self.widths_bits)) - 1;
-        let word = self.read_word(start) & !(row_mask << shift) | bits << shift;
+        self.read_word(start) >> shift
+    }
+
+    #[inline(always)]
+    fn write_bits(&mut self, index: usize, bits: u128) {
+        let (start, shift) = self.locate_word(index);
+        let word = self.read_word(start) & !(self.create_row_mask() << shift) | bits << shift;
         self.bytes[start..start + WORD_BYTES].copy_from_slice(&word.to_le_bytes());
     }
 
@@ -133,6 +181,10 @@ impl<const N: usize> PackedRows<N> {
 
 fn sum_widths<const N: usize>(widths_bits: [u8; N]) -> usize {
     widths_bits.into_iter().map(usize::from).sum()
+}
+
+fn compute_width_bits(value: u64) -> u8 {
+    ((u64::BITS - value.leading_zeros()) as u8).min(MAX_WIDTH_BITS)
 }
 
 fn create_mask(width_bits: u8) -> u64 {
@@ -213,6 +265,15 @@ mod tests {
                 packed = codec::decode(&codec::encode(&packed)).unwrap();
                 assert_eq!(packed.iter().collect::<Vec<_>>(), expected, "seed {seed}");
             }
+        }
+    }
+
+    #[test]
+    fn wider_row_leaves_every_column_at_its_minimum_width() {
+        let mut packed = PackedRows::from_rows(&[[1, 255, 1], [1, 3, 2]]);
+        for row in [[9, 255, 7], [99, 1, 7]] {
+            packed.set(0, row);
+            assert_eq!(packed, PackedRows::from_rows(&[row, [1, 3, 2]]));
         }
     }
 
