@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
 use tokio::runtime::Runtime;
 use zimra_admin::{AdminClient, Cluster, ClusterStatus, Launcher};
 use zimra_history::{CheckOptions, Findings, Record};
@@ -117,6 +118,9 @@ impl Arguments {
         let run = run_cluster(&cluster, self.join.is_none(), population, parts, plan);
         let (satellites, mut faults, unhealthy_group_count) =
             runtime.block_on(cancel_on_signal(run))?;
+        if self.join.is_none() {
+            remove_satellite_directories(&cluster);
+        }
         faults.extend(load_faults()?);
         faults.sort_by_key(|fault| fault.start);
         let paths = list_histories(plan, &satellites)?;
@@ -286,6 +290,13 @@ fn start_satellites(cluster: &Cluster) -> Result<Launcher> {
     std::thread::scope(|scope| {
         scope.spawn(start_launcher).join().expect("the thread does not panic")
     })
+}
+
+/// One thread would take several seconds. Whatever remains goes with the temporary directory.
+fn remove_satellite_directories(cluster: &Cluster) {
+    Vec::from_iter(cluster.config.constellation.list_satellites()).into_par_iter().for_each(|id| {
+        let _ = std::fs::remove_dir_all(cluster.directory.get_satellite_directory(id));
+    });
 }
 
 pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {
