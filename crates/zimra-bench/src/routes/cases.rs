@@ -20,8 +20,9 @@ const NAME_BYTES: usize = 16;
 
 pub(super) async fn measure_cases(fixture: &Fixture, timer: &mut RouteTimer) -> Result<()> {
     measure_credentials(fixture, timer).await?;
-    measure_profiles_and_relations(fixture, timer).await?;
+    // Feed pages come before follows, whose posts replace the feed's oldest entries.
     measure_posts(fixture, timer).await?;
+    measure_profiles_and_relations(fixture, timer).await?;
     measure_messages(fixture, timer).await?;
     measure_conversations(fixture, timer).await?;
     timer.measure_subscription(&fixture.create_session(0)).await?;
