@@ -34,3 +34,5 @@ A generator used 138 us of CPU per request at 1,200 requests a second, with lag 
 (one run, load average 258). That is far more than intended. The profile was flat, with 41% in the kernel and
 15% in context switches alone, so wake-ups and cold caches are the likely cost. At 3,200 requests a second on
 the same loaded machine, a generator got a third of a core and fell behind.
+
+[generator-cost.md](generator-cost.md) and [run-overhead.md](run-overhead.md) continue from here.
