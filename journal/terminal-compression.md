@@ -2,7 +2,7 @@
 
 ## Problem
 
-`zimra-bench routes` shows HTTP 1-3 ms behind the Rust client, which says little about throughput. So I measured the
+`zimra-bench routes` shows HTTP a few milliseconds behind the Rust client, which says little about throughput. So I measured the
 CPU time of `zimra up`, without its satellites, under `wrk` with 128 connections on 4 cores. The page has 20 posts
 of English words, and 7,714 bytes of JSON. Each range is three alternating runs on a shared machine.
 
@@ -17,7 +17,7 @@ The Rust client needs 7-9 us for the refresh and 17-18 us for the page.
 
 ## Cause and changes
 
-Over 40% of a compressed reply's time was page faults and TLB shootdowns. Each reply allocates a new compressor, and
+About 40% of a compressed reply's time was page faults and TLB shootdowns. Each reply allocates a new compressor, and
 I infer that jemalloc zeroes its large tables with `madvise`.
 
 - **zlib-rs at level 2** replaces miniz_oxide at level 6. That is the third row, and the shootdowns are gone. The
