@@ -76,15 +76,15 @@ fn post_is_one_entry_and_one_call_for_each_destination_satellite() {
 fn busy_author_is_batched_and_settled_before_a_handoff() {
     let cluster = TestCluster::new();
     let [author, follower] = create_users(&cluster, 1, 1).map(|users| users[0]);
-    for _ in 0..100 {
+    for _ in 0..200 {
         create_post(&author);
         cluster.advance_time(Duration::from_millis(35));
     }
-    assert!(count_unsettled_entries(&author) < 50);
+    assert!(count_unsettled_entries(&author) < 100);
     cluster.advance_time(Duration::from_secs(1));
-    assert_eq!(count_feed_posts(&follower), 100);
-    // The posts span 4 s, which is 10 ticks.
-    assert!(get_counters(&author).call_count <= 12);
+    assert_eq!(count_feed_posts(&follower), 200);
+    // The posts span 8 s, which is 20 ticks.
+    assert!(get_counters(&author).call_count <= 22);
 
     let cell = author.key.cell;
     cluster.get_holder(cell).prepare_handoff(cell, SatelliteId(9), cluster.get_time().monotonic);
