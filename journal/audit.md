@@ -114,7 +114,7 @@ scenarios in `docs/performance.md` are unaffected by this result.
 
 ### Findings
 
-The auditor wrote these fixes before the run, and nobody else has reviewed them.
+The auditor wrote these fixes before the run, and a [later review](#review-of-the-closing-auditors-fixes) found no defect.
 
 | Finding | Action |
 |---|---|
@@ -149,3 +149,13 @@ These were reviewed by reading, which found no safety defect.
 | Commands wait for a round | The queue keeps their order, nothing is acknowledged before its commit, and a lost lease refuses them. |
 | The previous holder sees applied commands | They wake event streams, which then read from the holder. |
 | `worker_count` can change | The log is keyed by group and redistributed at replay. Satellites with different counts refuse each other, which is a partition. |
+
+## Review of the closing auditor's fixes
+
+A third model, which wrote none of them, read the three commits. It found no defect.
+
+| Commit | Verdict |
+|---|---|
+| b561642: sign-ins at their limit get `Unavailable` on a worker without a lease | Sound. The refusal keeps its retry delay, so the client still counts it against its retry budget. A cut-off holder answers `Overloaded` until it resigns, after about 0.8 s, which can delay a hedge by 0.3 s more than its reads do. That needs 64 waiting sign-ins. |
+| 50722d3: the descriptor limit counts as at most 2^20 | Sound. The value is only the divisor of a socket's descriptor number, so a lower one refuses sooner and nothing else changes. Still no test reaches it. |
+| dbcf58b: exactly 6 frames for a batch | Stricter than the bound that it replaced. |
