@@ -76,8 +76,12 @@ impl Election {
 
 impl<M: StateMachine> Replica<M> {
     /// Returns the lowest term in which this replica may vote.
+    ///
+    /// A deposed leader can append a promotion, so only a committed one shows that no skipped term
+    /// had a leader before.
     fn get_min_vote_term(&self) -> Term {
-        1 + if self.is_voter() { self.term } else { self.term.max(self.skipped_term) }
+        let is_promoted = self.log.get_membership_at(self.commit.index).contains(self.member);
+        1 + if is_promoted { self.term } else { self.term.max(self.skipped_term) }
     }
 
     /// Enters `term` to vote in it, and returns the batch that must be synced before that is known.

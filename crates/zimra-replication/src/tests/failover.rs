@@ -1,6 +1,7 @@
 //! Failures of the holder, and read leases.
 
 use super::harness::{Cluster, build_placement, from_ms};
+use crate::message::GroupMessage;
 use crate::{Config, Role};
 
 fn has_failed_over(cluster: &Cluster) -> bool {
@@ -176,5 +177,28 @@ fn recovery_does_not_reuse_the_term_of_unsynced_votes() {
     let lease_number = cluster.get_status(1).unwrap().lease_number;
     cluster.restart_all();
     cluster.wait_until(from_ms(2000), |cluster| cluster.statistics.election_count == 2);
+    assert!(cluster.get_status(1).unwrap().lease_number > lease_number);
+}
+
+#[test]
+fn uncommitted_promotion_does_not_permit_reusing_the_term_of_an_unsynced_vote() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].paused_until = cluster.now + from_ms(1000);
+    cluster.intercept = |frame| frame.to == 0;
+    cluster.nodes.iter_mut().for_each(|node| node.disk.latency = from_ms(500));
+    cluster.wait_until(from_ms(1000), |cluster| cluster.statistics.election_count == 1);
+    let lease_number = cluster.get_status(1).unwrap().lease_number;
+    cluster.crash(1);
+    cluster.crash(2);
+    cluster.run_for(from_ms(10));
+    cluster.restart_with_old_disk(2, 0);
+    cluster.heal();
+    cluster.cut_links.insert((0, 2));
+    // The stale holder promotes the new replica, which then misses its resignation.
+    cluster.wait_until(from_ms(1000), |cluster| cluster.get_role(1) == Some(Role::Follower));
+    cluster.intercept = |frame| {
+        frame.from == 0 && !frame.contains(|it| matches!(it, GroupMessage::VoteResponse { .. }))
+    };
+    cluster.wait_until(from_ms(5000), |cluster| cluster.statistics.election_count == 2);
     assert!(cluster.get_status(1).unwrap().lease_number > lease_number);
 }
