@@ -14,7 +14,6 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, Error, ErrorCode};
 
-use crate::congestion::compute_refused_share;
 use crate::group_state::GroupState;
 use crate::jobs::MAX_PASSWORD_HASH_COUNT;
 use crate::wire::Target;
@@ -116,8 +115,10 @@ impl Worker {
 
     /// Applies to the requests that make work for other threads or satellites. Refusing a cached
     /// feed load would save neither a packet nor a wake-up.
-    pub(crate) fn check_queue_delay(&self) -> Result<(), Error> {
-        let refused_share = compute_refused_share(self.get_queue_delay());
+    pub(crate) fn check_queue_delay(&self, is_write: bool) -> Result<(), Error> {
+        let (now, delay) = (self.get_time().monotonic, self.get_queue_delay());
+        let refused_share =
+            self.congestion.borrow_mut().compute_refused_share(now, delay, is_write);
         if refused_share > 0.0 && self.random.borrow_mut().random_bool(refused_share) {
             self.counters.queue_delay_refusals.increment();
             return Err(self.refuse_work());

@@ -104,8 +104,9 @@ impl Worker {
         let permit = if route.was_interrupted {
             admit_task().map_err(convert_after_interruption)
         } else if is_client_request {
+            // The request is not decoded yet, so it counts as a write.
             self.check_backlog(self.admission.backlog.get())
-                .and_then(|()| self.check_queue_delay())
+                .and_then(|()| self.check_queue_delay(true))
                 .and_then(|()| admit_task())
         } else {
             admit_task()

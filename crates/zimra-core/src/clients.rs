@@ -125,7 +125,7 @@ impl Clients {
         if let Some(response) = worker.get_service().try_handle_request(&request) {
             return Ok(Some(response));
         }
-        worker.check_queue_delay()?;
+        worker.check_queue_delay(request.operation.is_write())?;
         // The request and its answer wait in the same queues as heartbeats, and often for longer.
         let elapsed =
             backlog + Duration::from_millis(elapsed_ms.into()) + 3 * worker.get_queue_delay();

@@ -1,9 +1,12 @@
-//! The two measurements of waiting from which a worker decides to refuse new requests.
+//! The measurements of waiting from which a worker decides to refuse new requests.
 //!
-//! The *backlog* is the time for which a request waited to be read. It shows that this worker is
-//! saturated. The *queue delay* is the time by which heartbeats exceed their route's round trip. It
-//! also shows the run queue of a saturated machine and the packet queues of its network, and it is
-//! the delay that would end the worker's leases. A satellite that is cut off has no queue delay.
+//! - The *backlog* is the time for which a request waited to be read. It shows that this worker is
+//!   saturated.
+//! - The *queue delay* is the time by which heartbeats exceed their route's round trip. It also shows
+//!   a saturated machine or network. A satellite that is cut off has none.
+//! - The *run queue delay* is this thread's wait for a core. It shows a saturated machine even to a
+//!   worker that has lost its leases. It also postpones failure detection, because elections and new
+//!   replicas would take still more CPU time.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -16,45 +19,86 @@ use crate::worker::Worker;
 pub(crate) const MAX_BACKLOG: Duration = Duration::from_millis(100);
 /// The limit until then. A client suspects a satellite that is silent for much longer.
 pub(crate) const MAX_TRANSIENT_BACKLOG: Duration = Duration::from_millis(300);
-/// A backlog is persistent after this time above `MAX_BACKLOG`, until it is below for as long.
-const PERSISTENCE_DURATION: Duration = Duration::from_millis(500);
+/// A backlog is persistent after this time above `MAX_BACKLOG`.
+const BACKLOG_PERSISTENCE: Duration = Duration::from_millis(500);
+/// The same for a queue delay. It exceeds the time that a worker takes to absorb a failover.
+const QUEUE_DELAY_PERSISTENCE: Duration = Duration::from_secs(2);
+/// An episode ends after this time below its limit.
+const EPISODE_GAP: Duration = Duration::from_millis(500);
+/// Failure detection is postponed by `GRACE_FACTOR` times the run queue delay beyond this.
+const GRACE_THRESHOLD: Duration = Duration::from_millis(10);
+/// A busier thread waits for a core many times in one turn.
+const GRACE_FACTOR: u32 = 100;
+const MAX_GRACE_PERIOD: Duration = Duration::from_secs(4);
 /// Over this range of queue delays, the share of refused requests rises from none to all. A single
 /// threshold would make all workers of a machine stop and start together.
 const SHEDDING_DELAYS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(160);
 const QUEUE_DELAY_LIFETIME: Duration = Duration::from_millis(25);
 
+/// From the first to the latest time at which a limit was exceeded, without a long gap.
+#[derive(Default)]
+struct Episode(Range<MonotonicTime>);
+
+impl Episode {
+    /// Records that the limit is exceeded at `now`, and returns the episode's duration.
+    fn record_excess(&mut self, now: MonotonicTime) -> Duration {
+        if now - self.0.end >= EPISODE_GAP {
+            self.0.start = now;
+        }
+        self.0.end = now;
+        now - self.0.start
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Congestion {
-    /// From the first to the latest turn of the last period with a backlog above `MAX_BACKLOG`.
-    backlog_period: Range<MonotonicTime>,
+    backlog_episode: Episode,
+    queue_delay_episode: Episode,
     queue_delay: Duration,
     queue_delay_expires_at: MonotonicTime,
+    run_queue_delay: Duration,
 }
 
 impl Congestion {
     /// Returns whether a request that has waited for `backlog` must be refused. The input that
     /// accumulates during one long turn is served.
     pub(crate) fn is_backlog_excessive(&mut self, now: MonotonicTime, backlog: Duration) -> bool {
-        if backlog <= MAX_BACKLOG {
-            return false;
+        backlog > MAX_BACKLOG
+            && (self.backlog_episode.record_excess(now) >= BACKLOG_PERSISTENCE
+                || backlog > MAX_TRANSIENT_BACKLOG)
+    }
+
+    /// Returns the share of new requests to refuse at `queue_delay`, from 0 to 1. A transient delay
+    /// refuses only reads, so that it does not prolong the stall of a write in a failover.
+    pub(crate) fn compute_refused_share(
+        &mut self,
+        now: MonotonicTime,
+        queue_delay: Duration,
+        is_write: bool,
+    ) -> f64 {
+        let Range { start, end } = SHEDDING_DELAYS;
+        if queue_delay <= start {
+            return 0.0;
         }
-        let period = &mut self.backlog_period;
-        if now - period.end >= PERSISTENCE_DURATION {
-            period.start = now;
+        let is_transient = self.queue_delay_episode.record_excess(now) < QUEUE_DELAY_PERSISTENCE
+            && queue_delay <= MAX_TRANSIENT_BACKLOG;
+        if is_write && is_transient {
+            0.0
+        } else {
+            (queue_delay.min(end) - start).div_duration_f64(end - start)
         }
-        period.end = now;
-        backlog > MAX_TRANSIENT_BACKLOG || now - period.start >= PERSISTENCE_DURATION
     }
 }
 
-/// Returns the share of new requests to refuse at `queue_delay`, from 0 to 1.
-pub(crate) fn compute_refused_share(queue_delay: Duration) -> f64 {
-    let Range { start, end } = SHEDDING_DELAYS;
-    (queue_delay.clamp(start, end) - start).div_duration_f64(end - start)
-}
-
 impl Worker {
-    /// Returns the queue delay that all of this worker's followers have in common.
+    pub(crate) fn set_run_queue_delay(&self, delay: Duration) {
+        self.congestion.borrow_mut().run_queue_delay = delay;
+        let grace_period = delay.saturating_sub(GRACE_THRESHOLD).saturating_mul(GRACE_FACTOR);
+        self.engine.borrow_mut().set_grace_period(grace_period.min(MAX_GRACE_PERIOD));
+    }
+
+    /// Returns the queue delay that all of this worker's followers have in common, or the two
+    /// waits for a core that a round trip on this machine includes.
     pub(crate) fn get_queue_delay(&self) -> Duration {
         let (now, mut congestion) = (self.get_time().monotonic, self.congestion.borrow_mut());
         if now >= congestion.queue_delay_expires_at {
@@ -62,7 +106,8 @@ impl Worker {
             let delays = engine.list_round_trips(now).map(|(satellite, round_trip)| {
                 round_trip.saturating_sub(self.estimate_round_trip(satellite))
             });
-            congestion.queue_delay = delays.min().unwrap_or_default();
+            congestion.queue_delay =
+                delays.min().unwrap_or_default().max(2 * congestion.run_queue_delay);
             congestion.queue_delay_expires_at = now + QUEUE_DELAY_LIFETIME;
         }
         congestion.queue_delay
@@ -103,6 +148,19 @@ mod tests {
     #[test]
     fn refused_share_rises_with_the_queue_delay() {
         let delays = [0, 40, 100, 160, 500].map(Duration::from_millis);
-        assert_eq!(delays.map(compute_refused_share), [0.0, 0.0, 0.5, 1.0, 1.0]);
+        let get_share =
+            |delay| Congestion::default().compute_refused_share(MonotonicTime(0), delay, false);
+        assert_eq!(delays.map(get_share), [0.0, 0.0, 0.5, 1.0, 1.0]);
+    }
+
+    #[test]
+    fn moderate_queue_delay_refuses_writes_only_once_it_is_persistent() {
+        for (delay_ms, expected_ms) in [(200, 3000), (400, 1000)] {
+            let (mut congestion, delay) = (Congestion::default(), Duration::from_millis(delay_ms));
+            let refusal_ms = (1000..9000).step_by(100).find(|time_ms| {
+                congestion.compute_refused_share(MonotonicTime(time_ms * 1000), delay, true) > 0.0
+            });
+            assert_eq!(refusal_ms, Some(expected_ms));
+        }
     }
 }

@@ -198,6 +198,7 @@ impl NodeCore {
                 self.update_replica_acceptance();
             }
             Input::Backlog(backlog) => worker.admission.backlog.set(backlog),
+            Input::RunQueueDelay(delay) => worker.set_run_queue_delay(delay),
         }
     }
 

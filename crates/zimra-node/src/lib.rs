@@ -23,6 +23,7 @@ mod launcher_relay;
 mod lease_events;
 mod pacer;
 mod process;
+mod run_queue;
 mod satellite;
 mod threads;
 mod worker;

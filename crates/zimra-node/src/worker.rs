@@ -20,6 +20,7 @@ use zimra_transport::{AcceptedSocket, Event, Service};
 
 use crate::admin;
 use crate::event_loop::{EventLoop, Mailbox};
+use crate::run_queue::RunQueueMonitor;
 use crate::satellite::Satellite;
 
 /// A longer turn delays heartbeats enough to deserve a warning.
@@ -63,6 +64,7 @@ pub(crate) fn run_worker(
         is_disk_full: false,
         recent_turn_durations: [Duration::ZERO; 3],
         reported_backlog: Duration::ZERO,
+        run_queue: RunQueueMonitor::new(),
         longest_queue_delay: Duration::ZERO,
     };
     let mut messages = Vec::new();
@@ -87,6 +89,7 @@ struct Worker {
     is_disk_full: bool,
     reported_backlog: Duration,
     recent_turn_durations: [Duration; 3],
+    run_queue: RunQueueMonitor,
     /// Among the client frames of this turn.
     longest_queue_delay: Duration,
 }
@@ -160,6 +163,9 @@ impl Worker {
         }
         let longest_queue_delay = mem::take(&mut self.longest_queue_delay);
         self.report_backlog(longest_queue_delay);
+        if let Some(delay) = self.run_queue.poll_delay(now.monotonic) {
+            self.core.handle_input(Input::RunQueueDelay(delay));
+        }
         self.core.advance(now, &mut self.io);
         if let Some((batch_number, operations)) = self.io.log_batch.take() {
             self.io.satellite.wal.submit_batch(self.io.index, batch_number, operations);

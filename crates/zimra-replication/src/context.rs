@@ -26,6 +26,8 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) now: MonotonicTime,
     /// Leaders schedule their periodic work for this time too, so that it costs no extra wake-up.
     pub(crate) next_heartbeat_at: MonotonicTime,
+    /// Prolongs every timeout that detects a failure.
+    pub(crate) grace_period: Duration,
     pub(crate) catch_up: CatchUp,
     pub(crate) is_accepting_replicas: bool,
     /// The host of each satellite, by its id. Those that are not listed share one.
@@ -56,6 +58,7 @@ impl<M: StateMachine> Context<M> {
             satellite,
             now,
             next_heartbeat_at: now,
+            grace_period: Duration::ZERO,
             catch_up: CatchUp::default(),
             is_accepting_replicas: true,
             hosts: Arc::default(),
@@ -94,7 +97,7 @@ impl<M: StateMachine> Context<M> {
     }
 
     pub(crate) fn is_disk_stalled(&self) -> bool {
-        self.disk.is_stalled(self.now, self.config.disk_stall_timeout)
+        self.disk.is_stalled(self.now, self.config.disk_stall_timeout + self.grace_period)
     }
 
     pub(crate) fn probe_idle_disk(&mut self) {

@@ -235,10 +235,15 @@ impl Peers {
     }
 
     /// Returns the reachable peers that have left `election_timeout` of heartbeats unanswered.
-    pub(crate) fn list_timed_out(&self, config: &Config) -> Vec<SatelliteId> {
+    pub(crate) fn list_timed_out(
+        &self,
+        config: &Config,
+        grace_period: Duration,
+    ) -> Vec<SatelliteId> {
         let has_timed_out = |peer: &Peer| {
             peer.is_reachable()
-                && peer.unanswered_count * config.heartbeat_interval >= config.election_timeout
+                && peer.unanswered_count * config.heartbeat_interval
+                    >= config.election_timeout + grace_period
         };
         let timed_out = self.by_satellite.iter().filter(|(_, peer)| has_timed_out(peer));
         timed_out.map(|(&satellite, _)| satellite).collect()

@@ -191,6 +191,12 @@ impl<M: StateMachine> Engine<M> {
         self.update_replica(group, |replica, context| replica.force_recovery(context));
     }
 
+    /// Postpones the detection of failures by `grace_period`. That is safe at any time: promises are
+    /// kept for longer, and read leases end as before.
+    pub fn set_grace_period(&mut self, grace_period: Duration) {
+        self.context.grace_period = grace_period;
+    }
+
     /// Lists the satellites that answer this engine's heartbeats, each with its current round trip.
     /// A single late response does not raise it.
     pub fn list_round_trips(

@@ -61,7 +61,7 @@ impl<M: StateMachine> Engine<M> {
             (!self.dirty_groups.is_empty()).then_some(context.now),
             (!context.peers.is_empty()).then_some(context.next_heartbeat_at),
             self.timers.first().map(|&(deadline, _)| deadline),
-            context.promises.get_next_expiry(),
+            context.promises.get_next_expiry().map(|expiry| expiry + context.grace_period),
             context.checkpoint_sender.get_deadline(),
             context.checkpoint_writer.get_deadline(&context.disk),
         ];
@@ -90,7 +90,9 @@ impl<M: StateMachine> Engine<M> {
 
     fn expire_promises(&mut self) {
         let context = &mut self.context;
-        for leader in context.promises.remove_expired(&context.config, context.now) {
+        for leader in
+            context.promises.remove_expired(&context.config, context.now - context.grace_period)
+        {
             let groups = self.find_groups(|replica| replica.is_following(leader));
             if !groups.is_empty() {
                 self.mark_unreachable(leader.satellite);
@@ -113,7 +115,9 @@ impl<M: StateMachine> Engine<M> {
         if self.context.peers.is_empty() {
             return;
         }
-        for satellite in self.context.peers.list_timed_out(&self.context.config) {
+        for satellite in
+            self.context.peers.list_timed_out(&self.context.config, self.context.grace_period)
+        {
             self.mark_unreachable(satellite);
         }
         if self.context.is_disk_stalled() {

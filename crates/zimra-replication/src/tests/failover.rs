@@ -202,3 +202,19 @@ fn uncommitted_promotion_does_not_permit_reusing_the_term_of_an_unsynced_vote() 
     cluster.wait_until(from_ms(5000), |cluster| cluster.statistics.election_count == 2);
     assert!(cluster.get_status(1).unwrap().lease_number > lease_number);
 }
+
+#[test]
+fn grace_period_postpones_a_failover_but_not_the_end_of_a_read_lease() {
+    let mut cluster = Cluster::start();
+    for node in 0..3 {
+        cluster.call_engine(node, |engine, _| engine.set_grace_period(from_ms(2000)));
+    }
+    cluster.isolate(0);
+    cluster.run_for(from_ms(500));
+    assert!(!cluster.is_readable(0));
+    cluster.run_for(from_ms(1500));
+    cluster.heal();
+    cluster.wait_until(from_ms(300), |cluster| cluster.is_readable(0));
+    cluster.isolate(0);
+    cluster.wait_until(from_ms(2750), has_failed_over);
+}
