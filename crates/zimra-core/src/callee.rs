@@ -96,6 +96,10 @@ impl Worker {
         }
         let is_client_request = route.request_timeout_ms.is_some();
         let admit_task = || {
+            if is_client_request {
+                // The request is not decoded yet, so it counts as a write.
+                self.check_queue_delay(true)?;
+            }
             if !self.admission.can_start_handler(is_client_request) {
                 return Err(self.refuse_work());
             }
@@ -104,10 +108,7 @@ impl Worker {
         let permit = if route.was_interrupted {
             admit_task().map_err(convert_after_interruption)
         } else if is_client_request {
-            // The request is not decoded yet, so it counts as a write.
-            self.check_backlog(self.admission.backlog.get())
-                .and_then(|()| self.check_queue_delay(true))
-                .and_then(|()| admit_task())
+            self.check_backlog(self.admission.backlog.get()).and_then(|()| admit_task())
         } else {
             admit_task()
         };

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use zimra_protocol::{
     Error, ErrorCode, LeaseNumber, MonotonicTime, SatelliteId, WorkerAddress, codec,
 };
-use zimra_service::{CallOptions, WorkerCall};
+use zimra_service::{CallOptions, CellCall, WorkerCall};
 
 use crate::pending_calls::PendingCall;
 use crate::replicas::Resolution;
@@ -42,7 +42,8 @@ impl Worker {
     ) -> Result<Reply, Error> {
         let pending = PendingCall::new(self, options.priority);
         self.send_message(to, options.priority, &PeerMessage::WorkerCall(pending.caller, call));
-        let answer = pending.receive_answer(to.satellite, options.timeout, Duration::ZERO).await;
+        let timeout = options.timeout + self.get_grace_period();
+        let answer = pending.receive_answer(to.satellite, timeout, Duration::ZERO).await;
         answer.ok_or(ErrorCode::OutcomeUnknown)?.result
     }
 
@@ -53,7 +54,9 @@ impl Worker {
         call: &HolderCall,
         options: CallOptions,
     ) -> Result<Reply, Error> {
-        let deadline = self.get_time().monotonic + options.timeout;
+        let is_client_request = matches!(call, HolderCall::Client { .. });
+        let extension = if is_client_request { Duration::ZERO } else { self.get_grace_period() };
+        let deadline = self.get_time().monotonic + options.timeout + extension;
         let attempts = pin!(self.repeat_attempts(target, call, options, deadline));
         self.timers.run_until(deadline, attempts).await.ok_or(ErrorCode::OutcomeUnknown)?
     }
@@ -80,7 +83,8 @@ impl Worker {
                     Some((holder, lease_number))
                 }
                 Resolution::Pending if trusts_replica => {
-                    let deadline = self.get_time().monotonic + ATTEMPT_MARGIN;
+                    let deadline =
+                        self.get_time().monotonic + ATTEMPT_MARGIN + self.get_grace_period();
                     let resolution =
                         self.wait_for_resolution(target, known_lease_number, deadline).await;
                     failure_count += u32::from(matches!(resolution, Resolution::Pending));
@@ -99,7 +103,8 @@ impl Worker {
                     let remote_call = remote_call.get_or_insert_with(|| {
                         RemoteCall::new(self, target, call, options, deadline)
                     });
-                    let backoff = (REFUSAL_BACKOFF_STEP * failure_count).min(ATTEMPT_MARGIN);
+                    let backoff = (REFUSAL_BACKOFF_STEP * failure_count).min(ATTEMPT_MARGIN)
+                        + self.get_grace_period();
                     failure_count += 1;
                     remote_call.send_attempt(satellite, lease_number, backoff, may_have_run).await
                 }
@@ -149,6 +154,7 @@ struct RemoteCall<'a> {
     body: Bytes,
     creates_cell: bool,
     may_have_backup: bool,
+    is_background: bool,
     /// The deadline of a client's request.
     request_deadline: Option<MonotonicTime>,
     handler_time: Duration,
@@ -169,6 +175,7 @@ impl<'a> RemoteCall<'a> {
             target,
             body: codec::encode(call),
             creates_cell: matches!(call, HolderCall::CreateCell),
+            is_background: matches!(call, HolderCall::Cell(CellCall::Outbox(_))),
             may_have_backup: !call.may_write_after_refusal(),
             request_deadline: matches!(call, HolderCall::Client { .. }).then_some(deadline),
             handler_time: options.handler_time.max(call.estimate_handler_time()),
@@ -185,6 +192,9 @@ impl<'a> RemoteCall<'a> {
         may_have_run: bool,
     ) -> Option<Result<Reply, Error>> {
         let PendingCall { worker, caller } = self.pending;
+        if self.first_attempt.is_some() && !self.take_resend_token() {
+            return self.pending.wait_for_answer(MAX_ATTEMPT_MARGIN).await.map(|it| it.result);
+        }
         let now = worker.get_time().monotonic;
         let (first_satellite, first_sent_at) = *self.first_attempt.get_or_insert((satellite, now));
         let timeout = self.compute_timeout(satellite);
@@ -213,6 +223,7 @@ impl<'a> RemoteCall<'a> {
             return None;
         };
         if let Some(lease_number) = answer.lease_number {
+            worker.resend_budget.borrow_mut().record_answer();
             worker.router.borrow_mut().record_answer(self.target, lease_number, answer.from);
         }
         if answer.from == first_satellite && answer.result.is_ok() && self.handler_time.is_zero() {
@@ -223,6 +234,14 @@ impl<'a> RemoteCall<'a> {
         Some(answer.result)
     }
 
+    fn take_resend_token(&self) -> bool {
+        let worker = self.pending.worker;
+        worker
+            .resend_budget
+            .borrow_mut()
+            .take_token(worker.get_time().monotonic, self.is_background)
+    }
+
     fn compute_timeout(&self, satellite: SatelliteId) -> Duration {
         let worker = self.pending.worker;
         let now = worker.get_time().monotonic;
@@ -231,5 +250,6 @@ impl<'a> RemoteCall<'a> {
         worker.estimate_round_trip(satellite)
             + self.handler_time
             + margin.clamp(ATTEMPT_MARGIN, MAX_ATTEMPT_MARGIN)
+            + worker.get_grace_period()
     }
 }

@@ -5,8 +5,8 @@
 //! - The *queue delay* is the time by which heartbeats exceed their route's round trip. It also shows
 //!   a saturated machine or network. A satellite that is cut off has none.
 //! - The *run queue delay* is this thread's wait for a core. It shows a saturated machine even to a
-//!   worker that has lost its leases. It also postpones failure detection, because elections and new
-//!   replicas would take still more CPU time.
+//!   worker that has lost its leases. It also prolongs timeouts, because resent calls, elections and
+//!   new replicas would take still more CPU time.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -25,14 +25,15 @@ const BACKLOG_PERSISTENCE: Duration = Duration::from_millis(500);
 const QUEUE_DELAY_PERSISTENCE: Duration = Duration::from_secs(2);
 /// An episode ends after this time below its limit.
 const EPISODE_GAP: Duration = Duration::from_millis(500);
-/// Failure detection is postponed by `GRACE_FACTOR` times the run queue delay beyond this.
-const GRACE_THRESHOLD: Duration = Duration::from_millis(10);
-/// A busier thread waits for a core many times in one turn.
-const GRACE_FACTOR: u32 = 100;
+/// The grace period is `GRACE_FACTOR` times the run queue delay beyond this.
+const GRACE_THRESHOLD: Duration = Duration::from_millis(5);
+const GRACE_FACTOR: u32 = 200;
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(4);
 /// Over this range of queue delays, the share of refused requests rises from none to all. A single
 /// threshold would make all workers of a machine stop and start together.
 const SHEDDING_DELAYS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(160);
+/// The CPU time of the turns that a heartbeat waits for on a busy machine.
+const ROUND_TRIP_WORK_MS: u32 = 8;
 const QUEUE_DELAY_LIFETIME: Duration = Duration::from_millis(25);
 
 /// From the first to the latest time at which a limit was exceeded, without a long gap.
@@ -93,12 +94,17 @@ impl Congestion {
 impl Worker {
     pub(crate) fn set_run_queue_delay(&self, delay: Duration) {
         self.congestion.borrow_mut().run_queue_delay = delay;
-        let grace_period = delay.saturating_sub(GRACE_THRESHOLD).saturating_mul(GRACE_FACTOR);
-        self.engine.borrow_mut().set_grace_period(grace_period.min(MAX_GRACE_PERIOD));
+        self.engine.borrow_mut().set_grace_period(self.get_grace_period());
     }
 
-    /// Returns the queue delay that all of this worker's followers have in common, or the two
-    /// waits for a core that a round trip on this machine includes.
+    /// Returns the time by which a shortage of CPU time prolongs the timeouts between satellites.
+    pub(crate) fn get_grace_period(&self) -> Duration {
+        let excess = self.congestion.borrow().run_queue_delay.saturating_sub(GRACE_THRESHOLD);
+        excess.saturating_mul(GRACE_FACTOR).min(MAX_GRACE_PERIOD)
+    }
+
+    /// Returns the queue delay that all of this worker's followers have in common, or the one that
+    /// its run queue delay implies, if that is longer.
     pub(crate) fn get_queue_delay(&self) -> Duration {
         let (now, mut congestion) = (self.get_time().monotonic, self.congestion.borrow_mut());
         if now >= congestion.queue_delay_expires_at {
@@ -106,8 +112,10 @@ impl Worker {
             let delays = engine.list_round_trips(now).map(|(satellite, round_trip)| {
                 round_trip.saturating_sub(self.estimate_round_trip(satellite))
             });
-            congestion.queue_delay =
-                delays.min().unwrap_or_default().max(2 * congestion.run_queue_delay);
+            congestion.queue_delay = delays
+                .min()
+                .unwrap_or_default()
+                .max(ROUND_TRIP_WORK_MS * congestion.run_queue_delay);
             congestion.queue_delay_expires_at = now + QUEUE_DELAY_LIFETIME;
         }
         congestion.queue_delay

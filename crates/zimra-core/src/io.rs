@@ -38,7 +38,7 @@ pub enum Input {
     /// How long the client frames that follow have waited. The last value before a turn also applies
     /// to the requests that other satellites forward.
     Backlog(Duration),
-    /// How long the worker's thread has lately waited for a core, each time it was ready to run.
+    /// How long the worker's thread has lately waited for a core, per millisecond of work.
     RunQueueDelay(Duration),
 }
 

@@ -30,6 +30,7 @@ mod pending_calls;
 mod placement;
 mod proposals;
 mod replicas;
+mod resend_budget;
 mod router;
 mod status;
 mod timers;

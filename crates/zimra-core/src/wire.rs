@@ -79,7 +79,7 @@ pub(crate) struct Route {
     /// Whether a worker without a replica starts an attempt to create the cell.
     pub(crate) creates_cell: bool,
     /// For a client's request, the time left until its caller gives up. An overloaded worker
-    /// refuses such a call, unless it `was_interrupted`.
+    /// refuses such a call, but not for its own backlog if it `was_interrupted`.
     pub(crate) request_timeout_ms: Option<u32>,
     /// Whether an execution may have begun: in an earlier attempt, or under a lease that ended.
     pub(crate) was_interrupted: bool,

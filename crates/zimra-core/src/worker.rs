@@ -29,6 +29,7 @@ use crate::outgoing::Outgoing;
 use crate::pending_calls::PendingCalls;
 use crate::proposals::Proposals;
 use crate::replicas::Replicas;
+use crate::resend_budget::ResendBudget;
 use crate::router::Router;
 use crate::timers::Timers;
 use crate::wire::PeerMessage;
@@ -45,6 +46,7 @@ pub(crate) struct Worker {
     pub(crate) engine: RefCell<Engine<GroupState>>,
     pub(crate) staging_bytes_per_second: u64,
     pub(crate) replicas: RefCell<Replicas>,
+    pub(crate) resend_budget: RefCell<ResendBudget>,
     pub(crate) router: RefCell<Router>,
     pub(crate) proposals: RefCell<Proposals>,
     pub(crate) pending_calls: RefCell<PendingCalls>,
@@ -100,6 +102,7 @@ impl Worker {
             )
             .into(),
             replicas: RefCell::default(),
+            resend_budget: RefCell::default(),
             router: Router::new(config.schedule.clone()).into(),
             proposals: RefCell::default(),
             pending_calls: PendingCalls::new(&mut random).into(),

@@ -25,6 +25,9 @@ use crate::satellite::Satellite;
 
 /// A longer turn delays heartbeats enough to deserve a warning.
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
+/// New connections are `CONNECT_INTERVAL_FACTOR` times the run queue delay beyond this apart.
+const CONNECT_PACING_THRESHOLD: Duration = Duration::from_millis(3);
+const CONNECT_INTERVAL_FACTOR: u32 = 30;
 
 /// What other threads send to a worker.
 pub(crate) enum Message {
@@ -165,6 +168,8 @@ impl Worker {
         self.report_backlog(longest_queue_delay);
         if let Some(delay) = self.run_queue.poll_delay(now.monotonic) {
             self.core.handle_input(Input::RunQueueDelay(delay));
+            let interval = CONNECT_INTERVAL_FACTOR * delay.saturating_sub(CONNECT_PACING_THRESHOLD);
+            self.io.event_loop.endpoint.set_connect_interval(interval);
         }
         self.core.advance(now, &mut self.io);
         if let Some((batch_number, operations)) = self.io.log_batch.take() {

@@ -111,8 +111,14 @@ impl<'a> PendingCall<'a> {
             router.borrow_mut().record_timeout(timers.get_time().monotonic, satellite, sent_at);
             return None;
         }
+        self.wait_for_answer(backoff).await
+    }
+
+    /// Waits up to `timeout` for the answer to any earlier attempt.
+    pub(crate) async fn wait_for_answer(&self, timeout: Duration) -> Option<Answer> {
+        let timers = &self.worker.timers;
         let answer = self.wait_until(|state| state.answer.is_some());
-        timers.run_until(timers.get_time().monotonic + backoff, answer).await;
+        timers.run_until(timers.get_time().monotonic + timeout, answer).await;
         self.get_state().answer.take()
     }
 

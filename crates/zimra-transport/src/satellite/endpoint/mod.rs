@@ -86,6 +86,9 @@ pub struct Endpoint {
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     peers: FxHashMap<SatelliteId, Peer>,
     timers: BTreeSet<(MonotonicTime, Timer)>,
+    /// The least time between two new connections that carry no control frame.
+    connect_interval: Duration,
+    next_connect_at: MonotonicTime,
     readable: ReadQueues,
     /// Connections with output that their socket may take.
     writable: VecDeque<ConnectionId>,
@@ -116,6 +119,8 @@ impl Endpoint {
             connections: FxHashMap::default(),
             peers: FxHashMap::default(),
             timers: BTreeSet::new(),
+            connect_interval: Duration::ZERO,
+            next_connect_at: MonotonicTime(0),
             readable: ReadQueues::default(),
             writable: VecDeque::new(),
             new_frames: VecDeque::new(),

@@ -1,0 +1,54 @@
+//! [`ResendBudget`]: limits the calls that a worker sends again, whatever delays their answers.
+//!
+//! A failover affects few calls for a short time, so the answers to the others pay for it. When few
+//! calls are answered, resending them all would only keep the network or its machines saturated.
+
+use std::time::Duration;
+
+use zimra_protocol::MonotonicTime;
+
+const MAX_TOKEN_COUNT: u32 = 2048;
+/// The time that earns a token without any answer.
+const TOKEN_INTERVAL: Duration = Duration::from_millis(20);
+const ANSWERS_PER_TOKEN: u32 = 4;
+
+/// A token bucket, stored as the time at which it is full.
+#[derive(Default)]
+pub(crate) struct ResendBudget {
+    full_at: MonotonicTime,
+}
+
+impl ResendBudget {
+    pub(crate) fn record_answer(&mut self) {
+        self.full_at = self.full_at - TOKEN_INTERVAL / ANSWERS_PER_TOKEN;
+    }
+
+    /// Returns whether a call may be sent again. Background calls, which an unavailable cell makes
+    /// fail for as long as it lasts, leave most tokens to those that a user waits for.
+    pub(crate) fn take_token(&mut self, now: MonotonicTime, is_background: bool) -> bool {
+        let token_limit = if is_background { MAX_TOKEN_COUNT / 4 } else { MAX_TOKEN_COUNT };
+        let is_allowed = self.full_at - now <= TOKEN_INTERVAL * (token_limit - 1);
+        if is_allowed {
+            self.full_at = self.full_at.max(now) + TOKEN_INTERVAL;
+        }
+        is_allowed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take_all(budget: &mut ResendBudget, now: MonotonicTime, is_background: bool) -> u32 {
+        (0..).take_while(|_| budget.take_token(now, is_background)).count() as u32
+    }
+
+    #[test]
+    fn background_calls_leave_tokens_and_both_answers_and_time_earn_them() {
+        let (budget, now) = (&mut ResendBudget::default(), MonotonicTime(1_000_000));
+        assert_eq!(take_all(budget, now, true), MAX_TOKEN_COUNT / 4);
+        assert_eq!(take_all(budget, now, false), MAX_TOKEN_COUNT * 3 / 4);
+        (0..3 * ANSWERS_PER_TOKEN).for_each(|_| budget.record_answer());
+        assert_eq!(take_all(budget, now + 2 * TOKEN_INTERVAL, false), 5);
+    }
+}
