@@ -120,15 +120,15 @@ impl<'a> LatencyAnalysis<'a> {
         let all_cells = [cells[0], cells[1], terminal_cell];
         let period = self.timeline.classify_interval(&all_cells, Some(terminal), &interval);
         // A roaming user's request first travels to its home cell. The targets apply to the rest.
-        let latency = if terminal_cell == cells[0] || list_classes(kind).is_empty() {
-            latency
+        let roaming_delay = if terminal_cell == cells[0] || list_classes(kind).is_empty() {
+            Duration::ZERO
         } else {
-            let delay = self.compute_route_delay([terminal_cell, cells[0]], scheduled_at);
-            latency.saturating_sub(2 * delay)
+            2 * self.compute_route_delay([terminal_cell, cells[0]], scheduled_at)
         };
         for class in list_classes(kind) {
-            self.add_latency(class, cells[0], period, scheduled_at, latency);
+            self.add_latency(class, cells[0], period, scheduled_at, latency, roaming_delay);
         }
+        let latency = latency.saturating_sub(roaming_delay);
         match (kind, period) {
             (LocalSend, Period::Handoff) => {
                 let city = self.timeline.get_cell(cells[0]).city;
@@ -168,7 +168,7 @@ impl<'a> LatencyAnalysis<'a> {
 
     pub(super) fn add_delivery(&mut self, &Delivery { sent_at, delay, cells }: &Delivery) {
         let period = self.timeline.classify_interval(&cells, None, &(sent_at..sent_at + delay));
-        self.add_latency("delivery", cells[0], period, sent_at, delay);
+        self.add_latency("delivery", cells[0], period, sent_at, delay, Duration::ZERO);
     }
 
     pub(super) fn merge(&mut self, other: Self) {
@@ -237,11 +237,14 @@ impl<'a> LatencyAnalysis<'a> {
         period: Period,
         time: Timestamp,
         latency: Duration,
+        roaming_delay: Duration,
     ) {
         let cell = self.timeline.get_cell(home);
         for scope in [None].into_iter().chain(cell.region.map(Some)) {
             let class = self.classes.entry((scope, class)).or_default();
-            class.add_sample(period, cell.is_after_disturbance(time), latency);
+            class.all.add_sample(latency);
+            let latency = latency.saturating_sub(roaming_delay);
+            class.add_to_period(period, cell.is_after_disturbance(time), latency);
         }
     }
 
@@ -269,8 +272,7 @@ impl<'a> LatencyAnalysis<'a> {
 }
 
 impl ClassLatency {
-    fn add_sample(&mut self, period: Period, is_after_disturbance: bool, latency: Duration) {
-        self.all.add_sample(latency);
+    fn add_to_period(&mut self, period: Period, is_after_disturbance: bool, latency: Duration) {
         match period {
             Period::Steady => self.steady.add_sample(latency),
             Period::Handoff => self.handoff.add_sample(latency),
