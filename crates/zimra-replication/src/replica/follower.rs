@@ -1,6 +1,6 @@
 //! Receiving a leader's entries and notices. Voters and learners behave alike.
 
-use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
+use zimra_protocol::StateMachine;
 
 use super::{Replica, RoleState};
 use crate::Defect;
@@ -122,46 +122,6 @@ impl<M: StateMachine> Replica<M> {
                     self.term = term;
                 }
             }
-        }
-    }
-
-    /// Asks a leader that has sent this learner nothing for `orphan_timeout` whether it still leads.
-    ///
-    /// A delayed append can bind a new replica after its satellite has acknowledged the leader's
-    /// resignation. Heartbeats for the sender's other groups would then keep it bound for ever.
-    pub(super) fn query_silent_leader(
-        &mut self,
-        context: &mut Context<M>,
-    ) -> Option<MonotonicTime> {
-        let RoleState::Follower { leader } = self.role else { return None };
-        if self.is_voter() || self.state.is_none() {
-            return None;
-        }
-        if self.contacted_at + context.config.orphan_timeout <= context.now {
-            self.contacted_at = context.now;
-            let query = GroupMessage::LeaseQuery { term: self.term };
-            context.outbox.send_to_group(leader.satellite, self.group, query);
-        }
-        Some(self.contacted_at + context.config.orphan_timeout)
-    }
-
-    /// The sender follows this satellite in `term`, so no other satellite can hold that lease.
-    pub(crate) fn handle_lease_query(
-        &self,
-        context: &mut Context<M>,
-        from: SatelliteId,
-        term: Term,
-    ) {
-        if !self.is_leader() || self.term != term {
-            context.outbox.send_to_group(from, self.group, GroupMessage::LeaseEnded { term });
-        }
-    }
-
-    /// Releases this replica from its promise if that was made for `term` or an earlier one.
-    pub(crate) fn handle_resignation(&mut self, context: &mut Context<M>, term: Term) {
-        self.resigned_term = self.resigned_term.max(term);
-        if term >= self.term && !matches!(self.role, RoleState::Leaderless(_)) {
-            self.become_leaderless(context);
         }
     }
 }

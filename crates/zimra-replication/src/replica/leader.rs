@@ -5,7 +5,6 @@
 //! revealed. Commitment depends on no clock.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use bytes::Bytes;
 use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
@@ -16,16 +15,10 @@ use crate::context::Context;
 use crate::disk::Completion;
 use crate::log::{Entry, Payload, Position, Term};
 use crate::membership::Member;
-use crate::message::{AppendResponse, GroupMessage, Notice};
+use crate::message::{AppendResponse, Notice};
 use crate::peers::Peers;
 use crate::tombstones::History;
 use crate::{Defect, Event, Placement, ProposalId, ProposeError};
-
-/// The number of heartbeat intervals without a quorum after which a new leader resigns. It may
-/// begin with outdated suspicions.
-const QUORUM_GRACE_INTERVAL_COUNT: u32 = 3;
-/// A leader that has committed in its term waits only for the answer to its latest heartbeat.
-const QUORUM_GRACE_DURATION: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CatchUpState {
@@ -46,7 +39,7 @@ pub(super) struct Leader {
     /// Whether the lease came by transfer, together with the previous leader's commit index.
     pub(super) is_by_transfer: bool,
     /// When the leader resigns, unless it regains its quorum.
-    resign_at: Option<MonotonicTime>,
+    pub(super) resign_at: Option<MonotonicTime>,
     catch_up: CatchUpState,
     /// Whether `Event::Readable` is owed: the lease is new, or a read was refused.
     is_readable_awaited: Cell<bool>,
@@ -299,17 +292,7 @@ impl<M: StateMachine> Replica<M> {
         context: &mut Context<M>,
         is_heartbeat_due: bool,
     ) -> Option<MonotonicTime> {
-        if self.must_resign(context) {
-            for follower in self.list_followers() {
-                let message = GroupMessage::LeaseEnded { term: self.term };
-                context.outbox.send_to_group(follower, self.group, message);
-            }
-            self.become_leaderless(context);
-            // The others would yield to its longer log, although it may be unable to hear them.
-            if let RoleState::Leaderless(election) = &mut self.role {
-                election.pause_campaign(context);
-            }
-        }
+        self.resign_if_required(context);
         let RoleState::Leader(leader) = &self.role else { return None };
         let resign_at = leader.resign_at;
         let successor = self.converge_to_placement(context);
@@ -397,41 +380,5 @@ impl<M: StateMachine> Replica<M> {
             }
         }
         needs_timer
-    }
-
-    /// Returns whether the leader has lost its quorum, or has a stalled disk while the other voters
-    /// could do without it. Resigning releases followers that still receive its heartbeats.
-    fn must_resign(&mut self, context: &Context<M>) -> bool {
-        let RoleState::Leader(leader) = &mut self.role else { return false };
-        if Defect::AcceptOldLease.is_enabled() || Defect::ReadWithoutLease.is_enabled() {
-            return false;
-        }
-        let membership = self.log.get_membership();
-        let is_live_follower = |voter: Member| {
-            leader.find_progress(voter.satellite).is_some_and(|progress| {
-                progress.replica.is_none_or(|replica| replica == voter.replica)
-                    && context.peers.is_reachable(voter.satellite)
-            })
-        };
-        let is_healthy_follower = |voter: Member| {
-            is_live_follower(voter)
-                && context
-                    .peers
-                    .get(voter.satellite)
-                    .is_some_and(|peer| peer.is_responsive(&context.config, context.now))
-        };
-        if context.is_disk_stalled() && membership.has_quorum(is_healthy_follower) {
-            return true;
-        }
-        if membership.has_quorum(|voter| voter == self.member || is_live_follower(voter)) {
-            leader.resign_at = None;
-            return false;
-        }
-        let grace_duration = if self.commit.term == self.term {
-            QUORUM_GRACE_DURATION
-        } else {
-            QUORUM_GRACE_INTERVAL_COUNT * context.config.heartbeat_interval
-        };
-        *leader.resign_at.get_or_insert(context.now + grace_duration) <= context.now
     }
 }

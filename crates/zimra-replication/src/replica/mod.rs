@@ -9,6 +9,7 @@ mod placement;
 mod prefetch;
 mod progress;
 mod quorum_choice;
+mod resignation;
 mod storage;
 mod transfer;
 

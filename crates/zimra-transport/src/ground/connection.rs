@@ -23,8 +23,6 @@ use crate::handshake::{Hello, HelloReply, MAX_HELLO_BYTES};
 const MAX_QUEUED_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// The most plaintext that one system call writes.
 const MAX_BATCH_BYTES: usize = 64 * 1024;
-/// Most requests fit, and need no second allocation.
-const TYPICAL_FRAME_BYTES: usize = 256;
 
 /// A connection that sends frames of type `S` and receives frames of type `R`. Dropping it closes
 /// it at once.
@@ -88,7 +86,6 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
         } else if queued_bytes >= MAX_QUEUED_BYTES {
             return Err(TransportError::QueueFull);
         }
-        self.outbound.bytes.reserve(TYPICAL_FRAME_BYTES);
         append_frame(&mut self.outbound.bytes, frame, self.send_limit_bytes)?;
         let length_bytes = self.outbound.count_bytes() - queued_bytes;
         let now = Instant::now();
