@@ -135,7 +135,8 @@ impl PendingRequest {
             _ => HEDGE_DELAY * active_count,
         };
         self.next_attempt_at = context.now.monotonic + hedge_delay;
-        self.is_probed = false;
+        // If this hedge is refused, the next one needs no further probe.
+        self.is_probed &= active_count > 1;
     }
 
     pub(super) fn postpone_hedge(&mut self, now: MonotonicTime, is_stalled: bool) {

@@ -105,6 +105,24 @@ fn failure_of_the_first_alternative_too_stalls_writes_for_under_1100_ms() {
 }
 
 #[test]
+fn refusal_by_the_new_holder_stalls_a_write_for_under_1300_ms() {
+    for seed in 0..20 {
+        let mut harness = Harness::start(seed);
+        let owner = harness.tenure.owner;
+        let refusal = zimra_protocol::Error { retry_after_ms: 250, ..ErrorCode::Overloaded.into() };
+        harness.get_network().set_behaviour(owner, Behaviour::Paused);
+        harness.get_network().default_behaviour = Behaviour::Failing(refusal);
+        let (start_ms, receiver) = (harness.get_network().now_ms, harness.submit_write());
+        harness.run_for(700);
+        harness.get_network().default_behaviour = Behaviour::Healthy;
+        let (result, trace) = harness.wait_for_reply(receiver);
+        let stall_ms = harness.get_network().now_ms - start_ms;
+        assert!(stall_ms < 1300, "seed {seed}: stalled for {stall_ms} ms, with {trace:?}");
+        assert!(result.is_ok() && trace.signal_count == 1);
+    }
+}
+
+#[test]
 fn client_stays_with_overloaded_owner() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;
