@@ -54,8 +54,8 @@ local send of 5.8 s. Both full runs had over 30,000 overload refusals, and a p99
 handoffs too. I did not separate the shared machine's noise from long turns of the workers.
 
 A last run of the unmodified scenario, at 983122b on an idle 32-core VM, suggests that most of it was noise,
-though the code had changed too. It still failed four latency criteria; see
-[performance.md](../docs/performance.md#sweep).
+though the code had changed too. It still failed four latency criteria: three p99s by under 5 ms, and the
+slowest local send, at 617 ms with 844 overload refusals.
 
 | Run | p99 in handoffs / outside: local send, far send, feed load; ms | Write pause p99 | Bytes per account |
 |---|---|---|---|
@@ -64,6 +64,43 @@ though the code had changed too. It still failed four latency criteria; see
 | Idle machine, 336 s, faults | 74 / 66, 194 / 188, 38 / 25 | 8.2 ms (median 5.1) | 943 |
 
 The first had 16 archive shards, the rest of the world at scale 0.0002, and 25,000 operations a second.
+
+## Waiting for a warm successor
+
+Keeping the lease is not enough. Clients changed satellite by the clock, so the successor would forward every feed
+page, an estimated 20 MB/s, over the link that was too slow for warming. Now a client asks the holder to report the
+end of its lease, and changes only then. The holder waits until the successor has acknowledged the first pages,
+for as long as the clients can still see it. I rejected a redirect from the successor: old clients cannot decode
+it, and it comes only after requests have queued on the slow link.
+
+| A quarter of the sweep, one run each | Result |
+|---|---|
+| Forwarded calls in 150 s, before and after | 153 and 48, although the second run had a slower link and twice the cells |
+| A link of 0.7 MB/s | 74 of 100 handoffs were late, most until the fault ended after 20 s. No error; slowest local send 87 ms. |
+
+That second run also had 172 errors before its fault, while its worker got about a tenth of its core.
+
+A holder that was not yet serving when warming was due, as after an election, never warmed its successor. I found
+this by reading, after a run with a 10 s warm-up showed a feed penalty of 67 ms. The fix was not measured alone.
+
+## The slowest send
+
+I expected long turns, and logged each turn over 6 ms with its phases and CPU time, and each sync over 15 ms.
+
+| Cause | Evidence | Change and result |
+|---|---|---|
+| The archiver planned a whole region's batches in one turn | 20-32 ms of CPU every 15 s | Inspections start up to 25 ms apart. The longest turn used 16 ms. |
+| The benchmark closed all sessions in its last instant | Generators lagged by 107-110 ms in both runs | Sessions close 1 s later. |
+| The benchmark polled all satellites at once | See [first-load.md](first-load.md) | Polls are spread over 4 s. |
+| The shared disk | Syncs of 100-170 ms accompanied the slowest sends of both full-size runs | None. Other jobs wrote up to 1.3 GB/s. |
+| Archive compaction | Adding 114 MiB to a 172 MiB store wrote 2,806 MiB with 64 MiB tables | Tables of 8 MiB, already chosen to save memory, write 1,342 MiB. |
+
+**I did not reproduce the 617 ms or its refusals.** The closing sessions and the final reads are my best guess.
+Deleting log segments was a wrong one: unlinking 192 MiB delayed a sync by only 10-18 ms.
+
+My first run collapsed with 40% of its cores idle, while its workers waited 65% of the time in run queues. Later
+runs pinned them. The last one, on 12 cores with longer batching intervals, had penalties of 18-21 ms, where the
+run on 16 cores had at most 3 ms. I could not tell whether the shared cores or the newer code caused that.
 
 ## Smaller changes
 
