@@ -5,8 +5,13 @@
 //! sources, which takes about one byte.
 //!
 //! Invariant: a source's entries, newest first, are its posts `sequence`, `sequence - 1` and so on.
-//! Following an author again and the author's forced recovery break that order, so each hides all of
-//! the author's earlier entries. So the ring shows a post at most once, and entries never move.
+//! Following an author again breaks that order, so it removes the author's earlier entries. The
+//! author's forced recovery hides them. So the ring shows a post at most once.
+//!
+//! No entry ever changes its position. The positions of removed entries are added to the span of the
+//! next older entry, and their rows become hidden padding at the old end, which is overwritten first.
+
+use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -96,17 +101,34 @@ pub(super) enum FormerEntries {
     Restore,
 }
 
+#[derive(Clone, Copy)]
 struct Entry {
     position: u64,
+    /// The number of positions from this entry to the next newer one. It is 0 for most padding.
+    span: u64,
     slot: usize,
     is_hidden: bool,
+}
+
+impl Entry {
+    /// `last_position` is the end of the entry's span.
+    fn from_row([slot, bits]: [u64; 2], last_position: u64) -> Self {
+        let span = bits >> 1 ^ 1;
+        let position = (last_position + 1).saturating_sub(span);
+        Self { position, span, slot: slot as usize, is_hidden: bits & 1 != 0 }
+    }
+
+    /// The usual span of 1 takes no bit.
+    fn to_row(self) -> [u64; 2] {
+        [self.slot as u64, (self.span ^ 1) << 1 | u64::from(self.is_hidden)]
+    }
 }
 
 /// The sources and entries of one account's feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
     sources: PackedRows<5>,
-    /// A ring of `[slot, is_hidden]`.
+    /// A ring of [`Entry::to_row`], whose newest row has the ring index of `newest_position`.
     entries: PackedRows<2>,
     newest_position: u64,
 }
@@ -146,17 +168,22 @@ impl Feed {
     /// Returns at most `limit` visible entries, or `None` if the boundary of `range` is ahead of
     /// the feed or its entries are no longer retained.
     pub fn select_page(&self, range: FeedRange, limit: usize) -> Option<FeedPage> {
-        let oldest_boundary = self.get_oldest_boundary();
-        let retained = oldest_boundary..=self.newest_position;
         match range {
             FeedRange::Newest => Some(self.select_before(self.newest_position, limit)),
-            FeedRange::Before(boundary) if boundary == oldest_boundary && boundary > 0 => None,
+            FeedRange::Before(boundary) | FeedRange::Since(boundary)
+                if boundary > self.newest_position =>
+            {
+                None
+            }
             FeedRange::Before(boundary) => {
-                retained.contains(&boundary).then(|| self.select_before(boundary, limit))
+                let order = self.compare_with_oldest(boundary);
+                (order.is_gt() || order.is_eq() && boundary == 0)
+                    .then(|| self.select_before(boundary, limit))
             }
-            FeedRange::Since(boundary) => {
-                retained.contains(&boundary).then(|| self.select_since(boundary, limit))
-            }
+            FeedRange::Since(boundary) => self
+                .compare_with_oldest(boundary)
+                .is_ge()
+                .then(|| self.select_since(boundary, limit)),
         }
     }
 
@@ -178,6 +205,9 @@ impl Feed {
             head
         };
         let last_skipped = head.sequence.saturating_sub(BACKFILL_POST_COUNT);
+        if should_replace {
+            self.remove_entries(slot.into());
+        }
         let has_entries = self.list_entries(0).any(|entry| entry.slot == usize::from(slot));
         if should_replace || source.sequence < last_skipped || !has_entries {
             self.hide_entries(slot.into(), |_| true);
@@ -257,10 +287,10 @@ impl Feed {
     }
 
     fn append_entries(&mut self, slot: usize, entry_count: u64) {
-        let previous_position = self.newest_position;
         self.newest_position += entry_count;
         self.entries.grow_to(self.newest_position.min(RING_CAPACITY) as usize);
-        for boundary in previous_position.max(self.get_oldest_boundary())..self.newest_position {
+        for boundary in self.newest_position - entry_count.min(RING_CAPACITY)..self.newest_position
+        {
             self.entries.set(to_ring_index(boundary + 1), [slot as u64, 0]);
         }
     }
@@ -268,13 +298,34 @@ impl Feed {
     /// Hides the entries of `slot` for which `should_hide` accepts the number of newer entries
     /// of that slot.
     fn hide_entries(&mut self, slot: usize, should_hide: impl Fn(u32) -> bool) {
-        let positions: SmallVec<[u64; 8]> =
-            (self.list_entries(0).filter(|entry| entry.slot == slot))
-                .zip(0..)
-                .filter_map(|(entry, age)| should_hide(age).then_some(entry.position))
-                .collect();
-        for position in positions {
-            self.entries.set(to_ring_index(position), [slot as u64, 1]);
+        let entries = self.list_entries(0).zip(self.list_ring_indexes());
+        let selected: SmallVec<[_; 8]> = (entries.filter(|(entry, _)| entry.slot == slot).zip(0..))
+            .filter_map(|(indexed_entry, age)| should_hide(age).then_some(indexed_entry))
+            .collect();
+        for (entry, index) in selected {
+            self.entries.set(index, Entry { is_hidden: true, ..entry }.to_row());
+        }
+    }
+
+    /// Removes the entries of `slot`, so that as many new ones evict no other entry.
+    fn remove_entries(&mut self, slot: usize) {
+        let (mut rows, mut removed_span) = (Vec::with_capacity(self.entries.len()), 0);
+        for entry in self.list_entries(0) {
+            let span = entry.span + std::mem::take(&mut removed_span);
+            if entry.slot == slot {
+                removed_span = span;
+            } else {
+                rows.push(Entry { span, ..entry }.to_row());
+            }
+        }
+        if rows.len() < self.entries.len() {
+            rows.resize_with(self.entries.len(), || {
+                let span = std::mem::take(&mut removed_span);
+                Entry { position: 0, span, slot, is_hidden: true }.to_row()
+            });
+            self.list_ring_indexes()
+                .zip(rows)
+                .for_each(|(index, row)| self.entries.set(index, row));
         }
     }
 
@@ -304,7 +355,7 @@ impl Feed {
     fn select_since(&self, boundary: u64, limit: usize) -> FeedPage {
         let unseen: SmallVec<[_; 8]> = self.list_visible_posts(boundary).collect();
         let (remainder, page) = unseen.split_at(unseen.len().saturating_sub(limit));
-        let has_older = !page.is_empty() && boundary > self.get_oldest_boundary();
+        let has_older = !page.is_empty() && self.compare_with_oldest(boundary).is_gt();
         FeedPage {
             items: page.iter().map(|&(_, item)| item).collect(),
             older_boundary: has_older.then_some(boundary),
@@ -330,11 +381,17 @@ impl Feed {
 
     /// Returns the retained entries after `boundary`, newest first.
     fn list_entries(&self, boundary: u64) -> impl Iterator<Item = Entry> {
-        (boundary.max(self.get_oldest_boundary())..self.newest_position).rev().map(|boundary| {
-            let position = boundary + 1;
-            let [slot, is_hidden] = self.entries.get(to_ring_index(position));
-            Entry { position, slot: slot as usize, is_hidden: is_hidden != 0 }
+        self.list_ring_indexes().scan(self.newest_position, move |last_position, index| {
+            let entry = Entry::from_row(self.entries.get(index), *last_position);
+            *last_position = last_position.saturating_sub(entry.span);
+            (entry.position > boundary).then_some(entry)
         })
+    }
+
+    /// Returns the index of each row of the ring, newest first.
+    fn list_ring_indexes(&self) -> impl Iterator<Item = usize> + use<> {
+        let boundaries = self.newest_position.saturating_sub(RING_CAPACITY)..self.newest_position;
+        boundaries.rev().map(|boundary| to_ring_index(boundary + 1))
     }
 
     fn list_sources(&self) -> impl Iterator<Item = (u16, Source)> {
@@ -345,8 +402,13 @@ impl Feed {
         self.list_sources().find(|(_, source)| source.author == author)
     }
 
-    fn get_oldest_boundary(&self) -> u64 {
-        self.newest_position.saturating_sub(RING_CAPACITY)
+    /// Compares `boundary` with the one before the oldest entry.
+    fn compare_with_oldest(&self, boundary: u64) -> Ordering {
+        // The ring spans at least as many positions as it has rows.
+        if boundary > self.newest_position.saturating_sub(RING_CAPACITY) {
+            return Ordering::Greater;
+        }
+        boundary.cmp(&self.list_entries(0).last().map_or(0, |oldest| oldest.position - 1))
     }
 }
 

@@ -22,8 +22,8 @@ struct ModelAccount {
     posts: Vec<(PostId, Option<String>)>,
     following: BTreeSet<usize>,
     blocked: BTreeSet<usize>,
-    /// The author and post index of each entry, newest first. A discarded entry has no index.
-    feed: VecDeque<(usize, Option<usize>)>,
+    /// The author and post index of each entry, newest first.
+    feed: VecDeque<(usize, usize)>,
 }
 
 struct Simulation<'a> {
@@ -53,7 +53,7 @@ impl Simulation<'_> {
     }
 
     fn deliver_post(&mut self, reader: usize, author: usize, post_index: usize) {
-        self.accounts[reader].feed.push_front((author, Some(post_index)));
+        self.accounts[reader].feed.push_front((author, post_index));
         self.accounts[reader].feed.truncate(MAX_FEED_ENTRIES);
     }
 
@@ -99,8 +99,7 @@ impl Simulation<'_> {
     fn backfill_feed(&mut self, reader: usize, author: usize) {
         let post_count = self.accounts[author].posts.len();
         let first_index = post_count.saturating_sub(BACKFILL_POST_COUNT as usize);
-        let feed = &mut self.accounts[reader].feed;
-        feed.iter_mut().filter(|entry| entry.0 == author).for_each(|entry| entry.1 = None);
+        self.accounts[reader].feed.retain(|entry| entry.0 != author);
         for post_index in first_index..post_count {
             self.deliver_post(reader, author, post_index);
         }
@@ -145,7 +144,7 @@ impl Simulation<'_> {
             .filter(|(author, _)| *author == reader || account.following.contains(author))
             .filter_map(|&(author, post_index)| {
                 let author = &self.accounts[author];
-                Some((author.posts[post_index?].1.clone()?, author.display_name.clone()))
+                Some((author.posts[post_index].1.clone()?, author.display_name.clone()))
             })
             .collect();
         let page = load_page(self.users[reader], SyncPosition::Newest, 200).unwrap();

@@ -45,6 +45,32 @@ fn second_follow_delivers_the_latest_posts_through_since() {
     assert_eq!([list_texts(&page.items), load_feed(bob)], [["2", "1", "0"]; 2]);
 }
 
+#[test]
+fn repeated_follows_evict_no_other_post_and_move_no_cursor() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    create_posts(alice, 1000..1020);
+    let mut cursors = Vec::new();
+    for number in 0..181 {
+        cursors.push(load_page(bob, SyncPosition::Newest, 1).unwrap().since_cursor);
+        create_posts(bob, number..=number);
+        if number < 15 {
+            [false, true].into_iter().for_each(|value| set_following(bob, alice, value).unwrap());
+        }
+    }
+    cluster.move_lease(bob.key.cell);
+    let expected = format_numbers((1..15).chain(1000..1020).chain(15..181).rev());
+    assert_eq!(load_feed(bob), expected);
+    let load_texts = |position| load_page(bob, position, 200).map(|page| list_texts(&page.items));
+    assert_eq!(load_texts(SyncPosition::Since(cursors[0])), Err(ErrorCode::CursorExpired));
+    assert_eq!(load_texts(SyncPosition::Since(cursors[1])).unwrap(), expected);
+    for (number, &cursor) in cursors.iter().enumerate().skip(2) {
+        let index = expected.iter().position(|text| *text == number.to_string()).unwrap();
+        assert_eq!(load_texts(SyncPosition::Since(cursor)).unwrap(), expected[..=index]);
+        assert_eq!(load_texts(SyncPosition::Before(cursor)).unwrap(), expected[index + 1..]);
+    }
+}
+
 /// Returns a follow from the present head of `author`.
 fn build_follow(user: TestUser, author: TestUser) -> SetFollowing {
     let head = Some(user.cluster.get_state(author.key.cell).publishing.get_head(author.key.index));
