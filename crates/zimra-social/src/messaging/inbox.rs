@@ -228,9 +228,7 @@ impl Inboxes {
         if inbox.log.get_last_position() > previous_position {
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
         }
-        if inbox.log.is_full() {
-            effects.push(crate::Effect::Messaging(Effect::ChangeLogFull(owner.index)));
-        }
+        inbox.report_full_log(owner, effects);
     }
 
     /// Removes and returns the oldest changes of the account `index`, if its log is full.
@@ -251,7 +249,12 @@ impl Inboxes {
         *log = ChangeLog::from_position(log.get_last_position() + SKIPPED_POSITION_COUNT);
     }
 
-    pub(super) fn mark_read(&mut self, owner: AccountKey, command: &MarkRead) -> Result<(), Error> {
+    pub(super) fn mark_read(
+        &mut self,
+        owner: AccountKey,
+        command: &MarkRead,
+        effects: &mut Effects,
+    ) -> Result<(), Error> {
         let row_index = RowKey::new(owner, command.conversation)
             .and_then(|key| self.get_inbox(owner).find_row(key).ok())
             .ok_or_else(super::create_not_found_error)?;
@@ -266,6 +269,7 @@ impl Inboxes {
         }
         inbox.recent_reads.record_write(command.write);
         inbox.raise_read_sequence(row_index, sequence);
+        inbox.report_full_log(owner, effects);
         Ok(())
     }
 
@@ -299,6 +303,12 @@ impl Inboxes {
 impl Inbox {
     fn find_row(&self, key: RowKey) -> Result<usize, usize> {
         self.rows.binary_search_by_key(&key, |row| row.key)
+    }
+
+    fn report_full_log(&self, owner: AccountKey, effects: &mut Effects) {
+        if self.log.is_full() {
+            effects.push(crate::Effect::Messaging(Effect::ChangeLogFull(owner.index)));
+        }
     }
 
     fn insert_row(&mut self, mut row_index: usize, key: RowKey) -> usize {

@@ -120,7 +120,7 @@ pub(crate) fn apply_command(
         Command::MarkRead(command) => {
             let owner = AccountKey { cell: state.cell, index: command.index };
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
-            state.messaging.inboxes.mark_read(owner, &command).map(Outcome::MarkRead)
+            state.messaging.inboxes.mark_read(owner, &command, effects).map(Outcome::MarkRead)
         }
         Command::OpenIntent(OpenIntent { id, intent }) => {
             state.send_intents.open_intent(id, intent);

@@ -134,6 +134,26 @@ fn cursor_of_any_age_resumes_while_the_cell_stays_small() {
 }
 
 #[test]
+fn cursor_outlasts_a_long_run_of_read_positions() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let cursor = far.list_conversations(SyncPosition::Newest, 1).since_cursor;
+    near.send_text(conversation_id, "hello").unwrap();
+    cluster.advance_time(Duration::from_secs(900));
+    (1..150).for_each(|_| drop(near.send_text(conversation_id, "hello").unwrap()));
+    cluster.advance_time(DELIVERY_TIME);
+    for sequence in 1..=150 {
+        far.execute(ConversationRequest::MarkRead { conversation_id, sequence }).unwrap();
+    }
+    cluster.advance_time(Duration::from_secs(900));
+    near.send_text(conversation_id, "hello").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let mut stream = far.subscribe(Some(cursor));
+    cluster.advance_time(5 * DELIVERY_TIME);
+    assert_eq!((stream.take_error(), stream.take_events().len()), (None, 301));
+}
+
+#[test]
 fn cached_text_is_not_replayed_after_its_deletion() {
     let cluster = create_cluster();
     let (_, far, conversation_id) = create_far_pair(&cluster);
