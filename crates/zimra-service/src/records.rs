@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{CellId, Error, ErrorCode, PostKey, Priority};
@@ -93,10 +94,8 @@ impl Service {
         }
         let (last_sequence, tail_match, lookup) = {
             let state = self.host.read_cell(stream.get_home_cell())?;
-            let lookup = state
-                .streams
-                .may_have_archived_key(stream, retry)
-                .then(|| archive::find_key(self, &state, stream.to_id(), retry));
+            let lookup = (state.streams.may_have_archived_key(stream, retry))
+                .then(|| self.find_archived_key(&state, stream, retry));
             (
                 state.streams.get_last_sequence(stream),
                 state.streams.find_tail_key(stream, retry),
@@ -114,6 +113,23 @@ impl Service {
             return Ok(KeyLookup::Found(sequence, record));
         }
         Ok(KeyLookup::AbsentThrough(last_sequence))
+    }
+
+    /// Searches the records that `state` has archived. After a forced recovery, the archive also has
+    /// lost records, whose retry must be stored again.
+    fn find_archived_key<'a>(
+        &'a self,
+        state: &CellState,
+        stream: StreamKey,
+        retry: &Record,
+    ) -> impl Future<Output = Result<Option<(u64, Record)>, Error>> + use<'a> {
+        let archived_sequence = state.streams.get_archived_sequence(stream);
+        let gaps = Vec::from_iter(state.streams.gaps.list_sequences(stream));
+        archive::find_key(self, state, stream.to_id(), retry).map_ok(move |found| {
+            found.filter(|(sequence, _)| {
+                *sequence <= archived_sequence && !gaps.iter().any(|gap| gap.contains(sequence))
+            })
+        })
     }
 
     /// Returns the length of the reply list of `post`, whose header is then in its cell.

@@ -60,7 +60,8 @@ impl Gaps {
     /// Returns the number above which new records and versions of `stream` are numbered.
     #[inline]
     pub(crate) fn get_floor(&self, stream: StreamKey) -> u64 {
-        if self.is_empty() || self.account_indexes.range(stream.to_id().owner..).next().is_none() {
+        if self.is_empty() || self.list_account_indexes().all(|gap| gap.end <= stream.to_id().owner)
+        {
             // The owner signed up after the last recovery, so nothing of the stream was lost.
             return 0;
         }

@@ -128,6 +128,48 @@ fn new_message_is_numbered_and_delivered_above_the_lost_ones() {
 }
 
 #[test]
+fn conversation_of_any_lost_account_reuses_no_sequence_number() {
+    let cluster = create_cluster();
+    let (near, far, _) = create_far_pair(&cluster);
+    let recover_cell = cluster.prepare_forced_recovery(near.key.cell);
+    let users = ([LAGOS, DHAKA].into_iter().cycle().zip(0..16))
+        .map(|(home, number)| TestUser::sign_up(&cluster, &format!("lost{number}"), home));
+    let is_lost = |user: &TestUser| {
+        ConversationKey::from_pair(user.key, far.key).get_home_cell() == near.key.cell
+    };
+    let ids = users.filter(is_lost).map(|user| far.create_conversation(&[user], None).unwrap());
+    let ids = Vec::from_iter(ids);
+    assert!(ids.len() > 1);
+    ids.iter().for_each(|&id| drop(far.send_text(id, "lost").unwrap()));
+    recover_cell();
+    for id in ids {
+        assert_eq!(far.send_text(id, "hello").unwrap().sequence, 1_000_000_001);
+    }
+}
+
+#[test]
+fn retry_of_a_lost_message_that_was_archived_is_stored_again() {
+    let cluster = create_cluster();
+    let (near, _, conversation_id) = create_far_pair(&cluster);
+    let [lost, surviving] = ["lost", "surviving"].map(|text| Request {
+        idempotency_key: Some(text.parse().unwrap()),
+        ..near.build_send(conversation_id, text)
+    });
+    let send_and_archive = |request| {
+        let message = to_message(cluster.execute_request(request).unwrap());
+        cluster.advance_time(ARCHIVING_TIME);
+        message
+    };
+    let first = send_and_archive(&surviving);
+    let recover_cell = cluster.prepare_forced_recovery(near.key.cell);
+    send_and_archive(&lost);
+    recover_cell();
+    let second = send_and_archive(&lost);
+    assert_eq!(send_and_archive(&lost), second);
+    assert_eq!(near.list_history(conversation_id), [first, second]);
+}
+
+#[test]
 fn new_deletion_changes_a_list_that_counted_a_lost_one() {
     let cluster = create_cluster();
     let (near, far, conversation_id) = create_far_pair(&cluster);
