@@ -238,7 +238,11 @@ impl Outputs for WorkerIo {
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, frame: &ServerFrame) {
-        self.event_loop.endpoint.send_to_client(zimra_transport::ConnectionId(connection.0), frame);
+        let endpoint = &mut self.event_loop.endpoint;
+        let id = zimra_transport::ConnectionId(connection.0);
+        let converted =
+            frame.convert_to_version_1().filter(|_| endpoint.has_earlier_wire_version(id));
+        endpoint.send_to_client(id, converted.as_ref().unwrap_or(frame));
     }
 
     fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>) {

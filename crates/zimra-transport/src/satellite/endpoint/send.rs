@@ -34,6 +34,11 @@ pub(super) struct ClientOutput {
 }
 
 impl Endpoint {
+    /// Returns whether the connection `id` is open and uses an earlier wire version.
+    pub fn has_earlier_wire_version(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|it| !it.stream.has_current_wire_version())
+    }
+
     /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.
     pub fn send_to_client(&mut self, id: ConnectionId, frame: &impl Serialize) {
         if let Some(previous) = self.client_output.last_client.replace(id)
