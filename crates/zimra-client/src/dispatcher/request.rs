@@ -135,8 +135,7 @@ impl PendingRequest {
             _ => HEDGE_DELAY * active_count,
         };
         self.next_attempt_at = context.now.monotonic + hedge_delay;
-        // If this hedge is refused, the next one needs no further probe.
-        self.is_probed &= active_count > 1;
+        self.is_probed = false;
     }
 
     pub(super) fn postpone_hedge(&mut self, now: MonotonicTime, is_stalled: bool) {
