@@ -63,3 +63,67 @@ change predicts: 2.2% of cells had both followers in the next plane, 33 ms away 
 - **Scale 0.04 collapsed** in a 30 s warm-up at step 1, and was not tried again. A comparison of fat and thin
   LTO at 0.02 gave nothing: neither run finished, on a host with long vCPU waits.
 - **The generator still costs 85 µs a request**, down from 102, with one poll per millisecond and huge pages.
+
+## Second round: sharing syncs and frames
+
+Sends now wait for one commit ([send-intents.md](send-intents.md)), which freed about 20 ms of the latency
+target. Old and new builds alternated on a fresh 32-core virtual machine. The settings changed between the
+three pairs, so **each cell is one run**, of 15 s at scale 0.015.
+
+| Poll, commit interval; ms | Cores: 8b800fd, f0de80d | Syncs/s | Worker waits/s | Local send p99, ms |
+|---|---|---|---|---|
+| 3, 8 | 11.2, 11.3 | 12,700, 11,800 | 68,800, 62,800 | 40, 40 |
+| 4, 14 | 10.0, 9.9 | 10,600, 9,800 | 57,900, 53,100 | 47, 47 |
+| 6, 18 | 10.0, 9.1 | 9,400, 8,700 | 45,700, 41,900 | 59, 58 |
+
+f0de80d has four changes. Their counters separate them, but their joint CPU gain is within the noise.
+
+| Change | Own effect |
+|---|---|
+| A holder's round joins the sync of the entries that it follows | 7% fewer syncs. I expected 50%, but most rounds are on light owners, where the two seldom coincide. |
+| Outbox replies wait for the next frame to their satellite | Bulk frames from 12,000 to 6,900 a second |
+| Reno instead of the kernel's default BBR | Not resolved; `bbr_main` had 0.01 cores |
+| No timer for the poll after a pause | None: `timerfd_settime` stayed at 0.04 cores |
+
+The defaults became 4 and 12 ms. At 6 ms the in-plane write pause exceeds its 10 ms.
+
+### Where the time goes
+
+From a 6 s profile of the middle run, in cores, for 36,900 operations a second:
+
+| Worker, user space | Log thread | `writev` | Waits and scheduling | `recvfrom` | Archive and admin | Generators |
+|--:|--:|--:|--:|--:|--:|--:|
+| 4.95 | 1.55 | 1.36 | 1.12 | 0.28 | 0.30 | 2.70 |
+
+No module had more than 0.4 cores, and no function more than 0.3. Each operation caused 0.95 replicated
+commands, 1.2 frames between satellites, 1.4 waits and 0.27 syncs, although four in five are reads. Adding
+my estimates of the unit costs at scale 0.1 gave 32 cores for the satellites alone, so that scale needs
+every item halved, not one bottleneck removed.
+
+### Rotating the groups that catch up
+
+A busy holder sent its standby a batch after every 96 entries, which were in about 90 groups: one message and
+one acknowledgement for nearly every entry. Groups now take turns, once in 600 ms. It was measured only together
+with the longer intervals and a settlement every 2 s instead of 0.5 s, in one pair of 24 s runs at scale 0.028:
+
+| Build | Cores | Syncs/s | Local send p99 | Feed p99 | vCPU wait |
+|---|--:|--:|--:|--:|--:|
+| 36f7a2a | 17.4 | 14,400 | 64 ms | 30 ms | 55 s |
+| With dd50b1a | 14.3 | 12,100 | 49 ms | 15 ms | 7 s |
+
+The host was busier during the first run, so 18% overstates the gain. `stale_owner.toml`, with four workers a
+satellite at scale 0.01, used 19.8 cores on both builds.
+
+### What failed
+
+- **Fat LTO with one code generation unit, and huge pages for the code** (2 MiB segment alignment and
+  `MADV_COLLAPSE`). I expected 10-20%, since a satellite wakes with an empty TLB. At scale 0.03 the pairs were
+  17.0 against 15.9 cores, and 15.7 against 16.2; in each, the run with the busier host lost. The build took
+  209 s instead of 68. Both were dropped. I confirmed the huge mapping only with a C program.
+- **`thp:always`** on top of [huge-pages.md](huge-pages.md), in the second of those pairs, changed nothing.
+- **Short warm-ups are a test of their own.** To save time I started 84,000-90,000 sessions in 16 s, 37 times
+  their steady rate. Five of six such runs broke a promise. The one whose violations I printed had 872 writes
+  answered after 2 s, and nothing else. Both runs at 0.055 collapsed for good, with 120,000 forwarded calls and
+  7,600 connections a second. That led to the resend budget in [overload-control.md](overload-control.md).
+- **Seven builders on one machine again made local timing useless**, even on reserved cores: 0.1.0 collapsed
+  there at scale 0.005 on 12 cores.
