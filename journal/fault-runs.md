@@ -57,7 +57,7 @@ same scenario file and seed. They ran at the same time.
 | Successor stall, maximum | 1,120 ms | **1,579** ms |
 | Checker | P1-P5 kept | **53 `StaleLeaseWrite` (P4)**, and nothing else |
 
-Neither long stall is diagnosed.
+Neither long stall was diagnosed then; see [failover-stalls.md](failover-stalls.md).
 
 The P4 check compares a generator's send time with the time at which a satellite reported a newer lease,
 so across hosts it compares two clocks. I set the clocks once before the run and left
