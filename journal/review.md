@@ -95,3 +95,35 @@ Left, and to be kept in mind when reading a report:
 `systemd-analyze verify` accepts the documented unit. Of 67 variants of a profile, a hosts file and a scenario
 (line endings, byte order marks, spacing, quoting), 54 gave the same result and 12 an error that names the cause.
 The last, an empty profile, is the `dev` profile. For the scenario, only loading was compared.
+
+## The changes since 0.1.0
+
+A model that wrote none of them read the changes to replication, the core, the node, transport, storage, the client,
+the command line, the simulator, the history checker and the load generator. Of the service and the cell state it
+read only the paths of a send and a post, and the changed tests. It ran no scenario.
+
+| Subject | Verdict |
+|---|---|
+| Votes before a sync | **Broke P4.** While holder A is paused, B and C elect without a sync, and restart, C on an empty disk. A appends B's promotion, which cannot commit. B took itself for a voter, stopped skipping terms, and recovered under the same lease number. Now only a committed promotion ends the skipping. A directed test failed before; the seeds and the model check had passed. |
+| `LeaseQuery`, `LeaseEnded` | Sound. Only the satellite that led a term is asked, and a lease never resumes. |
+| The transfer's repeated tail | Sound. It is a duplicate append, which the network could also produce. |
+| Refusals that say that nothing was written | Sound, backup calls included: after admission, a write's retry signal becomes `outcome_unknown`. A stored refusal is final only while it is among its cell's newest 1,024. |
+| The client-writer thread | Sound. There is one lock a socket, and deferred bytes are encrypted first under it. |
+| Deferred replies; both `unsafe` blocks | Sound. |
+| The grace period | Safe, since it only lengthens promises. On a starved machine it adds up to 4 s to a failover. The simulator never sets it. |
+
+| Changed test | Verdict |
+|---|---|
+| One worker in `stale_owner.toml` | Weaker: the profile has four, and a run with four had missed the stall target. Restored. |
+| A reconnect's generator lag is exempt from its target | Reasonable, since latency still includes it, but nothing bounded it. `overload.toml` now requires 1 s at p99, a bound chosen without a measurement. |
+| A roaming user's route is subtracted | Accepted, since the route alone exceeds the target. No metric had the whole latency; `.all` does again. |
+| The celebrity is in Tahiti | Accepted: from Lima the median route was below the required 80 ms. Its owner probably carries less other load. |
+| `sweep_s = 64` in `busiest_satellite.toml` | Accepted. Handoffs are slower, but one satellite must now hold all 1,400 cells. |
+| The injector waits for a restarted voter's replacement | Accepted. Until then another fault is a second one, and overlapping seeds still inject it. |
+| Cool-down, isolated generators, spread polls, repeated final reads | Accepted. Each removes an effect of the tool, and drops no sample. |
+| A displaced post is late rather than a backward read; a new follow may repeat a post | Accepted. The first still fails the run; the second comes with a stricter rule for `since`. |
+| Twice the hedges of a slow satellite; twice the unsettled outbox entries | Accepted. Each follows a deliberate change of an interval, and guards no promise. |
+| `all_faults.toml`'s load, required sample counts, open intents, read positions | Stricter. |
+
+The duplicate finder reported five pairs in the changed code, all of equal shape only. Reading found one buffer that
+was reserved twice. Resignation moved out of `leader.rs` and `follower.rs` into its own file.
