@@ -37,8 +37,10 @@ impl IndexedKey {
 }
 
 impl StoredPartition<'_> {
-    /// Returns the sequence number of the record that has `key`.
+    /// Returns the sequence number of the newest record that has `key`. After a forced recovery, a
+    /// lost record can share it.
     pub(super) fn find_key(&self, key: IndexedKey) -> Result<Option<u64>, HolderError> {
+        let own_entry = self.get_value(&self.partition.build_index_key(&key.hash))?;
         if let Some(time_ms) = key.time_ms {
             let [first_key, last_key] = [0, u64::MAX]
                 .map(|version| self.partition.build_period_key(time_ms / PERIOD_MS, version));
@@ -46,10 +48,10 @@ impl StoredPartition<'_> {
                 self.scan_values::<Vec<(KeyHash, u64)>>(&first_key, &last_key, usize::MAX)?;
             if let Some((_, sequence)) = lists.iter().flatten().rfind(|(hash, _)| *hash == key.hash)
             {
-                return Ok(Some(*sequence));
+                return Ok(own_entry.max(Some(*sequence)));
             }
         }
-        self.get_value(&self.partition.build_index_key(&key.hash))
+        Ok(own_entry)
     }
 
     /// Returns the index entries of `batch`. No erasure changes them.

@@ -1,5 +1,6 @@
 //! Accounts and conversations after a forced recovery that lost acknowledged writes.
 
+use zimra_protocol::IdempotencyKey;
 use zimra_protocol::api::{AccountRequest, ConversationKind, MessageContent};
 
 use super::*;
@@ -151,9 +152,11 @@ fn conversation_of_any_lost_account_reuses_no_sequence_number() {
 fn retry_of_a_lost_message_that_was_archived_is_stored_again() {
     let cluster = create_cluster();
     let (near, _, conversation_id) = create_far_pair(&cluster);
-    let [lost, surviving] = ["lost", "surviving"].map(|text| Request {
-        idempotency_key: Some(text.parse().unwrap()),
-        ..near.build_send(conversation_id, text)
+    // The lost message is timely for the key index, and its retry is not.
+    let time_bits = u128::from((cluster.get_time().wall + ARCHIVING_TIME).0 / 1000) << 80;
+    let [lost, surviving] = [1, 2].map(|number| Request {
+        idempotency_key: Some(IdempotencyKey::TimeOrdered((time_bits | number).to_be_bytes())),
+        ..near.build_send(conversation_id, "hello")
     });
     let send_and_archive = |request| {
         let message = to_message(cluster.execute_request(request).unwrap());
