@@ -29,12 +29,12 @@ def build_post(number: int) -> Json:
 
 
 def build_page(*items: Json, next_cursor: str | None = None) -> Json:
-    return {"items": list(items), "next_cursor": next_cursor}
+    return {"items": list(items), "next_cursor": next_cursor, "has_more": False}
 
 
 def build_row(last_sequence: int, read_sequence: int) -> Json:
     numbers = {"last_sequence": last_sequence, "read_sequence": read_sequence}
-    return CHAT | numbers | {"last_message": None}
+    return CHAT | numbers | {"kind": "direct", "last_message": None, "unread_count": 0}
 
 
 class CheckTest(unittest.TestCase):
@@ -150,6 +150,27 @@ class CheckTest(unittest.TestCase):
         self.add_call("bo", "list_conversations", build_page())
         for expected_text in "last_sequence", "read_sequence", "omits chat":
             self.assert_violation(conversations.check_monotonic_positions, expected_text)
+
+    def test_row_without_its_last_message(self) -> None:
+        row = build_row(3, 3) | {"kind": "unavailable"}
+        self.add_call("ada", "list_conversations", build_page(row))
+        self.assertEqual(list(conversations.check_rows(self.history)), [])
+        row["kind"] = "direct"
+        self.assert_violation(conversations.check_rows, "inconsistent row")
+
+    def test_deleted_text_in_a_later_stream(self) -> None:
+        call = self.add_call("ada", "delete_message", {}, "delete", sequence=2, **CHAT)
+        event = Event("ada", "ada", call.end_s + 2, "message", build_message(2), call.end_s + 1)
+        self.history.events.append(event)
+        self.assert_violation(writes.check_deletions, "after seeing its deletion")
+
+    def test_second_follow_that_omits_a_post(self) -> None:
+        for operation in "unfollow", "follow":
+            self.add_call("bo", operation, {}, f"second {operation}", account_id="ada")
+        page = self.add_feed("bo", [3, 2, 1], since="next")
+        self.assertEqual(list(feeds.check_follow_deliveries(self.history)), [])
+        del page.body["items"][1]
+        self.assert_violation(feeds.check_follow_deliveries, "did not deliver p2")
 
     def test_reordered_events_and_missing_deletion(self) -> None:
         self.history.events.reverse()

@@ -5,6 +5,7 @@ import gc
 import shutil
 import sys
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import closing
@@ -16,7 +17,9 @@ from .cluster import Cluster
 from .faults import inject_faults
 from .history import History
 from .limits import probe_limits
+from .outage import OUTAGE_PROFILE, probe_outage
 from .recorder import Device
+from .upgrade import probe_upgrade
 from .workload import Workload
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[3] / "target/debug/zimra"
@@ -27,21 +30,25 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="tests/audit/run", description=__doc__)
     parser.add_argument("--duration", type=float, default=60, help="seconds of faults (60)")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="the zimra command")
+    parser.add_argument("--old-binary", type=Path, help="an earlier release to upgrade from")
     parser.add_argument("--base-port", type=int, default=15000, help="first of 104 ports (15000)")
     parser.add_argument("--history", type=Path, help="check this file, and start no cluster")
     return parser.parse_args()
 
 
-def record_history(cluster: Cluster, history: History, duration_s: float) -> list[str]:
-    """Fills `history`, and returns the violations of limits, whose calls are not part of it."""
+def record_history(cluster: Cluster, history: History, arguments: argparse.Namespace) -> list[str]:
+    """Fills `history`, and returns the violations of the probes, whose calls are not part of it."""
     cluster.start_satellites()
     cluster.start_terminals()
-    workload = Workload(history, cluster.terminal_ports)
-    workload.run_users(lambda: inject_faults(cluster, history, duration_s))
+    workload, violations = Workload(history, cluster.terminal_ports), list[str]()
+    if arguments.old_binary:
+        workload.run_users(lambda: time.sleep(arguments.duration))
+        violations += probe_upgrade(cluster, workload, arguments.binary)
+    workload.run_users(lambda: inject_faults(cluster, history, workload.users, arguments.duration))
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:
         raise RuntimeError("no read reached the archive; raise --duration")
-    return list(probe_limits(Device(History(), cluster.terminal_ports)))
+    return [*violations, *probe_limits(Device(History(), cluster.terminal_ports))]
 
 
 def print_counts(history: History) -> None:
@@ -83,14 +90,18 @@ def main() -> int:
     output_directory = Path(tempfile.mkdtemp(prefix="zimra-audit-"))
     print(f"output in {output_directory}, which is kept after a failure", flush=True)
     history = History()
-    with closing(Cluster(arguments.binary, output_directory, arguments.base_port)) as cluster:
+    first_binary, base_port = arguments.old_binary or arguments.binary, arguments.base_port
+    with closing(Cluster(first_binary, output_directory / "faults", base_port)) as cluster:
         try:
-            limit_violations = record_history(cluster, history, arguments.duration)
+            probe_violations = record_history(cluster, history, arguments)
         finally:
-            history.log = cluster.log_path.read_text(errors="replace")
+            history.log = cluster.read_log()
             history.write_file(output_directory / "history.json")
     exit_code = check_history(history)
-    if report_violations("safety probe_limits", limit_violations):
+    cluster = Cluster(arguments.binary, output_directory / "outage", base_port, OUTAGE_PROFILE)
+    with closing(cluster):
+        probe_violations += probe_outage(cluster, arguments.old_binary)
+    if report_violations("safety probes", probe_violations):
         return 1
     if exit_code == 0:
         shutil.rmtree(output_directory)

@@ -19,39 +19,62 @@ PROFILE = "archive_tail_age_s = 3\n"
 HEALTH_TIMEOUT_S = 90
 
 
+def format_target(name: str) -> str:
+    """Returns the option that selects the cell of the location `name`."""
+    latitude, longitude = LOCATIONS[name]
+    return f"--at={latitude},{longitude}"
+
+
 class Cluster:
-    def __init__(self, binary: Path, output_directory: Path, base_port: int):
+    def __init__(
+        self, binary: Path, output_directory: Path, base_port: int, profile: str = PROFILE
+    ):
+        output_directory.mkdir()
         self.binary, self.base_port = binary, base_port
+        self.data_directory = output_directory / "data"
         self.terminal_ports = [base_port + 100 + index for index in range(len(LOCATIONS))]
         self.log_path = output_directory / "zimra.log"
         self.profile_path = output_directory / "profile.toml"
-        self.environment = os.environ | {"ZIMRA_DATA_DIR": str(output_directory / "data")}
+        self.profile_path.write_text(profile)
+        self.environment = os.environ | {"ZIMRA_DATA_DIR": str(self.data_directory)}
         self.environment.setdefault("ZIMRA_LOG", "warn,zimra=debug")
         self.processes: dict[str, subprocess.Popen[str]] = {}
 
     def start_satellites(self) -> None:
-        self.profile_path.write_text(PROFILE)
-        options = f"--profile={self.profile_path}", f"--base-port={self.base_port}"
-        self.start_process("launcher", "up", "--no-terminal", *options)
+        """A restart uses the data directory's own configuration."""
+        options = [f"--profile={self.profile_path}", f"--base-port={self.base_port}"]
+        options = [] if self.data_directory.exists() else options
+        self.start_process("launcher", self.binary, "up", "--no-terminal", *options)
 
     def start_terminals(self) -> None:
-        for name, port in zip(LOCATIONS, self.terminal_ports, strict=True):
-            latitude, longitude = LOCATIONS[name]
-            options = f"--latitude={latitude}", f"--longitude={longitude}"
-            self.start_process(name, "terminal", f"--http=127.0.0.1:{port}", *options)
+        for name in LOCATIONS:
+            self.start_terminal(name, self.binary)
 
-    def start_process(self, name: str, *arguments: str) -> None:
+    def start_terminal(self, name: str, binary: Path) -> int:
+        """Starts or replaces the terminal at the location `name`, and returns its port."""
+        if name in self.processes:
+            self.kill_process(name)
+        (latitude, longitude), port = LOCATIONS[name], self.terminal_ports[[*LOCATIONS].index(name)]
+        options = f"--latitude={latitude}", f"--longitude={longitude}", f"--http=127.0.0.1:{port}"
+        self.start_process(name, binary, "terminal", *options)
+        return port
+
+    def start_process(self, name: str, binary: Path, *arguments: str) -> None:
+        process = self.spawn_process(name, binary, *arguments)
+        if not any(line.startswith("ready") for line in process.stdout or []):
+            raise RuntimeError(f"{name} exited before it was ready; see {self.log_path}")
+
+    def spawn_process(self, name: str, binary: Path, *arguments: str) -> subprocess.Popen[str]:
         with self.log_path.open("a") as log:
-            process = self.processes[name] = subprocess.Popen(
-                [self.binary, *arguments],
+            self.processes[name] = subprocess.Popen(
+                [binary, *arguments],
                 env=self.environment,
                 stdout=subprocess.PIPE,
                 stderr=log,
                 text=True,
                 process_group=0,
             )
-        if not any(line.startswith("ready") for line in process.stdout or []):
-            raise RuntimeError(f"{name} exited before it was ready; see {self.log_path}")
+        return self.processes[name]
 
     def kill_process(self, name: str) -> None:
         with self.processes.pop(name) as process:
@@ -64,6 +87,17 @@ class Cluster:
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [str(self.binary), *arguments]
         return subprocess.run(command, env=self.environment, capture_output=True, text=True)
+
+    def require_success(self, *arguments: str) -> None:
+        if (result := self.run_command(*arguments)).returncode != 0:
+            raise RuntimeError(f"zimra {' '.join(arguments)} failed: {result.stderr}")
+
+    def kill_satellite(self, satellite_id: int, duration_s: int = 3600) -> None:
+        options = f"--satellite={satellite_id}", f"--duration-ms={1000 * duration_s}"
+        self.require_success("fault", "kill", *options)
+
+    def read_log(self) -> str:
+        return self.log_path.read_text(errors="replace")
 
     def get_status(self, *options: str) -> Json:
         status: Json = json.loads(self.run_command("status", "--json", *options).stdout)

@@ -55,6 +55,8 @@ class Event:
     time_s: float
     name: str
     data: Json
+    start_s: float = 0
+    """When the event's connection was opened."""
 
 
 @dataclass
@@ -66,6 +68,8 @@ class History:
     outages: list[tuple[float, float]] = field(default_factory=list)
     """The intervals from a kill of the whole cluster until it is ready again."""
     log: str = ""
+    upgrade_time_s: float = 0
+    """When the satellites of an earlier release stopped."""
 
     def list_calls(self, *operations: str) -> Iterator[Call]:
         return (call for call in self.calls if call.operation in operations)

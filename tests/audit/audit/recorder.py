@@ -7,6 +7,7 @@ import string
 import threading
 import time
 import uuid
+from collections.abc import Callable
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
 from typing import Any
@@ -22,6 +23,7 @@ ROAMING_PROBABILITY = 0.05
 ROUTES = {
     "sign_up": "POST /accounts",
     "sign_in": "POST /sessions",
+    "list_sessions": "GET /sessions",
     "revoke_session": "DELETE /sessions/{session_id}",
     "get_profile": "GET /accounts/{account_id}",
     "look_up_handle": "GET /accounts/lookup",
@@ -31,6 +33,8 @@ ROUTES = {
     "unfollow": "DELETE /following/{account_id}",
     "block": "PUT /blocks/{account_id}",
     "unblock": "DELETE /blocks/{account_id}",
+    "list_following": "GET /following",
+    "list_blocks": "GET /blocks",
     "create_post": "POST /posts",
     "get_post": "GET /posts/{post_id}",
     "delete_post": "DELETE /posts/{post_id}",
@@ -56,6 +60,14 @@ def generate_key() -> str:
     offset_s = random.uniform(-86400, 86400) if random.random() < 0.02 else 0
     time_ms = int((time.time() + offset_s) * 1000)
     return str(uuid.UUID(int=time_ms << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62)))
+
+
+def wait_until(condition: Callable[[], object], description: str) -> None:
+    deadline_s = time.monotonic() + RETRY_TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"expected {description} within {RETRY_TIMEOUT_S} s")
+        time.sleep(RETRY_DELAY_S)
 
 
 class Device:
@@ -113,6 +125,15 @@ class Device:
             raise RuntimeError(f"expected a 2xx status: {call}")
         return call.body
 
+    def read_items(self, operation: str, **arguments: Any) -> list[Json]:
+        """Returns the items of all pages of a list."""
+        page = self.require_result(operation, limit=200, **arguments)
+        items = list(page["items"])
+        while cursor := page["next_cursor"]:
+            page = self.require_result(operation, limit=200, cursor=cursor, **arguments)
+            items += page["items"]
+        return items
+
 
 def encode_request(operation: str, arguments: Json) -> tuple[str, str, bytes | None]:
     method, template = ROUTES[operation].split()
@@ -129,7 +150,7 @@ class EventStream:
 
     def __init__(self, device: Device, cursor: str):
         self.device, self.cursor = device, cursor
-        self.is_stopped = False
+        self.is_stopped, self.start_s = False, 0.0
         self.socket: socket.socket | None = None
         self.thread = threading.Thread(target=self.run_stream, daemon=True)
         self.thread.start()
@@ -153,6 +174,7 @@ class EventStream:
 
     def read_events(self, connection: HTTPConnection) -> None:
         headers = self.device.build_headers() | {"Last-Event-ID": self.cursor}
+        self.start_s = time.monotonic()
         connection.request("GET", "/v1/events", headers=headers)
         self.socket = connection.sock
         reply = connection.getresponse()
@@ -169,8 +191,7 @@ class EventStream:
                 fields = {}
 
     def record_event(self, name: str, data: Json) -> None:
-        device = self.device
-        event = Event(device.account_id, device.session_id, time.monotonic(), name, data)
-        device.history.events.append(event)
+        ids = self.device.account_id, self.device.session_id
+        self.device.history.events.append(Event(*ids, time.monotonic(), name, data, self.start_s))
         if name == "error" and data["status"] not in RETRY_STATUSES:
             self.is_stopped = True

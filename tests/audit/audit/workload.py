@@ -15,7 +15,7 @@ from typing import Any
 
 from .cluster import LOCATIONS
 from .history import Call, History, Json
-from .recorder import RETRY_TIMEOUT_S, Device, EventStream, generate_key
+from .recorder import RETRY_TIMEOUT_S, Device, EventStream, generate_key, wait_until
 
 USER_COUNT = 8
 DEVICE_COUNT = 3
@@ -34,8 +34,10 @@ def generate_text() -> str:
 @dataclass
 class User:
     handle: str
+    location_name: str
     devices: list[Device]
     feed_cursor: str
+    first_event_cursor: str
     streams: list[EventStream]
     conversation_ids: list[str] = field(default_factory=list)
     toggles: list[tuple["itertools.cycle[str]", Json]] = field(default_factory=list)
@@ -46,6 +48,19 @@ class User:
     @property
     def account_id(self) -> str:
         return self.devices[0].account_id
+
+    def list_parent_ids(self) -> list[str]:
+        """Lists the posts that the user has replied to."""
+        return sorted({call.arguments.get("reply_to", "") for call in self.writes} - {""})
+
+    def replay_events(self) -> None:
+        """Reads all events again, on the device that has had no stream."""
+        stream = EventStream(self.devices[-1], self.first_event_cursor)
+        self.streams.append(stream)
+        description = f"a replay of the events of {self.handle}"
+        wait_until(
+            lambda: stream.is_stopped or stream.cursor == self.streams[0].cursor, description
+        )
 
     def poll_feed(self) -> None:
         """Reads the feed by `since` to its end. One thread at a time calls this."""
@@ -66,7 +81,8 @@ class Workload:
             list(executor.map(self.create_relations, range(USER_COUNT)))
 
     def create_user(self, index: int) -> User:
-        latitude, longitude = list(LOCATIONS.values())[index % len(LOCATIONS)]
+        location_name = list(LOCATIONS)[index % len(LOCATIONS)]
+        latitude, longitude = LOCATIONS[location_name]
         login = {"handle": f"user_{index}", "password": PASSWORD}
         open_session = self.anonymous.open_session
         devices = [open_session("sign_up", **login, latitude=latitude, longitude=longitude)]
@@ -74,7 +90,7 @@ class Workload:
         feed_cursor = devices[0].require_result("get_feed")["since_cursor"]
         event_cursor = devices[0].require_result("list_conversations")["since_cursor"]
         streams = [EventStream(device, event_cursor) for device in devices[:2]]
-        return User(login["handle"], devices, feed_cursor, streams)
+        return User(login["handle"], location_name, devices, feed_cursor, event_cursor, streams)
 
     def create_relations(self, index: int) -> None:
         """`others[3]` has the same home cell as the user, and the rest are on other continents."""
@@ -98,6 +114,7 @@ class Workload:
 
     def run_users(self, foreground_task: Callable[[], None]) -> None:
         """Runs the users until `foreground_task` returns."""
+        self.stop_event.clear()
         with ThreadPoolExecutor(USER_COUNT * (DEVICE_COUNT + 1)) as executor:
             tasks = [executor.submit(self.run_feed_poller, user) for user in self.users]
             actors = [Actor(self, user, device) for user in self.users for device in user.devices]
@@ -125,14 +142,14 @@ class Workload:
 
 def read_user_state(user: User) -> None:
     user.poll_feed()
+    user.replay_events()
     device = user.devices[0]
     device.is_final = True
-    lists: list[tuple[str, Json]] = [("list_posts", {"account_id": user.account_id})]
-    lists += [("list_messages", {"conversation_id": key}) for key in set(user.conversation_ids)]
-    for operation, arguments in lists:
-        page = device.require_result(operation, limit=200, **arguments)
-        while cursor := page["next_cursor"]:
-            page = device.require_result(operation, limit=200, cursor=cursor, **arguments)
+    device.read_items("list_posts", account_id=user.account_id)
+    for conversation_id in set(user.conversation_ids):
+        device.read_items("list_messages", conversation_id=conversation_id)
+    for post_id in user.list_parent_ids():
+        device.complete_request("list_replies", post_id=post_id, limit=200)
     device.require_result("list_conversations")
     for account_id in user.account_id, *(arguments["account_id"] for _, arguments in user.toggles):
         device.require_result("get_profile", account_id=account_id)
@@ -188,6 +205,12 @@ class Actor:
     def send_message(self) -> None:
         conversation_id = random.choice(self.user.conversation_ids)
         self.execute_write("send_message", conversation_id=conversation_id, text=generate_text())
+        # The acknowledgement can precede the commit of the sender's conversation list.
+        device, choice = random.choice(self.user.devices), random.random()
+        if choice < 0.2:
+            device.send_request("list_conversations")
+        elif choice < 0.3:
+            device.send_request("get_conversation", conversation_id=conversation_id)
 
     def read_messages(self) -> None:
         conversation_id = random.choice(self.user.conversation_ids)
@@ -205,7 +228,7 @@ class Actor:
             self.execute_write("mark_read", conversation_id=conversation_id, sequence=sequence)
 
     def create_post(self) -> None:
-        parent_ids = self.workload.post_ids[-10:]
+        parent_ids = self.workload.post_ids[random.choice([-10, -10, 0]) :]
         is_reply = parent_ids and random.random() < 0.3
         parent = {"reply_to": random.choice(parent_ids)} if is_reply else {}
         call = self.execute_write("create_post", text=generate_text(), **parent)

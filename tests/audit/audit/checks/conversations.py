@@ -125,7 +125,8 @@ def list_position_samples(history: History) -> Iterator[tuple[Hashable, float, i
         if "sequence" in record
     ]
     for call, row in list_rows(history):
-        samples.append((call.account_id, row, call.end_s, "read_sequence", row["read_sequence"]))
+        for name in "last_sequence", "read_sequence":
+            samples.append((call.account_id, row, call.end_s, name, row[name]))
     for call in history.list_successes("send_message", "mark_read"):
         fields = call.arguments | call.body
         samples.append((call.account_id, fields, call.end_s, "read_sequence", fields["sequence"]))
@@ -153,6 +154,16 @@ def check_monotonic_positions(history: History) -> Iterator[str]:
             key = (call.account_id, missing_id), "last_sequence"
             if not call.body["next_cursor"] and positions.get_value_before(key, call.start_s):
                 yield f"{call} omits {missing_id}"
+
+
+def check_rows(history: History) -> Iterator[str]:
+    """A conversation's numbers agree with each other and, if it is available, its last message."""
+    for call, row in list_rows(history):
+        message_sequence = (row["last_message"] or {}).get("sequence", 0)
+        expected = 0 if row["kind"] == "unavailable" else row["last_sequence"]
+        unread_count = row["last_sequence"] - row["read_sequence"]
+        if message_sequence != expected or row["unread_count"] != unread_count:
+            yield f"{call} has the inconsistent row {row}"
 
 
 def check_event_streams(history: History) -> Iterator[str]:

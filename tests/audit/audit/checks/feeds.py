@@ -4,13 +4,16 @@ Each account reads its whole feed by `since`, which gives the order that every o
 Only permanent authors count, who are the account and those that it follows throughout.
 """
 
+import dataclasses
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 
 from ..history import Call, History
 from .observations import RunningMaximum, get_deletion_times, group_values
+from .registers import build_registers
 
 FEED_LAG_LIMIT_S = 10
+BACKFILL_POST_COUNT = 20
 
 
 class Feeds:
@@ -93,6 +96,42 @@ def check_feed_delivery(history: History) -> Iterator[str]:
             count = counts[reader_id, post_id]
             if count > 1 or (count == 0 and post_id not in feeds.deletion_times):
                 yield f"{reader_id} received {post_id} {count} times"
+
+
+def check_follow_deliveries(history: History) -> Iterator[str]:
+    """Every follow, also a repeated one, delivers the author's latest posts through `since`.
+
+    Version 0.1.0 did not promise this.
+    """
+    feeds = Feeds(history)
+    polls = group_values((it.account_id, it) for it in feeds.pages if "since" in it.arguments)
+    posts = group_values((call.account_id, call) for call in merge_post_attempts(history))
+    for (name, reader_id, author_id), register in build_registers(history).items():
+        for start_s, end_s, unfollow_s in register.list_periods(True):
+            pages = [page for page in polls[reader_id] if start_s < page.end_s < unfollow_s]
+            ends = [it.end_s for it in pages if end_s < it.start_s and not it.body["has_more"]]
+            if name != "following" or not ends or start_s < history.upgrade_time_s:
+                continue
+            items = (post for it in pages if it.end_s <= ends[0] for post in it.body["items"])
+            delivered_ids = {post["post_id"] for post in items}
+            for post_id in select_latest_posts(posts[author_id], start_s, end_s) - delivered_ids:
+                if feeds.deletion_times[post_id] > ends[0]:
+                    yield f"the follow by {reader_id} at {start_s:.3f} did not deliver {post_id}"
+
+
+def merge_post_attempts(history: History) -> Iterator[Call]:
+    """Lists the first acknowledgement of each post, with the start of its first attempt."""
+    for calls in group_values((it.key, it) for it in history.list_calls("create_post")).values():
+        if first := next((call for call in calls if call.is_success), None):
+            yield dataclasses.replace(first, start_s=min(call.start_s for call in calls))
+
+
+def select_latest_posts(posts: list[Call], start_s: float, end_s: float) -> set[str]:
+    """Returns the ids of those `posts` that were among the latest throughout the interval."""
+    started = [post for post in posts if post.start_s < end_s]
+    end_times = [0] * (BACKFILL_POST_COUNT + 1) + sorted(post.end_s for post in started)
+    cutoff_s = end_times[-BACKFILL_POST_COUNT - 1]
+    return {it.body["post_id"] for it in started if cutoff_s < it.start_s and it.end_s < start_s}
 
 
 def check_feed_pages(history: History) -> Iterator[str]:

@@ -13,7 +13,7 @@ Value = TypeVar("Value")
 
 
 class Observation(NamedTuple):
-    """A record as one account received it. An event's `start_s` is unknown, and given as 0."""
+    """A record as one account received it. An event starts with its connection."""
 
     account_id: str
     start_s: float
@@ -46,7 +46,7 @@ def list_reads(history: History) -> Iterator[Observation]:
             yield Observation(call.account_id, call.start_s, call.end_s, record)
     for event in history.events:
         if event.name == "message":
-            yield Observation(event.account_id, 0, event.time_s, event.data)
+            yield Observation(event.account_id, event.start_s, event.time_s, event.data)
 
 
 def list_observations(history: History) -> Iterator[Observation]:

@@ -37,6 +37,13 @@ class Register:
         last = bisect.bisect_right(self.start_times, end_s)
         return [version for version in range(first, last + 1) if self.values[version] == value]
 
+    def list_periods(self, value: object) -> Iterator[tuple[float, float, float]]:
+        """Lists the start and end of each write of `value`, and the start of the next write."""
+        next_starts = [*self.start_times[1:], float("inf")]
+        for index, written_value in enumerate(self.values[1:]):
+            if written_value == value:
+                yield self.start_times[index], self.end_times[index], next_starts[index]
+
 
 def build_registers(history: History) -> defaultdict[RegisterKey, Register]:
     calls = list(history.list_calls("update_profile", *RELATION_WRITES))

@@ -1,0 +1,160 @@
+"""Beyond the fault model: a cell becomes unreachable, and is recovered from an outdated replica.
+
+The writer's cell in Dhaka fails. The reader's cell in Lima keeps what it has learnt from it.
+"""
+
+import re
+import shutil
+from collections.abc import Iterator
+from contextlib import closing
+from http.client import HTTPConnection
+from pathlib import Path
+
+from .cluster import LOCATIONS, Cluster, format_target
+from .history import History
+from .limits import Case
+from .recorder import SOCKET_TIMEOUT_S, Device, EventStream, wait_until
+from .workload import PASSWORD
+
+# The satellites almost stand still, so no handoff changes the voters.
+OUTAGE_PROFILE = "time_scale = 0.001\n"
+FIRST_RECOVERED_SEQUENCE = 1_000_000_001
+
+Comparison = tuple[str, object, object]
+"""A description, the actual value and the expected value."""
+
+
+def probe_outage(cluster: Cluster, old_binary: Path | None) -> Iterator[str]:
+    """Yields violations. With `old_binary`, it also tries a terminal of that release."""
+    cluster.start_satellites()
+    outage = Outage(cluster)
+    steps = [outage.compare_unreachable_cell(), outage.compare_recovered_cell()]
+    if old_binary:
+        steps.insert(1, outage.compare_old_terminal(cluster.start_terminal("Lagos", old_binary)))
+    for step in steps:
+        for description, actual, expected in step:
+            if actual != expected:
+                yield f"{description}: got {actual}, expected {expected}"
+
+
+class Outage:
+    def __init__(self, cluster: Cluster):
+        """Leaves the cell with one running replica, which lacks everything named `lost_*`."""
+        self.cluster, self.history = cluster, History()
+        self.anonymous = Device(self.history, [cluster.start_terminal("Lima", cluster.binary)])
+        self.reader, self.writer = self.sign_up("reader", "Lima"), self.sign_up("writer", "Dhaka")
+        self.far_id = create_group(self.writer, self.reader)
+        self.cursor = self.reader.require_result("list_conversations")["since_cursor"]
+        send_message(self.writer, self.far_id)
+        cluster.wait_until_healthy()
+        survivor = cluster.get_status(format_target("Dhaka"))["owner"]
+        copy = shutil.copytree(survivor["data_dir"], cluster.data_directory.with_name("copy"))
+
+        self.lost_account = self.sign_up("lost", "Dhaka")
+        self.near_id = create_group(self.reader, self.lost_account)
+        self.lost_group_id = create_group(self.writer, self.reader)
+        self.lost_post_id = self.writer.require_result("create_post", text="lost")["post_id"]
+        self.lost_cursor = self.writer.require_result("get_feed")["since_cursor"]
+        for conversation_id in self.far_id, self.lost_group_id:
+            send_message(self.writer, conversation_id)
+            self.reader.require_result("get_conversation", conversation_id=conversation_id)
+
+        cell = cluster.get_status(format_target("Dhaka"))
+        replica_ids = {it["id"] for it in [cell["owner"], *cell["replicas"], *cell["learners"]]}
+        other_ids = {it["id"] for it in cluster.get_status()["satellites"]} - replica_ids
+        cluster.kill_process("launcher")
+        shutil.rmtree(survivor["data_dir"])
+        shutil.move(copy, survivor["data_dir"])
+        for number in other_ids | {survivor["id"]}:
+            cluster.spawn_process(f"node {number}", cluster.binary, "node", f"--satellite={number}")
+
+    def sign_up(self, handle: str, location_name: str) -> Device:
+        latitude, longitude = LOCATIONS[location_name]
+        return self.anonymous.open_session(
+            "sign_up", handle=handle, password=PASSWORD, latitude=latitude, longitude=longitude
+        )
+
+    def list_rows(self) -> list[tuple[str, str, int, int]]:
+        """Returns the reader's conversations, each with its kind and numbers."""
+        return [
+            (row["conversation_id"], row["kind"], row["last_sequence"], row["unread_count"])
+            for row in self.reader.read_items("list_conversations")
+        ]
+
+    def wait_for_messages(self, message_count: int) -> list[tuple[str, int]]:
+        """Returns the messages of the reader's event stream, once it has `message_count`."""
+
+        def list_messages() -> list[tuple[str, int]]:
+            messages = [event.data for event in self.history.events if event.name == "message"]
+            return [(message["conversation_id"], message["sequence"]) for message in messages]
+
+        wait_until(lambda: len(list_messages()) >= message_count, f"{message_count} messages")
+        return list_messages()
+
+    def compare_unreachable_cell(self) -> Iterator[Comparison]:
+        self.stream = EventStream(self.reader, self.cursor)
+        send_message(self.reader, self.near_id)
+        call = self.reader.send_request("list_messages", conversation_id=self.far_id)
+        yield "status of an unreachable conversation", call.status, 503
+        expected = [
+            (self.near_id, "group", 1, 0),
+            (self.lost_group_id, "unavailable", 1, 1),
+            (self.far_id, "unavailable", 2, 2),
+        ]
+        yield "list during the outage", self.list_rows(), expected
+        yield "events during the outage", self.wait_for_messages(1), [(self.near_id, 1)]
+        self.stream.close_connection()
+
+    def compare_old_terminal(self, port: int) -> Iterator[Comparison]:
+        """It has no `unavailable` kind, so its lists fail. They must not end its connections."""
+        device = Device(History(), [port], self.reader.credentials)
+        device.require_result("get_feed")
+        failover_count = count_failovers(port)
+        call = device.send_request("list_conversations")
+        yield "list at an old terminal", call.body.get("code"), "unavailable"
+        yield "failovers of an old terminal", count_failovers(port), failover_count
+
+    def compare_recovered_cell(self) -> Iterator[Comparison]:
+        self.cluster.require_success("recover", format_target("Dhaka"), "--accept-data-loss")
+        reader, writer, newcomer = self.reader, self.writer, self.sign_up("newcomer", "Dhaka")
+        writer.require_result("create_post", text="new")
+        sequence = send_message(writer, self.far_id)
+        yield "first sequence number", sequence, FIRST_RECOVERED_SEQUENCE
+        cases: list[Case] = [
+            (self.lost_account, "get_feed", {}, 401),
+            (reader, "get_profile", {"account_id": self.lost_account.account_id}, 404),
+            (reader, "get_post", {"post_id": self.lost_post_id}, 404),
+            (reader, "get_conversation", {"conversation_id": self.lost_group_id}, 404),
+            (newcomer, "get_conversation", {"conversation_id": self.near_id}, 404),
+            (writer, "get_feed", {"since": self.lost_cursor}, 410),
+            (self.anonymous, "sign_up", {"handle": "lost", "password": PASSWORD}, 409),
+        ]
+        for device, operation, arguments, expected_status in cases:
+            call = device.complete_request(operation, **arguments)
+            yield f"status of {call}", call.status, expected_status
+        expected_messages = [(self.near_id, 1), (self.far_id, 1), (self.far_id, sequence)]
+        yield "events after the recovery", self.wait_for_messages(3), expected_messages
+        expected_rows = [(self.far_id, "group", sequence, 1), (self.near_id, "group", 1, 0)]
+        yield "list after the recovery", self.list_rows(), expected_rows
+        messages = reader.read_items("list_messages", conversation_id=self.far_id)
+        yield "history", [message["sequence"] for message in messages], [1, sequence]
+        members = reader.require_result("get_conversation", conversation_id=self.near_id)["members"]
+        yield "handles of members", [member["handle"] for member in members], ["", "reader"]
+        self.stream.stop_stream()
+
+
+def create_group(creator: Device, member: Device) -> str:
+    group = creator.require_result("create_conversation", title="t", member_ids=[member.account_id])
+    return str(group["conversation_id"])
+
+
+def send_message(sender: Device, conversation_id: str) -> int:
+    message = sender.require_result("send_message", conversation_id=conversation_id, text="text")
+    return int(message["sequence"])
+
+
+def count_failovers(port: int) -> int:
+    with closing(HTTPConnection("127.0.0.1", port, SOCKET_TIMEOUT_S)) as connection:
+        connection.request("GET", "/metrics")
+        metrics = connection.getresponse().read().decode()
+    return int(re.findall(r"^zimra_terminal_failovers_total (\d+)", metrics, re.MULTILINE)[0])

@@ -1,0 +1,101 @@
+"""Upgrades an idle cluster as the changelog describes, and compares all reads before and after."""
+
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .checks.feeds import FEED_LAG_LIMIT_S
+from .cluster import HEALTH_TIMEOUT_S, Cluster, format_target
+from .history import Call, History, Json
+from .recorder import Device, wait_until
+from .workload import User, Workload
+
+UPGRADED_TERMINALS = "Lima", "Suva"
+SAVED_CURSOR_COUNT = 50
+
+
+def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Iterator[str]:
+    """Yields violations. Sessions, event streams and half of the terminals stay as they are."""
+    history, old_binary = workload.anonymous.history, cluster.binary
+    time.sleep(FEED_LAG_LIMIT_S)
+    old_reads = read_snapshot(workload)
+    owner_id = cluster.get_status(format_target("Lagos"))["owner"]["id"]
+    cluster.kill_process("launcher")
+    history.upgrade_time_s = time.monotonic()
+    old_directory = cluster.data_directory.with_name("old")
+    shutil.copytree(cluster.data_directory, old_directory, ignore=shutil.ignore_patterns("*.sock"))
+    cluster.binary = new_binary
+    cluster.start_satellites()
+    for name in UPGRADED_TERMINALS:
+        cluster.start_terminal(name, new_binary)
+    for old, new in zip(old_reads, read_snapshot(workload), strict=True):
+        if old.body != new.body:
+            yield f"{new} returned {new.body}, but before the upgrade {old.body}"
+    print(f"compared {len(old_reads)} reads across the upgrade", flush=True)
+    cluster.wait_until_healthy()
+    yield from probe_old_satellite(cluster, old_binary, old_directory, owner_id)
+    cluster.kill_process("launcher")
+    cluster.start_satellites()
+    cluster.wait_until_healthy()
+
+
+def read_snapshot(workload: Workload) -> list[Call]:
+    with ThreadPoolExecutor(len(workload.users)) as executor:
+        return [call for calls in executor.map(read_account, workload.users) for call in calls]
+
+
+def read_account(user: User) -> list[Call]:
+    """Reads every list of `user`, and repeats a sample of its earlier reads that had a cursor."""
+    first_device, history = user.devices[0], History()
+    device = Device(history, first_device.ports, first_device.credentials)
+    for name in "sessions", "following", "blocks", "conversations":
+        device.read_items(f"list_{name}")
+    device.read_items("list_posts", account_id=user.account_id)
+    reads: list[tuple[str, Json]] = [("get_profile", {"account_id": user.account_id})]
+    reads += [("get_feed", {"limit": 200})]
+    reads += [("list_replies", {"post_id": post_id}) for post_id in user.list_parent_ids()]
+    for conversation_id in sorted(set(user.conversation_ids)):
+        device.read_items("list_messages", conversation_id=conversation_id)
+        reads += [("get_conversation", {"conversation_id": conversation_id})]
+    for operation in "get_feed", "list_conversations":
+        calls = first_device.history.list_successes(operation)
+        cursors = [
+            call.body["since_cursor"] for call in calls if call.account_id == user.account_id
+        ]
+        sample = cursors[:: len(cursors) // SAVED_CURSOR_COUNT + 1]
+        reads += [(operation, {"since": cursor}) for cursor in sample]
+    for operation, arguments in reads:
+        device.complete_request(operation, **arguments)
+    return [call for call in history.calls if call.retry_after is None]
+
+
+def probe_old_satellite(
+    cluster: Cluster, old_binary: Path, old_directory: Path, satellite_id: int
+) -> Iterator[str]:
+    """Runs an old satellite on its upgraded directory, and then on its copy in `old_directory`."""
+    arguments = "node", f"--satellite={satellite_id}"
+    directory = cluster.data_directory / "satellites" / str(satellite_id)
+
+    def get_error() -> str:
+        return str(cluster.get_status()["satellites"][satellite_id].get("error") or "")
+
+    cluster.kill_satellite(satellite_id)
+    wait_until(get_error, f"satellite {satellite_id} to stop")
+    files = read_files(directory)
+    command = [str(old_binary), *arguments, f"--data-dir={cluster.data_directory}"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=HEALTH_TIMEOUT_S)
+    if result.returncode != 1 or "disk format" not in result.stderr:
+        yield f"the old satellite did not refuse {directory}: {result.stderr}"
+    if read_files(directory) != files:
+        yield f"the old satellite changed {directory}"
+    cluster.spawn_process("old satellite", old_binary, *arguments, f"--data-dir={old_directory}")
+    wait_until(lambda: "wire version" in get_error(), "a refusal by the old satellite")
+    wait_until(lambda: "wire version" in cluster.read_log(), "a refusal between the satellites")
+    cluster.kill_process("old satellite")
+
+
+def read_files(directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
