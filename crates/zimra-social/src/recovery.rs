@@ -71,7 +71,6 @@ impl Gaps {
             StreamKey::Posts(_) => recovery_count << POST_NUMBER_BITS,
             // Their numbers name nothing outside the archive, where the newest record wins.
             StreamKey::Replies(_) | StreamKey::Changes(_) | StreamKey::ReplyHeaders(_) => 0,
-            StreamKey::Feeds(_) => 0,
         }
     }
 

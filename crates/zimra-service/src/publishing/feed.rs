@@ -27,7 +27,6 @@ pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option
         return None;
     };
     let (session, state) = authenticate_request(service, request).ok()?;
-    (!state.publishing.feeds.get_feed(session.account.index).is_archived()).then_some(())?;
     let page = select_page(service, &state, session.account, position, limit).ok()?;
     let items = service.publishing.cache.borrow_mut().get_page(&page.items)?;
     record_load(service, session.account);

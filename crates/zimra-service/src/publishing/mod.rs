@@ -10,7 +10,6 @@ mod feed;
 mod fetch;
 mod lists;
 mod notices;
-mod offline;
 mod pending;
 mod pending_follows;
 mod posts;
@@ -38,7 +37,6 @@ use fetch::{CommitHeads, FetchPosts, FetchedPost, SharedFetch};
 use lists::{PostPage, ReadPostPage, ReadReplyLinks, ReplyLinks};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
-use offline::ReadHeads;
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
 use posts::StorePost;
@@ -104,9 +102,6 @@ pub(crate) async fn handle_request(
     operation: &PostRequest,
 ) -> Result<Response, Error> {
     let caller = admit_request(service, request)?.account;
-    if offline::is_feed_archived(service, caller) {
-        Box::pin(offline::restore_feed(service, caller)).await?;
-    }
     let decrypt_post = |post_id| posts::decrypt_post(service, post_id);
     Ok(match *operation {
         PostRequest::GetFeed { position, limit } => {
@@ -156,7 +151,6 @@ define_requests! {
         CommitNotice -> (),
         CommitHeads -> (),
         StorePost -> Response,
-        ReadHeads -> Vec<AuthorHead>,
     }
 }
 
@@ -171,10 +165,6 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::ReadHead(ReadHead(author)) => {
             lists::read_head(service, *author).map(CellReply::ReadHead)
-        }
-        CellCall::ReadHeads(ReadHeads(authors)) => {
-            let heads = authors.iter().map(|&author| lists::read_head(service, author));
-            heads.collect::<Result<_, _>>().map(CellReply::ReadHeads)
         }
         CellCall::ReadPostPage(call) => {
             lists::read_post_page(service, call).await.map(CellReply::ReadPostPage)
@@ -243,7 +233,6 @@ async fn expire_entries(service: Service) {
     let WorkerState { cache, readers, is_expiry_running, .. } = &service.publishing;
     while cache.borrow().get_size_bytes() > 0 || !readers.borrow().is_empty() {
         service.sleep_for(EXPIRY_INTERVAL).await;
-        offline::archive_inactive_feeds(&service);
         readers.borrow_mut().remove_inactive_cells(service.host.get_time().monotonic);
         cache.borrow_mut().advance_clock();
         while cache.borrow_mut().evict_expired_segment() {

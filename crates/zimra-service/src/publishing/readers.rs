@@ -66,17 +66,6 @@ impl ActiveReaders {
         active.map(|(index, time_s)| (index, time_s - now_s)).collect()
     }
 
-    /// Returns, by cell, the readers that have become inactive since the last call.
-    pub(super) fn take_expired(&mut self, now: MonotonicTime) -> Vec<(CellId, Vec<u32>)> {
-        let cells = self.cells.iter_mut().map(|(&cell, readers)| {
-            let expired = (0..).zip(&mut readers.expiry_times_s).filter_map(|(index, time_s)| {
-                (*time_s <= to_seconds(now) && std::mem::take(time_s) > 0).then_some(index)
-            });
-            (cell, Vec::from_iter(expired))
-        });
-        cells.filter(|(_, indexes)| !indexes.is_empty()).collect()
-    }
-
     pub(super) fn remove_inactive_cells(&mut self, now: MonotonicTime) {
         self.cells.retain(|_, readers| readers.last_expiry_time_s > to_seconds(now));
     }

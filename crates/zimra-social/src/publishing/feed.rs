@@ -155,16 +155,6 @@ impl Feed {
         })
     }
 
-    /// Returns the placeholder for a feed that is in the archive.
-    pub(super) fn create_placeholder() -> Self {
-        Self { newest_position: 1, ..Self::default() }
-    }
-
-    /// Returns whether the feed is in the archive.
-    pub fn is_archived(&self) -> bool {
-        self.newest_position == 1 && self.sources.len() == 0
-    }
-
     /// Returns the active sources with their slots, in slot order.
     pub fn list_active_sources(&self) -> impl Iterator<Item = (u16, Source)> {
         self.list_sources().filter(|(_, source)| source.is_active)

@@ -89,9 +89,6 @@ impl Feeds {
         former_entries: FormerEntries,
     ) -> bool {
         let feed = self.feeds.get_or_default(index);
-        if feed.is_archived() {
-            return false;
-        }
         if let Some((slot, _)) = feed.find_active_source(author) {
             feed.deliver_head(slot, author, head);
             return false;
@@ -122,17 +119,6 @@ impl Feeds {
                 }
             }
         }
-    }
-
-    /// Replaces the feed of the account `index` with a placeholder, unless it is one.
-    pub(super) fn remove_feed(&mut self, index: u32) -> Option<Feed> {
-        let feed = self.feeds.get_mut(index).filter(|feed| !feed.is_archived())?;
-        let feed = std::mem::replace(feed, Feed::create_placeholder());
-        self.followers.prefetch_followers(feed.list_active_sources().map(|(_, it)| it.author));
-        for (slot, source) in feed.list_active_sources() {
-            self.followers.remove(source.author, Follower { index, slot });
-        }
-        Some(feed)
     }
 
     /// Stores `feed` in place of the empty feed of the account `index`.

@@ -45,10 +45,6 @@ fn import_account(
         follower_cells: PackedRows::from_rows(&follower_cells),
     };
     state.publishing.feeds.insert_feed(key.index, feed);
-    if super::should_archive_feeds() {
-        let command = super::ArchiveFeeds { indexes: vec![key.index], now: created_at };
-        super::offline::archive_feeds(state, command);
-    }
     Ok(())
 }
 

@@ -12,7 +12,6 @@ mod follower_index;
 mod follows;
 mod head;
 mod import;
-mod offline;
 mod packed_rows;
 mod posts;
 
@@ -27,7 +26,6 @@ pub use follower_index::Follower;
 pub use follows::{FollowerCount, SetFollowing, SetFollowingV1};
 pub use head::AuthorHead;
 pub(crate) use import::import_batch;
-pub use offline::{ArchiveFeeds, CatchUpFeed, RestoreFeed, should_archive_feeds};
 pub(crate) use posts::handle_display_name_changed;
 pub use posts::{AppendReplyLink, CreatePost, DeletePost, FinishReplyLink, PostContent, ReplyLink};
 
@@ -122,9 +120,6 @@ define_requests! {
         DeliverHead -> (),
         FinishExpansion -> (),
         SetFollowing -> (),
-        ArchiveFeeds -> (),
-        RestoreFeed -> (),
-        CatchUpFeed -> (),
     }
 }
 
@@ -159,18 +154,6 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
         Command::FinishReplyLink(FinishReplyLink(link)) => {
             state.publishing.pending_reply_links.remove(&link);
             Outcome::FinishReplyLink(())
-        }
-        Command::ArchiveFeeds(command) => {
-            offline::archive_feeds(state, command);
-            Outcome::ArchiveFeeds(())
-        }
-        Command::RestoreFeed(command) => {
-            offline::restore_feed(state, command);
-            Outcome::RestoreFeed(())
-        }
-        Command::CatchUpFeed(command) => {
-            offline::catch_up_feed(state, &command);
-            Outcome::CatchUpFeed(())
         }
         Command::DeliverHead(command) => {
             feeds::deliver_head(&mut state.publishing, &command);

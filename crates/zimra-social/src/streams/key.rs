@@ -31,8 +31,6 @@ pub enum StreamKey {
     Changes(AccountKey),
     /// The headers of an author's evicted reply lists.
     ReplyHeaders(AccountKey),
-    /// The feed of an account, as it was each time that the account went offline.
-    Feeds(AccountKey),
 }
 
 impl StreamKey {
@@ -43,7 +41,6 @@ impl StreamKey {
             Self::Posts(account) | Self::Changes(account) | Self::ReplyHeaders(account) => {
                 account.cell
             }
-            Self::Feeds(account) => account.cell,
             Self::Replies(post) => post.author.cell,
         }
     }
@@ -54,7 +51,6 @@ impl StreamKey {
             Self::Posts(author) => (author, ACCOUNT_KIND, 0),
             Self::Changes(account) => (account, ACCOUNT_KIND, 1),
             Self::ReplyHeaders(author) => (author, ACCOUNT_KIND, 2),
-            Self::Feeds(account) => (account, ACCOUNT_KIND, 3),
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
             Self::Conversation(ConversationKey::Group { creator, number }) => {
                 (creator, GROUP_KIND, number.into())
