@@ -42,6 +42,20 @@ feeds, so within a moment of the checkpoint's start every page of feeds was copi
 is an estimated 0.7 s, and retries then sustained the backlog. The cause was found by reading and was not reproduced
 alone; no run since 8b800fd has had that overload.
 
+All changes together, with those of [peak-batching.md](peak-batching.md), barely move `zimra-bench compare`, which has
+none of these problems. Three alternating runs on 8 cores, in thousands of operations per core-second:
+
+| | Version 0.1.0 | bb4bf46 |
+|---|---|---|
+| Send, unbatched | 17.9, 15.9, 16.8 | 19.3, 20.7, 21.3 |
+| Send, batches of 16 | 39.3, 37.1, 37.5 | 31.9, 34.7, 42.6 |
+| Page, unbatched | 48.5, 36.4, 33.3 | 40.1, 38.9, 40.8 |
+| The same, in thousands a second on one worker | 49.7, 36.9, 34.3 | 80.7, 78.2, 80.9 |
+| Page, batches of 16 | 160, 166, 126 | 160, 204, 133 |
+
+An unbatched page is the bare socket's 18-20 us plus the 5-7 us of a batched page, which makes about 70%. An earlier run gave
+46% with a bare socket of 13.6 us, so most of that difference is the machine's and not a gain.
+
 ## What failed or misled
 
 - **The first writer thread cost the worker 0.065 core in the allocator.** The worker allocated ciphertext and the
