@@ -1,5 +1,6 @@
 """Runs a cluster and its terminals through the `zimra` command."""
 
+import fcntl
 import json
 import os
 import signal
@@ -79,6 +80,14 @@ class Cluster:
     def kill_process(self, name: str) -> None:
         with self.processes.pop(name) as process:
             os.killpg(process.pid, signal.SIGKILL)
+
+    def kill_satellites(self) -> None:
+        """Returns once every satellite has released the lock on its directory."""
+        self.kill_process("launcher")
+        for directory in self.data_directory.glob("satellites/*/"):
+            descriptor = os.open(directory, os.O_RDONLY)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            os.close(descriptor)
 
     def close(self) -> None:
         for name in list(self.processes):

@@ -55,7 +55,7 @@ def inject_faults(cluster: Cluster, history: History, users: list[User], duratio
         while time.monotonic() < end_s:
             inject_fault(cluster, history, next(faults))
         kill_time_s = time.monotonic()
-        cluster.kill_process("launcher")
+        cluster.kill_satellites()
         time.sleep(random.uniform(1, 12))
         cluster.start_satellites()
         history.outages.append((kill_time_s, time.monotonic()))

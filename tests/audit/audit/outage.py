@@ -62,7 +62,7 @@ class Outage:
         cell = cluster.get_status(format_target("Dhaka"))
         replica_ids = {it["id"] for it in [cell["owner"], *cell["replicas"], *cell["learners"]]}
         other_ids = {it["id"] for it in cluster.get_status()["satellites"]} - replica_ids
-        cluster.kill_process("launcher")
+        cluster.kill_satellites()
         shutil.rmtree(survivor["data_dir"])
         shutil.move(copy, survivor["data_dir"])
         for number in other_ids | {survivor["id"]}:

@@ -21,9 +21,11 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     """Yields violations. Sessions, event streams and half of the terminals stay as they are."""
     history, old_binary = workload.anonymous.history, cluster.binary
     time.sleep(FEED_LAG_LIMIT_S)
+    # A first read can commit what it learns from another cell, which advances `since_cursor`.
+    read_snapshot(workload)
     old_reads = read_snapshot(workload)
     owner_id = cluster.get_status(format_target("Lagos"))["owner"]["id"]
-    cluster.kill_process("launcher")
+    cluster.kill_satellites()
     history.upgrade_time_s = time.monotonic()
     old_directory = cluster.data_directory.with_name("old")
     shutil.copytree(cluster.data_directory, old_directory, ignore=shutil.ignore_patterns("*.sock"))
@@ -37,7 +39,7 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     print(f"compared {len(old_reads)} reads across the upgrade", flush=True)
     cluster.wait_until_healthy()
     yield from probe_old_satellite(cluster, old_binary, old_directory, owner_id)
-    cluster.kill_process("launcher")
+    cluster.kill_satellites()
     cluster.start_satellites()
     cluster.wait_until_healthy()
 
