@@ -25,9 +25,16 @@ nobody else has reviewed those. `docs/audit.md` says how to run everything.
 | Revocation and a password change end tokens; revocation closes streams | interfaces | `check_revocations`, the workload, `probe_limits` |
 | Logs have no secrets or text; errors name no cell | design | `check_secrets`, at debug level |
 | Size limits, handle rules, coverage, foreign cursors; a 400 names its field | api.md | `probe_limits` |
+| A send shows in the sender's next list, on any device and holder | guarantees.md | `check_monotonic_positions`, with `kill_holder_after_send` |
+| Every follow delivers the latest 20 posts through `since` | api.md | `check_follow_deliveries` |
+| An event cursor of any age resumes, and replays no deleted text | api.md | `check_event_streams` and `check_deletions`, with `replay_events` |
+| A late handoff breaks no promise | changelog | all checks, with `WARMING_FAULT` |
+| Lists and streams continue past an unreachable cell, with current numbers | api.md | `check_rows`, `check_monotonic_positions`, `probe_outage` |
+| `zimra recover` issues no id, number or cursor again | guarantees.md | `probe_outage` |
+| Data, sessions, cursors and terminals of 0.1.0 keep working; its satellites are refused | changelog | `probe_upgrade`, `probe_outage` |
 | Ids, cursors and orderings hide home cells | design | review only |
 
-Not audited: TLS and roles, `drain`, `replace`, `recover`, `suspend`, several hosts, the limits that need
+Not audited: TLS and roles, `drain`, `replace`, `suspend`, compression, the web client, several hosts, the limits that need
 thousands of accounts, sustained rate limits, and every performance target. P1's fsync and P4 are visible from
 outside only through receipts and `zimra status`.
 
@@ -159,3 +166,71 @@ A third model, which wrote none of them, read the three commits. It found no def
 | b561642: sign-ins at their limit get `Unavailable` on a worker without a lease | Sound. The refusal keeps its retry delay, so the client still counts it against its retry budget. A cut-off holder answers `Overloaded` until it resigns, after about 0.8 s, which can delay a hedge by 0.3 s more than its reads do. That needs 64 waiting sign-ins. |
 | 50722d3: the descriptor limit counts as at most 2^20 | Sound. The value is only the divisor of a socket's descriptor number, so a lower one refuses sooner and nothing else changes. Still no test reaches it. |
 | dbcf58b: exactly 6 frames for a batch | Stricter than the bound that it replaced. |
+
+## Audit of the changes since 0.1.0
+
+A third model, which wrote none of the system, read the changes to `zimra-social`, `zimra-service` and
+`zimra-terminal` since ab9191e, and extended the audit by the last seven checked promises above. It also wrote the
+fixes below, and nobody else has reviewed them.
+
+### Findings
+
+Reading found all six. Each was then reproduced by a test that failed before its fix.
+
+| # | Defect | Fix |
+|---|---|---|
+| 1 | A second follow hid the author's entries and added up to 20, so ten cycles evicted a whole feed. | It removes them; see below. |
+| 2 | A 0.1.0 terminal cannot decode the kind `unavailable`. It closed its connection and tried the next satellite: 43 and 49 failovers for one list. | Such a terminal gets the error `unavailable`, as before. |
+| 3 | Read positions filled the change log without starting its archiving. After 150 in a row, older cursors expired. | They start it too. |
+| 4 | After a forced recovery, a retry of a lost message was found in the archive and acknowledged, but could not be read. | Only records that the cell itself has archived count. |
+| 5 | My fix of 4 stored a further retry twice, if the lost record's index entry hid the new one. | The index returns the newest record. |
+| 6 | Of the lost accounts, only the first had its direct conversations skip their sequence numbers. | All do. |
+
+The options for finding 1, of which only the last was built:
+
+| Option | Judgement |
+|---|---|
+| Move older entries up into the holes | Cursors are positions, so `since` would repeat posts. |
+| Show the old entries again, as 0.1.0 did | `since` has passed them. |
+| Merge each run of hidden entries into one | A cycle still costs an entry whenever another post lies between. |
+| Remove the entries, and add their positions to the next older one | Chosen. No entry moves, and the usual span of one position takes no bit, so other feeds keep their encoding. Its cost for a feed load was not measured. |
+
+Left as limits:
+
+| Limit | Why | Documented in |
+|---|---|---|
+| A deletion's event can repeat: 18 of 12,337 did in run 2. | Notices are deduplicated against the change log, of which now as few as 16 entries stay in the cell. The event is idempotent. | api.md |
+| If a holder fails during a send to a cell that stays unreachable, the sender's lists give 503 until it returns. Found by reading. | The send may have been acknowledged, so any list could break P3. | api.md |
+| A recovery that loses the second eviction of an old reply list can leave that list empty. The replies remain as posts. Found by reading. | The index keeps one entry for a key, and the surviving replica must be minutes old. | here |
+| `zimra up` of 0.1.0 rewrites `satellites/fixed-keys.json` before its satellites refuse an upgraded directory. | It is released. No other file changed, and the new version started afterwards. | here |
+
+### Runs
+
+Debug builds on a shared machine, at load averages of about 30 to 130. An upgrade run starts with the release
+binary of 0.1.0. Runs 3, 4 and U3 used the final code, aa39812.
+
+| Run | `--duration` | Requests | Events | Aimed faults | Violations in the record | Probes |
+|---|--:|--:|--:|--:|---|---|
+| 1, before the fixes | 150 s | 39,302 | 55,412 | 18 | none | passed |
+| U1, an upgrade before the fixes | 40 s | 23,332 | 32,860 | 5 | none | finding 2 |
+| 2, without fix 5 | 300 s | 89,421 | 122,404 | 52 | none | timed out; see below |
+| U2, without fix 5 | 120 s | 77,539 | 105,221 | 23 | none | 2 of 1,344 reads differed; see below |
+| 3 | 300 s | 98,392 | 135,829 | 49 | none | passed |
+| 4 | 60 s | 23,612 | 32,439 | 17 | none | passed |
+| U3 | 120 s | 87,243 | 119,047 | 27 | none | passed; 1,434 reads were equal |
+
+The last three runs resolved at least 65 send intents by a lookup, and had at least 3 handoffs over a second late. The
+throttle does not always delay a handoff that much. On 0.1.0, `check_follow_deliveries` reports 93 violations in 20 s.
+No run lasted the 10 minutes after which cursors used to expire; only the service's tests cover that.
+
+### Mistakes of the audit itself
+
+- Run 1 reached no late handoff and few open intents, which its metrics showed. The aimed kills and a lower
+  throttle came after it.
+- In run 2, the outage probe restarted satellite 0 while its killed predecessor still held the directory. A
+  directory shard then had one voter down and two restarted, and waited as documented. Starting that satellite on the
+  kept data made it available. The audit now waits for the locks.
+- In U2, two first reads differed only in `since_cursor`. The later reads of the same snapshots were equal, so the
+  position had advanced before the upgrade, presumably because reading a conversation commits the deletions that it
+  reveals. The audit now discards a first snapshot, and still compares every field.
+- My first two tests for finding 3 passed without the fix, because no entry that their cursor needed had expired.
