@@ -28,6 +28,10 @@ const EPISODE_GAP: Duration = Duration::from_millis(500);
 /// The grace period is `GRACE_FACTOR` times the run queue delay beyond this.
 const GRACE_THRESHOLD: Duration = Duration::from_millis(5);
 const GRACE_FACTOR: u32 = 200;
+/// The multiple of the excess queue delay by which failure detection is postponed.
+const NETWORK_GRACE_FACTOR: u32 = 25;
+/// That period takes this multiple of itself to shrink to zero.
+const NETWORK_GRACE_DECAY_FACTOR: u32 = 2;
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(4);
 /// Over this range of queue delays, the share of refused requests rises from none to all. A single
 /// threshold would make all workers of a machine stop and start together.
@@ -58,9 +62,24 @@ pub(crate) struct Congestion {
     queue_delay: Duration,
     queue_delay_expires_at: MonotonicTime,
     run_queue_delay: Duration,
+    network_grace_ends_at: MonotonicTime,
 }
 
 impl Congestion {
+    /// Returns how long congested links postpone failure detection. The period shrinks gradually,
+    /// because heartbeats that stop arriving yield no `queue_delay`.
+    fn update_network_grace_period(
+        &mut self,
+        now: MonotonicTime,
+        queue_delay: Duration,
+    ) -> Duration {
+        let excess = queue_delay.saturating_sub(SHEDDING_DELAYS.start);
+        let period = (NETWORK_GRACE_FACTOR * excess).min(MAX_GRACE_PERIOD);
+        self.network_grace_ends_at =
+            self.network_grace_ends_at.max(now + NETWORK_GRACE_DECAY_FACTOR * period);
+        (self.network_grace_ends_at - now) / NETWORK_GRACE_DECAY_FACTOR
+    }
+
     /// Returns whether a request that has waited for `backlog` must be refused. The input that
     /// accumulates during one long turn is served.
     pub(crate) fn is_backlog_excessive(&mut self, now: MonotonicTime, backlog: Duration) -> bool {
@@ -92,9 +111,15 @@ impl Congestion {
 }
 
 impl Worker {
+    /// The driver calls this several times a second, so it also updates the engine's grace period.
     pub(crate) fn set_run_queue_delay(&self, delay: Duration) {
         self.congestion.borrow_mut().run_queue_delay = delay;
-        self.engine.borrow_mut().set_grace_period(self.get_grace_period());
+        let (now, queue_delay) = (self.get_time().monotonic, self.get_queue_delay());
+        let network_grace_period =
+            self.congestion.borrow_mut().update_network_grace_period(now, queue_delay);
+        self.engine
+            .borrow_mut()
+            .set_grace_period(self.get_grace_period().max(network_grace_period));
     }
 
     /// Returns the time by which a shortage of CPU time prolongs the timeouts between satellites.
@@ -151,6 +176,17 @@ mod tests {
         assert_eq!(find_refusal_ms(congestion, 1900..2000, 200), Some(1900));
         assert_eq!(find_refusal_ms(congestion, 3000..3400, 200), None);
         assert_eq!(find_refusal_ms(congestion, 5000..5400, 400), Some(5000));
+    }
+
+    #[test]
+    fn network_grace_period_outlasts_the_queue_delay_and_ends() {
+        let mut congestion = Congestion::default();
+        for (time_ms, delay_ms, expected_ms) in
+            [(0, 40, 0), (1000, 120, 2000), (3000, 0, 1000), (5000, 0, 0), (6000, 900, 4000)]
+        {
+            let (now, delay) = (MonotonicTime(time_ms * 1000), Duration::from_millis(delay_ms));
+            assert_eq!(congestion.update_network_grace_period(now, delay).as_millis(), expected_ms);
+        }
     }
 
     #[test]
