@@ -28,6 +28,8 @@ const HEDGED_READ_DURATION: Duration = Duration::from_millis(400);
 const QUEUE_DELAY_FACTOR: u32 = 4;
 /// Even the third holder's call ends before the request does, so the user learns the cause.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
+/// Exceeds the longest round trip, which is what the repair of a few batches takes.
+const SHORT_REPAIR_DURATION: Duration = Duration::from_millis(500);
 
 /// The archived records that one read needs. As a call, it asks their cell which of them it has
 /// deleted.
@@ -190,8 +192,18 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
         .min(HEDGED_READ_DURATION.saturating_sub(second_round_trip))
         + QUEUE_DELAY_FACTOR * service.host.get_queue_delay();
     let options = CallOptions { timeout: QUERY_TIMEOUT, ..CallOptions::default() };
-    let mut unsent_calls =
-        holders.into_iter().map(|holder| service.call_worker(holder, call.clone(), options));
+    let mut unsent_calls = holders.into_iter().map(async |holder| {
+        let retry_at = service.host.get_time().monotonic + SHORT_REPAIR_DURATION;
+        match service.call_worker(holder, call.clone(), options).await {
+            // The refusal has started a repair, and another holder may be down.
+            Err(error) if reply_count > 1 && error.code == ErrorCode::Unavailable => {
+                let now = service.host.get_time().monotonic;
+                service.sleep_for(retry_at.max(now) - now).await;
+                service.call_worker(holder, call.clone(), options).await
+            }
+            result => result,
+        }
+    });
     // Of two holders, either may be down, and waiting to hedge costs half of a write's timeout.
     let call_count = if reply_count > 1 { holders.len() } else { 1 };
     let mut open_calls: FuturesUnordered<_> = unsent_calls.by_ref().take(call_count).collect();

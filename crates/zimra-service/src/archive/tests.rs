@@ -457,8 +457,7 @@ fn r27_repair_does_not_wait_for_an_unreachable_holder() {
         chat.archive_texts(&[]);
         chat.edit_store(0, Entries::clear);
         chat.set_reachable_holders(&[0, source_index]);
-        // A key lookup needs two current copies. The first lookup starts the repair.
-        assert_eq!(chat.send_request(&request), Err(ErrorCode::Unavailable));
+        // A key lookup needs two current copies. It starts the repair and waits for it.
         assert_eq!(chat.send_request(&request), Ok(original));
     }
 }
