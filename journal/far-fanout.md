@@ -27,6 +27,23 @@ rose by about 20%. It failed two other criteria: with real populations the media
 first load p99 was 450 ms. Runs 1 and 2 show that a machine with no idle CPU does not recover while the
 load lasts.
 
+## Longer routes
+
+The scenario requires a median route of 80-150 ms. A higher delay per hop would also lengthen every commit and
+handoff, so I moved the author instead. One-way delays to the populated cells at 2 ms a hop, computed from the schedule:
+
+| Author | p10 | p25 | Median | p90 | Maximum |
+|---|--:|--:|--:|--:|--:|
+| Lima | 45 | 57 | 74 | 108 | 123 |
+| Santiago | 55 | 62 | 80 | 111 | 130 |
+| Punta Arenas | 68 | 82 | 102 | 117 | 141 |
+| Papeete (chosen) | 57 | 86 | 98 | 131 | 147 |
+
+A first load read a far cell, which then read its archive. By routes alone that is 426 ms at p99 at 2 ms a hop,
+and 343 ms at 1 ms. I concluded that 400 ms was impossible, and prepared a limit of 480 ms. That was wrong: it
+is the limit of one protocol, not of the routes. The reader now asks the archive holder to send the records to
+the far cell in parallel with its call, and the target stayed.
+
 ## Changes
 
 - **Polling every 100 ms instead of 50.** The 600 polling followers made 12,000 requests a second, five

@@ -42,12 +42,35 @@ a time. Single runs, unless two values are shown.
 - **A retry budget that only successes refill.** Reads had no retries for over a minute after an
   overload, so every brief refusal became an error. It now refills after 3 s without a refusal.
 
+## A city that reconnects
+
+In `overload.toml`, 940 terminals reconnect in one instant with 210,000 requests. I studied it with the
+city alone: the `dev` profile, 30,000 sessions of 50,000 accounts, a 4 s outage, and 8 cores of a machine
+that others were loading. Each row is one run, and includes other speed work of the same hour.
+
+| Change | Writes unanswered for 2 s | Unknown outcomes | Connections opened | Refusals end after |
+|---|--:|--:|--:|--:|
+| None | 115,973 | 14,831 | 4,013 | over 12 s |
+| Handshakes have their own read budget; a write with no time left is refused; a cheaper generator | 0 | 0 | 1,925 | over 12 s |
+| A faster worker; other cities have their own generators | 0 | 0 | 2,776 | 7 s |
+| Conversation lists are admitted first; batching ends after 1 s instead of 2 | 0 | 0 | 2,693 | about 6 s |
+
+- **The queue was hidden again.** Handshakes shared the clients' read budget, so terminals waited seconds
+  to connect while admitted requests showed no backlog. The clients hedged, which meant more handshakes.
+- **Refusing a conversation list only postpones it**, because the application repeats it until its event
+  stream can start. I estimate 100 us for each of the 30,000, so 3 s of the worker. That is why the 5 s
+  target is still missed.
+- **Admitted work can be unbounded too.** With a faster worker, five times the load made feeds 10 s late.
+  A cell expanded 32 posts at a time, with two commits each, and every pass waited for its largest post.
+- **The generator was being measured.** Starting the burst took it 400 ms, which appeared as a send p99 of
+  413-456 ms in other cities. With separate processes that was 44-61 ms. The burst's own lag is now a
+  separate metric, because no generator starts 210,000 requests within 10 ms.
+
 ## What remains
 
-- Goodput past saturation is lower than the best rate without refusals: 35,000-58,000 against 65,000 in
-  the fastest runs. I assume that reading and refusing the excess costs the difference. Clients could
-  refuse part of it locally.
-- A handoff during an overload reaches the forwarding limit, and a few thousand reads fail.
-- The worker's cost is spread thinly: 28-39% in the kernel, and no function above 11%.
-- When the generators saturate the machine too, writes go unanswered for over 2 s. That happened on a
-  slower virtual machine, and in the reconnect of `overload.toml`, which needs a quiet 32-core run.
+- Goodput past saturation was lower than the best rate without refusals: 35,000-58,000 against 65,000 in
+  the fastest runs of `goodput.toml`. Clients have since begun to batch after refusals; I did not repeat it.
+- A backlog of 100-300 ms is now refused only after 500 ms, so that one long turn refuses nothing. Only a
+  unit test shows that.
+- The whole `overload.toml` needs a quiet 32-core machine. My runs of it on 16 cores beside other jobs
+  saturated them. One of those exposed the collapse in [saturated-machines.md](saturated-machines.md).
