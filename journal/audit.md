@@ -207,7 +207,8 @@ Left as limits:
 ### Runs
 
 Debug builds on a shared machine, at load averages of about 30 to 130. An upgrade run starts with the release
-binary of 0.1.0. Runs 3, 4 and U3 used the final code, aa39812.
+binary of 0.1.0. Runs 3, 4 and U3 used aa39812, which has all six fixes. Run 5 used d4f7361, after two later fixes to
+failure detection and key lookups.
 
 | Run | `--duration` | Requests | Events | Aimed faults | Violations in the record | Probes |
 |---|--:|--:|--:|--:|---|---|
@@ -218,8 +219,9 @@ binary of 0.1.0. Runs 3, 4 and U3 used the final code, aa39812.
 | 3 | 300 s | 98,392 | 135,829 | 49 | none | passed |
 | 4 | 60 s | 23,612 | 32,439 | 17 | none | passed |
 | U3 | 120 s | 87,243 | 119,047 | 27 | none | passed; 1,434 reads were equal |
+| 5 | 200 s | 66,636 | 92,914 | 37 | none | passed |
 
-The last three runs resolved at least 65 send intents by a lookup, and had at least 3 handoffs over a second late. The
+The last four runs resolved at least 77 send intents by a lookup, and had at least 5 handoffs over a second late. The
 throttle does not always delay a handoff that much. On 0.1.0, `check_follow_deliveries` reports 93 violations in 20 s.
 No run lasted the 10 minutes after which cursors used to expire; only the service's tests cover that.
 
