@@ -39,6 +39,20 @@ still add up: a send whose two owners were cut off 0.9 s apart took 1,429 ms.
 A promise of 500 ms instead of 700 would shorten every case. It would leave a read lease of 300 ms, which the
 200 ms outage below and one heartbeat interval already use up, so I did not try it.
 
+### The 30-minute run: still 78 ms too long
+
+At commit 41c7415 and twice the earlier load, the longest stalls of 393 faults were 1,578, 1,476, 1,452 and
+1,452 ms. Their elections were on time, and the writes ended 670-900 ms after the new lease. In three of the four,
+other requests to the same cells ended within 150 ms of the election. The late ones include reads, and almost none
+had a retry signal. In one fault, those that began shortly before the election all took about 795 ms.
+
+That fits one wait of `MAX_ATTEMPT_MARGIN` (750 ms) in `zimra-core/src/caller.rs`. A call waits that long if its
+destination's recent answers were 190 ms late, as after a route outage, or if the resend budget is empty. The run
+resent 679,000 calls. The history has no attempts, so neither cause is confirmed.
+
+The next step is to end an attempt's wait when the worker learns of a newer lease of its target, which covers
+both. I did not make that change, because no time remained for a run long enough to show its effect.
+
 ### Two mistakes in the vote rule
 
 - I first made every non-voter skip two terms beyond its *current* term. A candidate then always used the
@@ -68,6 +82,7 @@ then elect over the detour, and replicas would no longer ride on the next satell
 plane, above IP, would need two relays and their handshakes, and was not built.
 
 So a follower's failure stalls nothing in replication, but **the loss of its router still stalls writes for 0.2-0.4 s**.
+The 30-minute run had a follower p99 of 295 ms, and a maximum of 640 ms that I did not diagnose.
 
 ## Handoffs that became elections
 

@@ -78,6 +78,7 @@ No seed found a lost, duplicated or reordered acknowledged write, a stale read, 
 | With key lookups at all three archive holders | 30,100 | 7 |
 | With the four changes below, before rebasing | 94,000 | 5 |
 | b661e7f: the same, rebased onto a new host assignment and request timeout | 100,000 | 15 |
+| 41c7415: with those 15 fixed | over 47,000; stopped after 15,000 core-seconds | 1 |
 
 No sweep found a safety violation.
 
@@ -110,6 +111,10 @@ No sweep found a safety violation.
 - **A retired replica remained** (1). By reasoning, a delayed append bound it after its satellite had acknowledged the
   resignation, and heartbeats for another group kept the promise alive; a directed test builds that state. Letting
   it time out would break a promise, since it may have been promoted unawares. It asks its holder instead.
+
+The next sweep's failure was seed 47338. A key lookup found a bit flip that had been injected 11 s earlier, while a
+second archive holder was cut off. The repair took one round trip, but the lookup waited only for the holder that was
+cut off. It now asks a holder again after a refusal, and that write succeeds in 1.1 s.
 
 The first version of refusing work by heartbeat delay failed 8 of about 14,000 seeds: responses that a pause or a
 throttled link had held back made a healthy worker answer `overloaded`. They now count as one sample, and a
