@@ -85,7 +85,17 @@ f0de80d has four changes. Their counters separate them, but their joint CPU gain
 | Reno instead of the kernel's default BBR | Not resolved; `bbr_main` had 0.01 cores |
 | No timer for the poll after a pause | None: `timerfd_settime` stayed at 0.04 cores |
 
-The defaults became 4 and 12 ms. At 6 ms the in-plane write pause exceeds its 10 ms.
+At 6 ms the in-plane write pause exceeds its 10 ms. I chose 4 and 12 ms, and then compared the poll interval
+alone, on whole scenarios at f720b1c, one run each:
+
+| Scenario | Cores at 4 ms, 3 ms | Local send p99 | Handoff penalty | Result |
+|---|---|---|---|---|
+| `handoff_sweep` | 10.1, 10.2 | 40.8, 38.4 | 11.9, 10.1 | One send of 419 ms failed the run at 4 ms; the slowest at 3 ms took 103. |
+| `far_fanout` | 13.4, 12.4 | 47.4, 40.4 | 5.7, 5.2 | Both passed. The host was six times as busy at 4 ms. |
+| `deep_history` | 8.4, 8.5 | 54.6, 51.3 | 3.2, 2.8 | Both passed. |
+
+So 4 ms saves at most 2%, and the default is 3 ms again. That change is no fix for the 419 ms, which came with 35
+refusals during a successor's fault and is not diagnosed.
 
 ### Where the time goes
 
