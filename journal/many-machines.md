@@ -47,7 +47,7 @@ From e8 on, each generator machine ran 8 processes instead of 3-6, so the e runs
 timeout fix. That lowered the generators' p99 lag at 32 hosts from 195 to 2.9 ms.
 
 a3 ended with six directory shards on two voters. That was my mistake: the replacement host got a
-newer binary with another assignment of satellites to hosts. Nothing refuses such a mixture.
+newer binary with another assignment of satellites to hosts. Satellites now refuse such a mixture.
 
 ## A hedge restarted the clock
 
@@ -70,7 +70,7 @@ that is not measured.
 The change evens out the satellites of each latitude, but **it showed no gain in capacity**. In c2, user
 CPU per host still ranged from 0.1 to 2.5 cores, and in f32 from 0.3 to 3.6: single satellites take up to 2.4
 cores, and which of them share a host is chance. One run each cannot separate that from the machines'
-noise. An assignment weighted by population is untried.
+noise.
 
 My wrong guess after b32 was that only the generators were at fault. Its hosts already ranged from 0.6
 to 2.7 user cores.
@@ -89,14 +89,58 @@ reads disappear; 1,025 unanswered writes remain. That supports the explanation. 
 f32 were not kept, so **for them it is not proven**. The checker now tells the two apart, and a failing run keeps
 its history (history-checker.md).
 
+## An assignment fitted to the population
+
+Cluster runs were too noisy to compare assignments, so I computed the busiest host's share of the work over a
+day of the schedule, with weights of 0.7, 0.2 and 0.1 for a cell's three voters. Medians, in percent:
+
+| Hosts | Even | Slot by slot | Greedy repulsion, best of 13 variants | Best lattice |
+|--:|--:|--:|--:|--:|
+| 8 | 12.5 | 16.5 | 16.0 | 14.8 |
+| 16 | 6.2 | 10.8 | 10.5 | 9.2 |
+| 24 | 4.2 | 10.1 | 8.7 | 7.2 |
+| 32 | 3.1 | 8.8 | 7.9 | 7.1 |
+| 48 | 2.1 | 8.6 | 7.0 | 6.1 |
+| One for each satellite | | 5.8 | | |
+
+I expected that keeping a host's satellites far apart would be enough. It gains little, because the largest
+populations are far apart too. A lattice, `host = (P * plane + S * slot) mod hosts`, looks the same from the
+ground at all times, so it can be fitted to them. `zimra init` searches for it and writes the two strides into
+`cluster.toml`. The search can therefore change without a version, and a cluster without the key keeps its
+assignment. The last row is the floor: four times the hosts cannot give 3.6 times the capacity.
+
+## Second series
+
+The collapses above had [three causes](saturated-machines.md). These runs used one 4-core generator machine
+for each 12,000 requests a second, and clocks slewed to within about 5 ms. docs/performance.md has their figures.
+
+| Run | Hosts x cores | Scale | Fixes | Result |
+|---|---|---|---|---|
+| p1 | 16 x 4 | 0.04 | 1 | Collapsed. My mistake: two generator machines, whose tunnels saturated. |
+| p2 | 32 x 8 | 0.08 | 1 | P1-P5 kept for 50 s. |
+| p3 | 32 x 8 | 0.08, 2.2 times the rates for 20 s | 1 | Goodput 426,479 a second; one write answered in 2.11 s. |
+| f1, f3 | 8 x 4 | 0.002 | 1 | P1-P5 kept, but stalls of 2,744 and 2,441 ms in an outbound partition. |
+| a8, a16, a32 | 8, 16, 32 x 8 | 0.02, 0.04, 0.08 | 1-2 | P1-P5 kept, no error. |
+| f4 | 8 x 4 | 0.002 | 1-2 | Eight faults, P1-P5 kept, stalls up to 1,763 ms. |
+| f2, f5 | 8 x 4 | 0.002 | 1; 1-2 | All hosts lost power. Only time limits were missed: 2,419 and 1,627. |
+| w | 56 x 8 | 0.12 | 1-2 | A fifth of the requests failed from the warm-up on, around seven saturated tunnels. Stopped, unchecked. |
+| w2 | 48 x 8 | 0.08, post and power loss | 1-2 | 1,968 time limits missed. |
+| w3 | 24 x 8 | 0.04, the same | 1-3 | P1-P5 kept; a stall of 3,607 ms. |
+| m1, m2 | 32 x 8 | 0.12, 0.1; 1,024 sessions a connection | 1-3 | 1,318 unanswered writes; P1-P5 kept. |
+
+p3 misled me into trying 0.12. A higher rate on the same sessions batches better, while a higher scale adds
+connections, cold caches and handoff bytes, and its warm-up starts sessions at ten times their steady rate.
+
+Larger connections cut client packets from 2.8 to 1.9 an operation, but raised the load that held by only a
+quarter. The packets between satellites stayed at 1.1-1.2, and each of those loads two hosts' tunnels.
+
+Of the runs that broke a promise, only the histories of f2, f5 and one three-host run were kept. The others
+were discarded with their machines; that of w2 was about 15 GB.
+
 ## Open problems
 
-- Overload of whole hosts sustains itself (a1, c1, c2, f32, and e32 for minutes). It mostly starts while sessions
-  connect at about ten times their steady rate to cold caches. Clients then fail over and reconnect, at up
-  to 1,300 connections a second per generator machine, and hosts spend their time on forwarded calls.
-  Admission control protects a worker, but not a host's shared cores or packet path.
+- **Losing the busiest host under load stalls writes for more than 2 s.** Its cells go to the next satellite of
+  the plane, which is over the same region and already busy, and whose cache is cold. Spreading them over both
+  followers is untried.
 - A write is answered in 2 s only while the path to some satellite works.
-- Packets limit these machines. A generator machine exchanges 2.8 packets a request. Hosts began to
-  retransmit heavily at 80,000-100,000 packets a second; on the one that was profiled, the tunnel
-  process used 98% of a core. The whole peak would be 7 million client packets a second (extrapolated).
-- The peak with more sessions per connection was not run, for lack of time.
+- The whole peak needs hosts that carry about ten times the packets of these.

@@ -51,7 +51,7 @@ A window of calls per destination was not built. TCP already paces each pair, an
 calls to *other* destinations. A window of concurrent handshakes would let a silent host block a failover.
 
 Refusals also hurt. A new holder is briefly congested, and on 8 hosts two runs had failover stalls of 2,744 and
-2,441 ms, with 440 and 139 refusals. Writes are now exempt for the first 2 s; the next run's longest was 1,748 ms.
+2,441 ms, with 440 and 139 refusals. Writes are now exempt for the first 2 s; the next run's longest was 1,763 ms.
 
 ## 3. Packets run out before CPU time
 
@@ -71,6 +71,8 @@ Eight hosts of eight cores, `peak.toml` at scale 0.05 (122,700 operations a seco
 
 The simulator reports no run queue delay, so it exercises neither grace period. A test of the replication
 engine shows that the period prolongs promises and no read lease.
+
+With all three fixes, `saturation.toml` served 27,618 a second, with 14 resent calls and no election.
 
 ## What remains
 
