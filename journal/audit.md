@@ -236,3 +236,9 @@ No run lasted the 10 minutes after which cursors used to expire; only the servic
   position had advanced before the upgrade, presumably because reading a conversation commits the deletions that it
   reveals. The audit now discards a first snapshot, and still compares every field.
 - My first two tests for finding 3 passed without the fix, because no entry that their cursor needed had expired.
+
+## Fuzzing after the second round
+
+At commit 41c7415, ten minutes of each of the five targets found no crash, with between 25,408 and 18,651,935 inputs
+each. Schemathesis passed 4,398 cases on all 32 operations. It warned that three operations rejected most of its data,
+and that one mostly returned 404.

@@ -94,3 +94,18 @@ fjall frees a flushed memtable only when the next one is full, so flushing when 
 Smaller memtables mean more compactions, which smaller tables offset in bytes written (2.0-2.2 GB before, 1.9-2.2
 after) but not in CPU time (3.7-3.8 s before, 4.2-4.9 after). The profile also showed that the cache of records
 for live delivery never expired; it now does after a minute.
+
+## The second hour
+
+With these changes, handoffs were 28% smaller at the end of the hour and memory 29% lower (docs/performance.md).
+**The same criterion still failed, at 6.3%.** The smaller runs had not predicted that.
+
+The rise begins at minute 35, peaks by 50 and then falls, which a leak would not do. From minute 10, handoff bytes
+follow the offered request rate, with a correlation of 0.93 over ten intervals. The last third had 31 more requests
+a second than the second. Reads have a fixed rate, so those are writes, about 10% more: each session draws an account,
+a tenth of the accounts do 80% of the writing, and 2,100 sessions are too few to average that out. Tails are
+about 1,500 of the bytes, so 10% more writes would explain about 150 bytes, and the measured rise is 154.
+
+That is an explanation, not a proof: this run logged no section sizes, and accounts and feeds do grow by an estimated
+1% in twenty minutes. The limit, the seed and the workload were left as they are. A run whose write rate is constant
+would settle it.
