@@ -114,7 +114,8 @@ No sweep found a safety violation.
 
 The next sweep's failure was seed 47338. A key lookup found a bit flip that had been injected 11 s earlier, while a
 second archive holder was cut off. The repair took one round trip, but the lookup waited only for the holder that was
-cut off. It now asks a holder again after a refusal, and that write succeeds in 1.1 s.
+cut off. It now asks a holder again after a refusal, and that write succeeds in 1.1 s. With that, at 71f0d74, all
+100,000 seeds passed.
 
 The first version of refusing work by heartbeat delay failed 8 of about 14,000 seeds: responses that a pause or a
 throttled link had held back made a healthy worker answer `overloaded`. They now count as one sample, and a
