@@ -74,3 +74,15 @@ that others were loading. Each row is one run, and includes other speed work of 
   unit test shows that.
 - The whole `overload.toml` needs a quiet 32-core machine. My runs of it on 16 cores beside other jobs
   saturated them. One of those exposed the collapse in [saturated-machines.md](saturated-machines.md).
+
+## The whole scenario on a quiet machine
+
+Shortened runs of the city alone, with 50,000 accounts, had stopped refusing 6-7 s after the reconnect. The first whole run
+of `overload.toml` on an idle machine, with 400,000 accounts, stayed slow for about 20 s (docs/performance.md). Admission
+did its part: no unknown outcome, bounded memory, and no effect on other cities. But the cell's worker has only 6,600
+operations a second to spare, so 150,000 queued writes take 23 s by arithmetic. No admission policy shortens that, unless it
+refuses most of those writes for good.
+
+The city also had bursts of latency at its normal load, about 20 s before each handoff and at other times. Staging begins
+about then, but I did not confirm it as the cause. The next step is to move the cell's socket reads, or its feed loads, to
+further threads; its writes to clients already have one ([busy-worker.md](busy-worker.md)).
