@@ -94,7 +94,7 @@ alone, on whole scenarios at f720b1c, one run each:
 | `far_fanout` | 13.4, 12.4 | 47.4, 40.4 | 5.7, 5.2 | Both passed. The host was six times as busy at 4 ms. |
 | `deep_history` | 8.4, 8.5 | 54.6, 51.3 | 3.2, 2.8 | Both passed. |
 
-So 4 ms saves at most 2%, and the default is 3 ms again. That change is no fix for the 419 ms, which came with 35
+So 4 ms saved at most 2% there, and the default is 3 ms again. That change is no fix for the 419 ms, which came with 35
 refusals during a successor's fault and is not diagnosed.
 
 ### Where the time goes
@@ -137,3 +137,5 @@ satellite at scale 0.01, used 19.8 cores on both builds.
   7,600 connections a second. That led to the resend budget in [overload-control.md](overload-control.md).
 - **Seven builders on one machine again made local timing useless**, even on reserved cores: 0.1.0 collapsed
   there at scale 0.005 on 12 cores.
+- **I chose 3 ms before timing `peak.toml`.** There, 4 ms does save CPU: 7.9 against 8.5 cores at scale 0.01, and 11.3
+  against 11.7 at 0.02, for 2-3 ms at the local send p99 (one 20 s run each). Tail latency comes first, so 3 ms stays.
