@@ -37,7 +37,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
 
 fn parse_body<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let json = match bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii() {
-        [] => b"{}",
+        [] if bytes.is_empty() => b"{}",
         // serde would also read a struct from an array.
         json @ [b'{', ..] => json,
         _ => return Err(create_syntax_problem(BODY_FIELD, "expected a JSON object")),
@@ -111,4 +111,15 @@ fn find_field(error: &serde_path_to_error::Error<impl Display>, container: &str)
         .iter()
         .find_map(|prefix| message.strip_prefix(prefix)?.split_once('`'));
     remainder.map_or(container, |(field, _)| field).to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn body_of_only_whitespace_is_refused() {
+        let is_accepted = |body: &str| parse_body::<serde_json::Value>(body.as_bytes()).is_ok();
+        assert_eq!(["", "\x0c", "\r\n", " {}\r\n"].map(is_accepted), [true, false, false, true]);
+    }
 }
