@@ -28,7 +28,7 @@ use zimra_protocol::api::{
 };
 use zimra_protocol::{Cursor, Error, MonotonicTime, Now, SatelliteId, Token};
 
-use self::pool::Pool;
+use self::pool::{Pool, Work};
 use self::requests::Requests;
 use self::router::Router;
 use self::streams::Streams;
@@ -119,15 +119,15 @@ impl<N: Network> Context<N> {
     }
 
     /// Handles work that another satellite completed after `satellite` failed to. If `satellite`
-    /// completes other work, the cause was a far cell, and it stays in use.
-    fn suspect_if_stalled(&mut self, satellite: SatelliteId) {
-        if self.is_stalled(satellite) {
+    /// completes other `work`, the cause was a far cell, and it stays in use.
+    fn suspect_if_stalled(&mut self, satellite: SatelliteId, work: Work) {
+        if self.is_stalled(satellite, work) {
             self.suspect_satellite(satellite);
         }
     }
 
-    fn is_stalled(&self, satellite: SatelliteId) -> bool {
-        self.pool.get_idle_time(satellite, self.now.monotonic) >= pool::STALL_THRESHOLD
+    fn is_stalled(&self, satellite: SatelliteId, work: Work) -> bool {
+        self.pool.get_idle_time(satellite, work, self.now.monotonic) >= pool::STALL_THRESHOLD
     }
 
     /// Returns false, and starts to connect, if the connection is not established.

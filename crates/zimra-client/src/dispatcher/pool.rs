@@ -20,6 +20,15 @@ const UNUSED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A satellite that has completed no work for this long is stalled, if work waits for it.
 pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 
+/// The work whose completion shows that a satellite is not stalled.
+#[derive(Clone, Copy)]
+pub(super) enum Work {
+    /// Events do not count: a satellite that can no longer send to the others still receives the
+    /// answers to its long polls.
+    Requests,
+    RequestsOrStreams,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     /// Opened by the next `maintain_connections` that is allowed to.
@@ -41,6 +50,9 @@ struct Connection {
     /// Unanswered requests and open subscriptions.
     outstanding_count: usize,
     used_at: MonotonicTime,
+    /// The last proof of service in a response.
+    responded_at: Option<MonotonicTime>,
+    /// The last proof of service in any frame.
     succeeded_at: Option<MonotonicTime>,
 }
 
@@ -102,10 +114,17 @@ impl<N: Network> Pool<N> {
         self.connect_at = connect_at;
     }
 
-    /// Returns the time since `satellite` last completed work.
-    pub(super) fn get_idle_time(&self, satellite: SatelliteId, now: MonotonicTime) -> Duration {
-        let succeeded_at =
-            self.find_index(satellite).and_then(|index| self.connections[index].succeeded_at);
+    /// Returns the time since `satellite` last completed `work`.
+    pub(super) fn get_idle_time(
+        &self,
+        satellite: SatelliteId,
+        work: Work,
+        now: MonotonicTime,
+    ) -> Duration {
+        let succeeded_at = self.find_index(satellite).and_then(|index| match work {
+            Work::Requests => self.connections[index].responded_at,
+            Work::RequestsOrStreams => self.connections[index].succeeded_at,
+        });
         succeeded_at.map_or(Duration::MAX, |time| now - time)
     }
 
@@ -147,11 +166,11 @@ impl<N: Network> Pool<N> {
     ) {
         let connection = self.request_connection(satellite, now);
         connection.state = State::Established { received_at: now };
+        let succeeded_at = is_proof_of_service(frame).then_some(now);
+        connection.succeeded_at = succeeded_at.or(connection.succeeded_at);
         if let ServerFrame::Response { .. } = frame {
             connection.remove_outstanding();
-        }
-        if is_proof_of_service(frame) {
-            connection.succeeded_at = Some(now);
+            connection.responded_at = succeeded_at.or(connection.responded_at);
         }
     }
 
@@ -221,6 +240,7 @@ impl<N: Network> Pool<N> {
                 state: State::Requested,
                 outstanding_count: 0,
                 used_at: now,
+                responded_at: None,
                 succeeded_at: None,
             });
             self.connections.len() - 1

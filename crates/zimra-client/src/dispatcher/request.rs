@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use zimra_protocol::api::{ClientFrame, Request, Response};
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
-use super::pool::STALL_THRESHOLD;
+use super::pool::{STALL_THRESHOLD, Work};
 use super::{Context, Network, ReplySender, backoff};
 use crate::RetryTrace;
 
@@ -114,8 +114,9 @@ impl PendingRequest {
     pub(super) fn is_stalled<N: Network>(&self, context: &Context<N>) -> bool {
         let is_probe_next = !self.is_probed && self.attempts.len() == 1 && !self.hashes_password;
         let threshold = if is_probe_next { PROBE_THRESHOLD } else { STALL_THRESHOLD };
-        let get_idle_time =
-            |satellite| context.pool.get_idle_time(satellite, context.now.monotonic);
+        let get_idle_time = |satellite| {
+            context.pool.get_idle_time(satellite, Work::Requests, context.now.monotonic)
+        };
         self.list_active_satellites().all(|satellite| get_idle_time(satellite) >= threshold)
     }
 
@@ -128,14 +129,17 @@ impl PendingRequest {
             self.attempts.push(Attempt { satellite, state: AttemptState::AwaitingConnection });
             self.transmit_attempt(satellite, context);
         }
+        self.next_attempt_at = context.now.monotonic + self.get_hedge_delay();
+        self.is_probed = false;
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
         let active_count = self.list_active_satellites().count().max(1) as u32;
-        let hedge_delay = match active_count {
+        match active_count {
             _ if self.hashes_password => PASSWORD_HEDGE_DELAY * active_count,
             2 => SECOND_HEDGE_DELAY,
             _ => HEDGE_DELAY * active_count,
-        };
-        self.next_attempt_at = context.now.monotonic + hedge_delay;
-        self.is_probed = false;
+        }
     }
 
     pub(super) fn postpone_hedge(&mut self, now: MonotonicTime, is_stalled: bool) {
@@ -172,7 +176,8 @@ impl PendingRequest {
             self.attempts[index].state = AttemptState::Sent;
             self.transmission_count += 1;
             // A satellite that has just completed a slow handshake is alive.
-            self.next_attempt_at = self.next_attempt_at.max(context.now.monotonic + HEDGE_DELAY);
+            self.next_attempt_at =
+                self.next_attempt_at.max(context.now.monotonic + self.get_hedge_delay());
             self.is_probed = false;
             if self.transmission_count > 1 {
                 self.trace.retry_count += 1;
@@ -226,7 +231,7 @@ impl PendingRequest {
                 && context.retry_budget.take_retry(now, self.is_write));
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         match self.find_attempt(satellite) {
-            Some(index) if context.is_stalled(satellite) => {
+            Some(index) if context.is_stalled(satellite, Work::Requests) => {
                 self.attempts[index].state = AttemptState::Failed;
             }
             _ => self.remove_attempt(satellite),
@@ -246,7 +251,7 @@ impl PendingRequest {
         context: &mut Context<N>,
     ) {
         for earlier in self.attempts.iter().take_while(|attempt| attempt.satellite != satellite) {
-            context.suspect_if_stalled(earlier.satellite);
+            context.suspect_if_stalled(earlier.satellite, Work::Requests);
         }
         let is_ambiguous = self.may_be_saved_by_other_attempt();
         let result =

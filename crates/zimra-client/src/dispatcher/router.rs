@@ -127,8 +127,9 @@ impl Router {
                 if now.wall >= self.plan.validity.end { now.wall.max(end) } else { now.wall };
             self.plan = TenurePlan::new(&self.schedule, self.cell, time, rng);
             self.plan.validity.start = self.plan.validity.start.min(now.wall);
-            // Only the scheduled owner is probed, so other suspicions expire here.
-            self.suspects.retain(|suspect| *suspect == self.plan.tenure.owner);
+            // Only the scheduled owner is probed, so other suspicions expire here. That of the previous
+            // owner lasts for one more tenure, because its requests and streams have yet to move.
+            self.suspects.retain(|suspect| [owner, self.plan.tenure.owner].contains(suspect));
             self.candidates_expire_at = now.monotonic;
         }
         let owner = self.plan.tenure.owner;

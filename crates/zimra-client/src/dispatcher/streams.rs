@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use zimra_protocol::api::ClientFrame;
 use zimra_protocol::{Cursor, Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
+use super::pool::Work::RequestsOrStreams;
 use super::{BatchSender, Context, EventBatch, MIN_SCAN_INTERVAL, NEVER, Network, backoff};
 
 /// The time within which a satellite should send the first frame of a subscription.
@@ -151,7 +152,7 @@ impl Stream {
         *state = SubscriptionState::Confirmed;
         (self.open_deadline, self.subscribe_at, self.failing_since) = (None, NEVER, None);
         for satellite in self.failed_satellites.drain(..) {
-            context.suspect_if_stalled(satellite);
+            context.suspect_if_stalled(satellite, RequestsOrStreams);
         }
         self.follow_route(context);
     }
@@ -177,7 +178,7 @@ impl Stream {
         if let Some(Subscription { satellite, state, .. }) = self.subscription
             && state != SubscriptionState::Confirmed
         {
-            if !context.is_stalled(satellite) {
+            if !context.is_stalled(satellite, RequestsOrStreams) {
                 self.subscribe_at = now + CONFIRMATION_TIMEOUT;
                 return;
             }
@@ -245,7 +246,9 @@ impl Streams {
             return self.fail_stream(key, error, context);
         }
         let now = context.now.monotonic;
-        let stalled = stream.get_satellite().filter(|satellite| context.is_stalled(*satellite));
+        let stalled = stream
+            .get_satellite()
+            .filter(|satellite| context.is_stalled(*satellite, RequestsOrStreams));
         stream.failed_satellites.extend(stalled);
         stream.unsubscribe(&mut self.keys, context);
         let elapsed = now - *stream.failing_since.get_or_insert(now);

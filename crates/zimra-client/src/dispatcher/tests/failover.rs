@@ -90,6 +90,21 @@ fn owner_failure_stalls_writes_for_under_1500_ms_and_client_returns() {
 }
 
 #[test]
+fn all_requests_leave_an_owner_that_fails_just_before_its_handoff() {
+    for failure in [Behaviour::Paused, Behaviour::CutOff] {
+        let mut harness = Harness::start(0);
+        let (owner, handoff_ms) = (harness.tenure.owner, harness.get_handoff_ms());
+        harness.get_network().released_at_ms = Some(2 * handoff_ms);
+        harness.run_until(handoff_ms - 50);
+        let network = harness.get_network();
+        network.set_behaviour(owner, failure.clone());
+        network.elected_at_ms = network.now_ms + ELECTION_MS;
+        let stall_ms = harness.measure_worst_latency_ms(60, 20);
+        assert!(stall_ms < ELECTION_MS + 100, "{failure:?}: stalled for {stall_ms} ms");
+    }
+}
+
+#[test]
 fn failure_of_the_first_alternative_too_stalls_writes_for_under_1100_ms() {
     for interval_ms in [2, 1000] {
         let [mut first_run, mut harness] = [0, 0].map(Harness::start);

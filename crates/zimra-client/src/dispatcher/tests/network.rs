@@ -21,6 +21,8 @@ pub(super) enum Behaviour {
     Paused,
     /// Answers pings, and requests with a timeout.
     CutOff,
+    /// Like `CutOff`, but its open streams still deliver events.
+    OutboundCutOff,
     /// Answers every request at once with the error.
     Failing(Error),
 }
@@ -74,7 +76,7 @@ impl MockNetwork {
     pub(super) fn publish_events(&mut self) {
         for ((satellite, id), sent_count) in self.subscriptions.clone() {
             match self.get_behaviour(satellite) {
-                Behaviour::Healthy if sent_count < self.event_count => {
+                Behaviour::Healthy | Behaviour::OutboundCutOff if sent_count < self.event_count => {
                     self.send_events(satellite, id, sent_count);
                 }
                 Behaviour::CutOff => {
@@ -133,7 +135,9 @@ impl MockNetwork {
         let election_ms = self.elected_at_ms.saturating_sub(self.now_ms);
         let (delay_ms, result) = match self.get_behaviour(satellite) {
             Behaviour::Healthy => (election_ms + processing_ms, Ok(Response::Done)),
-            Behaviour::CutOff => (SERVER_TIMEOUT_MS, Err(ErrorCode::OutcomeUnknown.into())),
+            Behaviour::CutOff | Behaviour::OutboundCutOff => {
+                (SERVER_TIMEOUT_MS, Err(ErrorCode::OutcomeUnknown.into()))
+            }
             Behaviour::Failing(error) => (0, Err(error)),
             Behaviour::Dead | Behaviour::Paused => return,
         };

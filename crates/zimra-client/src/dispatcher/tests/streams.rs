@@ -50,6 +50,16 @@ fn publish_events(harness: &mut Harness, event_count: u64, readers: &mut [Reader
 }
 
 #[test]
+fn events_from_a_cut_off_satellite_postpone_no_hedge() {
+    let mut harness = Harness::start(0);
+    let (owner, mut readers) = (harness.tenure.owner, [Reader::open(&mut harness, 0)]);
+    harness.get_network().set_behaviour(owner, Behaviour::OutboundCutOff);
+    let mut receiver = harness.submit_write();
+    publish_events(&mut harness, 120, &mut readers);
+    assert!(receiver.try_recv().unwrap().0.is_ok());
+}
+
+#[test]
 fn r15_streams_move_gradually_without_gap_or_duplicate() {
     let mut harness = Harness::start(0);
     let (handoff_ms, next_owner) = (harness.get_handoff_ms(), harness.next_owner);
