@@ -41,7 +41,7 @@ impl Worker {
     pub(crate) fn is_backup_needed(&self, destination: SatelliteId, route: &Route) -> bool {
         match self.resolve_target(route.target, route.lease_number) {
             Resolution::Local(_) | Resolution::Pending => true,
-            Resolution::Remote(holder, _) => holder != destination,
+            Resolution::Remote(holder) => holder.satellite != destination,
             Resolution::Absent => false,
         }
     }

@@ -49,7 +49,10 @@ impl Worker {
             Event::LeaseAcquired { group, lease_number, by_transfer } => {
                 self.acquire_lease(group, lease_number, by_transfer);
             }
-            Event::Readable { group } => self.start_serving(group),
+            Event::Readable { group } => {
+                self.start_serving(group);
+                self.track_failover(group);
+            }
             Event::LeaseReleased { group, successor, .. } => {
                 self.release_lease(group, successor.is_some())
             }

@@ -39,6 +39,8 @@ define_counters! {
     forwarded_calls,
     /// Calls sent again after a refusal or a timeout.
     resent_calls,
+    /// Calls that were due to be sent again while the resend budget was empty.
+    postponed_resends,
     /// Calls that reached this worker as a holder whose lease was expired or superseded.
     stale_lease_refusals,
     /// Commands given to the replication engine.

@@ -105,6 +105,7 @@ impl NodeCore {
         self.worker.handle_engine_events(outputs);
         self.clients.handle_frames(self.client_frames.drain(..), outputs);
         loop {
+            self.worker.pending_calls.borrow_mut().deliver_elections();
             self.tasks.run_until_stalled();
             let is_any_refused = self.worker.submit_proposals();
             self.worker.engine.borrow_mut().advance(now.monotonic);

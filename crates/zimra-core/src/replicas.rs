@@ -6,13 +6,13 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use zimra_protocol::{CellId, GroupId, LeaseNumber, SatelliteId};
+use zimra_protocol::{CellId, GroupId, LeaseNumber, MonotonicTime};
 use zimra_replication::GroupStatus;
 use zimra_social::CellState;
 
 use crate::group_state::GroupState;
 use crate::io::ConnectionId;
-use crate::wire::Target;
+use crate::wire::{Holder, Target};
 use crate::worker::{TaskHandle, Worker};
 
 #[derive(Default)]
@@ -37,8 +37,8 @@ pub(crate) struct Lease {
 pub(crate) enum Resolution {
     /// This worker serves the target under the given lease.
     Local(LeaseNumber),
-    /// Another satellite holds the given lease.
-    Remote(SatelliteId, LeaseNumber),
+    /// Another satellite holds the lease.
+    Remote(Holder),
     /// The replica knows no usable holder, but should learn of one soon.
     Pending,
     /// There is no local replica.
@@ -63,6 +63,8 @@ impl Worker {
                 self.spawn_task(Box::pin(self.clone().remove_if_superseded(cell, attempt)));
             }
         }
+        drop(replicas);
+        self.track_failover(group);
     }
 
     pub(crate) fn get_status(&self, group: GroupId) -> Option<GroupStatus> {
@@ -100,10 +102,26 @@ impl Worker {
             .and_then(|group| engine.get_lease(*group))
             .filter(|hint| hint.lease_number >= minimum_lease_number)
             .and_then(|hint| {
-                let holder = hint.holder.filter(|holder| *holder != self.address.satellite)?;
-                Some(Resolution::Remote(holder, hint.lease_number))
+                let satellite = hint.holder.filter(|holder| *holder != self.address.satellite)?;
+                Some(Resolution::Remote(Holder { satellite, lease_number: hint.lease_number }))
             })
             .unwrap_or(Resolution::Pending)
+    }
+
+    /// Resolves `target`, and waits until `deadline` for a result other than `Pending`.
+    pub(crate) async fn wait_for_resolution(
+        &self,
+        target: Target,
+        minimum_lease_number: LeaseNumber,
+        deadline: MonotonicTime,
+    ) -> Resolution {
+        loop {
+            let resolution = self.resolve_target(target, minimum_lease_number);
+            if !matches!(resolution, Resolution::Pending) || self.get_time().monotonic >= deadline {
+                return resolution;
+            }
+            self.timers.run_until(deadline, self.replica_changed.listen()).await;
+        }
     }
 
     pub(crate) fn get_served_group(&self, cell: CellId) -> Option<GroupId> {

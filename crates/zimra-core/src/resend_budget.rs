@@ -23,10 +23,10 @@ impl ResendBudget {
         self.full_at = self.full_at - TOKEN_INTERVAL / ANSWERS_PER_TOKEN;
     }
 
-    /// Returns whether a call may be sent again. Background calls, which an unavailable cell makes
-    /// fail for as long as it lasts, leave most tokens to those that a user waits for.
-    pub(crate) fn take_token(&mut self, now: MonotonicTime, is_background: bool) -> bool {
-        let token_limit = if is_background { MAX_TOKEN_COUNT / 4 } else { MAX_TOKEN_COUNT };
+    /// Returns whether a call may be sent again. An optional attempt, such as one of a background call
+    /// to an unavailable cell, leaves most tokens to those that a user's request depends on.
+    pub(crate) fn take_token(&mut self, now: MonotonicTime, is_optional: bool) -> bool {
+        let token_limit = if is_optional { MAX_TOKEN_COUNT / 4 } else { MAX_TOKEN_COUNT };
         let is_allowed = self.full_at - now <= TOKEN_INTERVAL * (token_limit - 1);
         if is_allowed {
             self.full_at = self.full_at.max(now) + TOKEN_INTERVAL;
@@ -39,12 +39,12 @@ impl ResendBudget {
 mod tests {
     use super::*;
 
-    fn take_all(budget: &mut ResendBudget, now: MonotonicTime, is_background: bool) -> u32 {
-        (0..).take_while(|_| budget.take_token(now, is_background)).count() as u32
+    fn take_all(budget: &mut ResendBudget, now: MonotonicTime, is_optional: bool) -> u32 {
+        (0..).take_while(|_| budget.take_token(now, is_optional)).count() as u32
     }
 
     #[test]
-    fn background_calls_leave_tokens_and_both_answers_and_time_earn_them() {
+    fn optional_attempts_leave_tokens_and_both_answers_and_time_earn_them() {
         let (budget, now) = (&mut ResendBudget::default(), MonotonicTime(1_000_000));
         assert_eq!(take_all(budget, now, true), MAX_TOKEN_COUNT / 4);
         assert_eq!(take_all(budget, now, false), MAX_TOKEN_COUNT * 3 / 4);

@@ -12,11 +12,12 @@ use smallvec::SmallVec;
 use zimra_orbit::Schedule;
 use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, Timestamp};
 
-use crate::wire::Target;
+use crate::wire::{Holder, Target};
 
 /// The cache is emptied at this size.
 const MAX_ENTRY_COUNT: usize = 128 * 1024;
-/// How long a satellite that did not answer is tried last, unless it sends a frame.
+/// How long a satellite that did not answer is tried last, unless it sends a reply. Other frames
+/// also come from one that receives nothing.
 const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
 /// How long before a target's handoff the connection to its next owner is opened.
 const CONNECTION_LEAD: Duration = Duration::from_secs(3);
@@ -43,18 +44,19 @@ struct Entry {
     /// The scheduled voters, owner first, then the previous owner, which may hand off late.
     candidates: SmallVec<[SatelliteId; 4]>,
     validity: Range<Timestamp>,
-    /// The newest lease under which a call was answered.
-    last_answer: Option<(LeaseNumber, SatelliteId)>,
+    /// The newest holder that has answered a call, or was reported as elected.
+    last_holder: Option<Holder>,
     is_successor_expected: bool,
 }
 
 #[derive(Default)]
 struct Peer {
     last_frame_at: Option<MonotonicTime>,
+    last_reply_at: Option<MonotonicTime>,
     unresponsive_until: MonotonicTime,
     /// When this peer may next be sent the list of recent peers.
     next_peer_list_at: MonotonicTime,
-    /// The moving average of the time that its answers took beyond the round trip.
+    /// The time that its answers take beyond the round trip.
     answer_delay: Duration,
     answer_delay_expires_at: MonotonicTime,
 }
@@ -73,7 +75,32 @@ impl Entry {
                 Timestamp(0)..Timestamp(u64::MAX),
             ),
         };
-        Self { candidates, validity, last_answer: None, is_successor_expected: false }
+        Self { candidates, validity, last_holder: None, is_successor_expected: false }
+    }
+}
+
+/// The guesses of one call.
+#[derive(Default)]
+pub(crate) struct Guesses {
+    count: usize,
+    last: Option<SatelliteId>,
+}
+
+impl Guesses {
+    /// Returns the next guess. It skips the last one, which the first may have taken out of order.
+    pub(crate) fn guess_next(
+        &mut self,
+        router: &mut Router,
+        now: Now,
+        target: Target,
+    ) -> SatelliteId {
+        let mut guess = router.guess_holder(now, target, self.count);
+        if self.last == Some(guess) {
+            self.count += 1;
+            guess = router.guess_holder(now, target, self.count);
+        }
+        self.count += 1;
+        *self.last.insert(guess)
     }
 }
 
@@ -108,16 +135,27 @@ impl Router {
         }
         if guess_count > 0 {
             // A forced recovery can lower the lease number, so a failed guess also forgets it.
-            entry.last_answer = None;
+            entry.last_holder = None;
             let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
             return entry.candidates[index % entry.candidates.len()];
         }
-        let last_holder = entry.last_answer.map(|(_, holder)| holder);
+        let last_holder = entry.last_holder.map(|holder| holder.satellite);
         let is_responsive = |satellite: &SatelliteId| {
             self.peers.get(satellite).is_none_or(|peer| peer.unresponsive_until <= now.monotonic)
         };
         let mut guesses = last_holder.into_iter().chain(entry.candidates.iter().copied());
         guesses.find(is_responsive).unwrap_or(entry.candidates[0])
+    }
+
+    /// Returns whether `satellite` has sent no frame for `duration`.
+    pub(crate) fn is_silent(
+        &self,
+        now: MonotonicTime,
+        satellite: SatelliteId,
+        duration: Duration,
+    ) -> bool {
+        let last_frame_at = self.peers.get(&satellite).and_then(|peer| peer.last_frame_at);
+        last_frame_at.is_none_or(|time| now - time >= duration)
     }
 
     /// Returns another candidate for `target` if `destination` is silent.
@@ -127,8 +165,7 @@ impl Router {
         target: Target,
         destination: SatelliteId,
     ) -> Option<SatelliteId> {
-        let last_frame_at = self.peers.get(&destination).and_then(|peer| peer.last_frame_at);
-        if last_frame_at.is_some_and(|time| now - time < SILENCE_DURATION) {
+        if !self.is_silent(now, destination, SILENCE_DURATION) {
             return None;
         }
         self.entries.get(&target)?.candidates.iter().copied().find(|other| *other != destination)
@@ -136,18 +173,13 @@ impl Router {
 
     /// Returns the highest lease number under which `target` has lately answered, or 0.
     pub(crate) fn get_lease_number(&self, target: Target) -> LeaseNumber {
-        let last_answer = self.entries.get(&target).and_then(|entry| entry.last_answer);
-        last_answer.map_or(0, |(lease_number, _)| lease_number)
+        let last_holder = self.entries.get(&target).and_then(|entry| entry.last_holder);
+        last_holder.map_or(0, |holder| holder.lease_number)
     }
 
-    pub(crate) fn record_answer(
-        &mut self,
-        target: Target,
-        lease_number: LeaseNumber,
-        holder: SatelliteId,
-    ) {
+    pub(crate) fn record_holder(&mut self, target: Target, holder: Holder) {
         if let Some(entry) = self.entries.get_mut(&target) {
-            entry.last_answer = entry.last_answer.max(Some((lease_number, holder)));
+            entry.last_holder = entry.last_holder.max(Some(holder));
         }
     }
 
@@ -156,6 +188,8 @@ impl Router {
         peer.map_or(Duration::ZERO, |peer| peer.answer_delay)
     }
 
+    /// A queue delays every answer, whereas an outage or a wait for another cell delays only some. So
+    /// the estimate rises gradually, and falls at once.
     pub(crate) fn record_answer_delay(
         &mut self,
         now: MonotonicTime,
@@ -164,12 +198,17 @@ impl Router {
     ) {
         let average = (3 * self.get_answer_delay(now, from) + delay) / 4;
         let peer = self.peers.entry(from).or_default();
-        (peer.answer_delay, peer.answer_delay_expires_at) = (average, now + ANSWER_DELAY_LIFETIME);
+        (peer.answer_delay, peer.answer_delay_expires_at) =
+            (average.min(delay), now + ANSWER_DELAY_LIFETIME);
     }
 
     pub(crate) fn record_frame(&mut self, now: MonotonicTime, from: SatelliteId) {
+        self.peers.entry(from).or_default().last_frame_at = Some(now);
+    }
+
+    pub(crate) fn record_reply(&mut self, now: MonotonicTime, from: SatelliteId) {
         let peer = self.peers.entry(from).or_default();
-        peer.last_frame_at = Some(now);
+        peer.last_reply_at = Some(now);
         peer.unresponsive_until = MonotonicTime::default();
     }
 
@@ -181,7 +220,7 @@ impl Router {
         sent_at: MonotonicTime,
     ) {
         let peer = self.peers.entry(satellite).or_default();
-        if peer.last_frame_at <= Some(sent_at) {
+        if peer.last_reply_at <= Some(sent_at) {
             peer.unresponsive_until = now + UNRESPONSIVE_DURATION;
         }
     }
@@ -226,19 +265,20 @@ mod tests {
         let (mut router, target, tenures) = create_router();
         let now = create_time(tenures[0].start);
         assert_eq!(router.guess_holder(now, target, 0), tenures[0].owner);
-        router.record_answer(target, 5, tenures[2].owner);
-        router.record_answer(target, 4, tenures[0].owner);
+        router.record_holder(target, Holder { lease_number: 5, satellite: tenures[2].owner });
+        router.record_holder(target, Holder { lease_number: 4, satellite: tenures[0].owner });
         assert_eq!(router.guess_holder(now, target, 0), tenures[2].owner);
         assert_eq!(router.guess_holder(create_time(tenures[1].start), target, 0), tenures[1].owner);
     }
 
     #[test]
-    fn silent_owner_is_skipped_until_it_sends_frame() {
+    fn unresponsive_owner_is_skipped_until_it_sends_a_reply() {
         let (mut router, target, tenures) = create_router();
         let now = create_time(tenures[0].start);
         router.record_timeout(now.monotonic, tenures[0].owner, MonotonicTime(0));
-        assert_eq!(router.guess_holder(now, target, 0), tenures[1].owner);
         router.record_frame(now.monotonic, tenures[0].owner);
+        assert_eq!(router.guess_holder(now, target, 0), tenures[1].owner);
+        router.record_reply(now.monotonic, tenures[0].owner);
         assert_eq!(router.guess_holder(now, target, 0), tenures[0].owner);
     }
 

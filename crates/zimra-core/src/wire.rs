@@ -20,16 +20,20 @@ pub(crate) enum PeerMessage<'a> {
     /// A call that the receiving worker executes itself.
     WorkerCall(Caller, WorkerCall),
     /// The answer to a call, sent straight to the caller by the worker that executed it.
-    Reply {
-        call_id: u64,
-        lease_number: Option<LeaseNumber>,
-        attempt_count: u32,
-        result: Result<Reply, Error>,
-    },
+    Reply { call_id: u64, answer: Answer },
     /// The satellites that the sender calls, which its successor will therefore call too.
     ExpectedPeers(Vec<SatelliteId>),
     /// A copy of the [`Self::HolderCall`] that was sent to the given satellite.
     BackupCall(SatelliteId, Caller, Route, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// A failover has ended, in which the sender may have lost calls of the receiver.
+    Elected(Target, Holder),
+}
+
+/// A satellite, and the lease that it is believed to hold. The greater one is newer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    pub(crate) lease_number: LeaseNumber,
+    pub(crate) satellite: SatelliteId,
 }
 
 /// Where a reply goes.
@@ -39,6 +43,12 @@ pub(crate) struct Caller {
     /// The same for all attempts of a call.
     pub(crate) call_id: u64,
     pub(crate) priority: Priority,
+}
+
+impl Caller {
+    pub(crate) fn build_reply(self, answer: Answer) -> PeerMessage<'static> {
+        PeerMessage::Reply { call_id: self.call_id, answer }
+    }
 }
 
 /// A group as its callers name it, without knowing a cell's creation attempt.
@@ -101,6 +111,10 @@ pub(crate) enum HolderCall {
 }
 
 impl HolderCall {
+    pub(crate) fn is_client_request(&self) -> bool {
+        matches!(self, Self::Client { .. })
+    }
+
     /// Returns whether one attempt could change users' data after another was refused.
     pub(crate) fn may_write_after_refusal(&self) -> bool {
         match self {
@@ -131,6 +145,22 @@ impl HolderCall {
             Self::Cell(call) => call.estimate_handler_time(),
             _ => Duration::ZERO,
         }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Answer {
+    /// The lease under which the call was executed.
+    pub(crate) lease_number: Option<LeaseNumber>,
+    /// The number of attempts that `result` answers.
+    pub(crate) attempt_count: u32,
+    pub(crate) result: Result<Reply, Error>,
+}
+
+/// The answer to one attempt that needed no lease.
+impl From<Result<Reply, Error>> for Answer {
+    fn from(result: Result<Reply, Error>) -> Self {
+        Self { lease_number: None, attempt_count: 1, result }
     }
 }
 

@@ -19,8 +19,9 @@ use zimra_replication::Engine;
 use zimra_service::Service;
 
 use crate::admission::Admission;
-use crate::callee::ExecutingCalls;
 use crate::congestion::Congestion;
+use crate::execution::ExecutingCalls;
+use crate::failovers::Failovers;
 use crate::group_state::GroupState;
 use crate::jobs::Jobs;
 use crate::metrics::Counters;
@@ -46,6 +47,7 @@ pub(crate) struct Worker {
     pub(crate) engine: RefCell<Engine<GroupState>>,
     pub(crate) staging_bytes_per_second: u64,
     pub(crate) replicas: RefCell<Replicas>,
+    pub(crate) failovers: RefCell<Failovers>,
     pub(crate) resend_budget: RefCell<ResendBudget>,
     pub(crate) router: RefCell<Router>,
     pub(crate) proposals: RefCell<Proposals>,
@@ -102,6 +104,7 @@ impl Worker {
             )
             .into(),
             replicas: RefCell::default(),
+            failovers: RefCell::default(),
             resend_budget: RefCell::default(),
             router: Router::new(config.schedule.clone()).into(),
             proposals: RefCell::default(),

@@ -16,7 +16,7 @@ use zimra_protocol::{
 use zimra_service::MemoryStore;
 
 use crate::jobs::MAX_PASSWORD_HASH_COUNT;
-use crate::wire::{PeerMessage, Reply};
+use crate::wire::{Holder, PeerMessage, Reply, Target};
 use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState};
 
 const ID_KEY: [u8; 16] = [0; 16];
@@ -63,7 +63,7 @@ fn build_request(operation: PostRequest) -> Input {
 
 fn encode_reply(call_id: u64, result: Result<Response, ErrorCode>) -> Bytes {
     let result = result.map(Reply::Client).map_err(Error::from);
-    codec::encode(&PeerMessage::Reply { call_id, lease_number: None, attempt_count: 1, result })
+    codec::encode(&PeerMessage::Reply { call_id, answer: result.into() })
 }
 
 struct ResentCall {
@@ -116,6 +116,28 @@ fn answer_that_arrives_during_a_backoff_is_returned() {
     let mut call = ResentCall::new(WRITE);
     assert_eq!(call.answer_attempt(Err(ErrorCode::NotHolder)), None);
     assert_eq!(call.answer_attempt(Ok(Response::Done)), Some(Ok(Response::Done)));
+}
+
+#[test]
+fn election_resends_a_call_at_once_and_only_once() {
+    let ResentCall { mut core, now, mut outputs } = ResentCall::new(WRITE);
+    let holder = Holder { lease_number: 7, satellite: SatelliteId(9) };
+    let frame =
+        codec::encode(&PeerMessage::Elected(Target::Cell(Location::LAGOS.to_cell()), holder));
+    for from in [SatelliteId(9), SatelliteId(10)] {
+        core.handle_input(Input::PeerFrame { from, frame: frame.clone() });
+        core.advance(now, &mut outputs);
+        assert_eq!(outputs.destinations[2..], [holder.satellite]);
+    }
+}
+
+#[test]
+fn first_destination_is_tried_again_after_a_route_outage() {
+    let mut call = ResentCall::new(WRITE);
+    call.advance_to_next_timeout();
+    let [first, second, third] = call.outputs.destinations[..].try_into().unwrap();
+    assert!(first != second && first == third);
+    assert_eq!((call.now.monotonic - MonotonicTime(0)).as_millis(), 230);
 }
 
 #[test]
