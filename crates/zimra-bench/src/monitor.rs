@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_admin::AdminClient;
-use zimra_protocol::admin::{AdminRequest, AdminResponse, LeaseEvent, NodeStatus, ReplicaFilter};
+use zimra_protocol::admin::{
+    AdminRequest, AdminResponse, LeaseEvent, NodeStatus, ReplicaFilter, TimedLeaseEvent,
+};
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use crate::clock;
@@ -95,45 +97,28 @@ impl Monitor {
     /// A satellite that does not answer reports its increments at a later poll.
     pub(crate) async fn poll_satellite(&self, satellite: SatelliteId) {
         let since = self.logs.borrow_mut().entry(satellite).or_default().get_last_event_time();
-        let request = AdminRequest::GetStatus(ReplicaFilter::None);
+        let send_request = async |request| {
+            (self.admin.send_request(satellite, request, POLL_TIMEOUT).await, clock::get_time())
+        };
         let (status, events) = tokio::join!(
-            async { (self.send_request(satellite, request).await, clock::get_time()) },
-            self.fetch_lease_events(satellite, since),
+            send_request(AdminRequest::GetStatus(ReplicaFilter::None)),
+            send_request(AdminRequest::ListLeaseEvents { since }),
         );
         let mut logs = self.logs.borrow_mut();
         let log = logs.entry(satellite).or_default();
-        if let (Some(AdminResponse::Status(status)), time) = status {
-            log.add_status(time, status);
+        if let (Ok(AdminResponse::Status(status)), received_at) = status {
+            log.add_status(received_at, status);
         }
-        if let Some([mut events, bounded_events]) = events {
-            log.bounded_lease_events.extend(bounded_events);
+        if let (Ok(AdminResponse::LeaseEvents(mut events)), received_at) = events {
             // A concurrent poll may have stored some of them.
-            events.retain(|(time, _)| *time > log.get_last_event_time());
-            events.sort_by_key(|(time, _)| *time);
-            log.lease_events.append(&mut events);
+            events.retain(|it| it.time > log.get_last_event_time());
+            for TimedLeaseEvent { time, age, event } in events {
+                let bound =
+                    if self.has_shared_clock { time } else { bound_event_time(received_at, age) };
+                log.lease_events.push((time, event));
+                log.bounded_lease_events.push((bound, event));
+            }
         }
-    }
-
-    /// Returns the events after `since`, with the host's times and with bounds on this clock.
-    async fn fetch_lease_events(
-        &self,
-        satellite: SatelliteId,
-        since: Timestamp,
-    ) -> Option<[Vec<(Timestamp, LeaseEvent)>; 2]> {
-        let response = self.send_request(satellite, AdminRequest::ListLeaseEvents { since });
-        let AdminResponse::LeaseEvents(events) = response.await? else { return None };
-        if self.has_shared_clock || events.is_empty() {
-            return Some([events.clone(), events]);
-        }
-        let response = self.send_request(satellite, AdminRequest::ListLeaseEventAges { since });
-        let AdminResponse::LeaseEventAges(ages) = response.await? else { return None };
-        let now = clock::get_time();
-        let bounds = ages.into_iter().map(|(age, event)| (bound_event_time(now, age), event));
-        Some([events, bounds.collect()])
-    }
-
-    async fn send_request(&self, to: SatelliteId, request: AdminRequest) -> Option<AdminResponse> {
-        self.admin.send_request(to, request, POLL_TIMEOUT).await.ok()
     }
 
     pub(crate) fn into_logs(self) -> SatelliteLogs {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use zimra_admin::{AdminClient, ClusterStatus, serialize_cell};
-use zimra_protocol::admin::{AdminRequest, AdminResponse, LeaseEvent};
+use zimra_protocol::admin::{AdminRequest, AdminResponse, LeaseEvent, TimedLeaseEvent};
 use zimra_protocol::{CellId, LeaseNumber, SatelliteId, Timestamp};
 
 use crate::ring::{Ring, Tail};
@@ -79,7 +79,7 @@ impl Poller {
         let mut handoffs = Vec::new();
         for (owner, result) in requests.join_all().await {
             let Ok(AdminResponse::LeaseEvents(events)) = result else { continue };
-            for (time_us, event) in events {
+            for TimedLeaseEvent { time: time_us, event, .. } in events {
                 self.event_times.insert(owner, time_us);
                 if let LeaseEvent::Acquired { cell, lease_number, by_transfer: is_planned } = event
                 {

@@ -81,9 +81,6 @@ impl Admin {
             }
             AdminRequest::GetStatus(filter) => return self.collect_status(requester, filter),
             AdminRequest::Core(request) => return self.forward_request(requester, request),
-            AdminRequest::ListLeaseEventAges { since } => {
-                Ok(AdminResponse::LeaseEventAges(self.satellite.lease_events.list_ages(since)))
-            }
             AdminRequest::ListLeaseEvents { since } => {
                 Ok(AdminResponse::LeaseEvents(self.satellite.lease_events.list_events(since)))
             }

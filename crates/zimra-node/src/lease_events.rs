@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use zimra_protocol::Timestamp;
-use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::admin::{LeaseEvent, TimedLeaseEvent};
 
 const MAX_EVENT_COUNT: usize = 64 * 1024;
 
@@ -31,17 +31,12 @@ impl LeaseEvents {
         events.push_back(Entry { time, instant: Instant::now(), event });
     }
 
-    pub(crate) fn list_events(&self, since: Timestamp) -> Vec<(Timestamp, LeaseEvent)> {
-        self.map_entries(since, |entry| (entry.time, entry.event))
-    }
-
-    pub(crate) fn list_ages(&self, since: Timestamp) -> Vec<(Duration, LeaseEvent)> {
-        self.map_entries(since, |entry| (entry.instant.elapsed(), entry.event))
-    }
-
-    fn map_entries<T>(&self, since: Timestamp, convert_entry: impl Fn(&Entry) -> T) -> Vec<T> {
+    pub(crate) fn list_events(&self, since: Timestamp) -> Vec<TimedLeaseEvent> {
         let events = self.lock_events();
-        events.range(events.partition_point(|it| it.time <= since)..).map(convert_entry).collect()
+        let now = Instant::now();
+        (events.range(events.partition_point(|it| it.time <= since)..))
+            .map(|it| TimedLeaseEvent { time: it.time, age: now - it.instant, event: it.event })
+            .collect()
     }
 
     fn lock_events(&self) -> MutexGuard<'_, VecDeque<Entry>> {
@@ -65,7 +60,8 @@ mod tests {
         };
         (0..MAX_EVENT_COUNT as u64 + 5).for_each(|number| ring.record_event(create_event(number)));
         let events = ring.list_events(Timestamp(0));
-        assert_eq!((events.len(), events[0].1), (MAX_EVENT_COUNT, create_event(5)));
-        assert_eq!(ring.list_events(events[99].0), events[100..]);
+        assert_eq!((events.len(), events[0].event), (MAX_EVENT_COUNT, create_event(5)));
+        let resumed = ring.list_events(events[99].time);
+        assert_eq!((resumed.len(), resumed[0].event), (MAX_EVENT_COUNT - 100, events[100].event));
     }
 }

@@ -42,8 +42,6 @@ pub enum AdminRequest {
     Core(CoreRequest),
     /// Relays a message to the control socket of the host's launcher. Returns `LauncherReply`.
     ControlLauncher(Vec<u8>),
-    /// Like `ListLeaseEvents`, for a reader on another clock. Returns `LeaseEventAges`.
-    ListLeaseEventAges { since: Timestamp },
 }
 
 /// An operator's request to a node core. Each returns `Done`.
@@ -111,12 +109,10 @@ pub enum AdminResponse {
     Done,
     /// The satellite's status.
     Status(NodeStatus),
-    /// Lease events, each with the host's time, which has no emulated offset.
-    LeaseEvents(Vec<(Timestamp, LeaseEvent)>),
+    /// Lease events, oldest first.
+    LeaseEvents(Vec<TimedLeaseEvent>),
     /// The message with which the host's launcher answered.
     LauncherReply(Vec<u8>),
-    /// Lease events, each with its age on the host's monotonic clock.
-    LeaseEventAges(Vec<(Duration, LeaseEvent)>),
 }
 
 /// The status of one satellite.
@@ -160,6 +156,17 @@ pub struct ReplicaStatus {
     pub outbox_age_ms: u64,
     /// The cells that exist according to a served directory shard.
     pub registered_cells: Vec<CellId>,
+}
+
+/// A lease event, and when it happened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimedLeaseEvent {
+    /// The host's time, which has no emulated offset.
+    pub time: Timestamp,
+    /// The age on the host's monotonic clock, for a reader whose wall clock differs.
+    pub age: Duration,
+    /// What happened.
+    pub event: LeaseEvent,
 }
 
 /// A change of a cell's lease or replicas on one satellite.
