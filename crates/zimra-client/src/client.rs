@@ -22,8 +22,8 @@ use crate::{Cluster, EventStream, RetryTrace, SatelliteChange, Session, Statisti
 const MAX_PENDING_REQUESTS: usize = 16_384;
 /// The batches of events that wait for a stream's reader before the stream is paused.
 const MAX_BUFFERED_BATCHES: usize = 32;
-/// The most that a frame adds to its request: a tag and a variable-length id.
-const MAX_FRAME_OVERHEAD_BYTES: usize = 11;
+/// The most that a frame adds to its request: a tag, and the varints `id` and `elapsed_ms`.
+const MAX_FRAME_OVERHEAD_BYTES: usize = 1 + 10 + 3;
 
 /// A connection to whichever satellite serves one ground location.
 ///

@@ -43,11 +43,16 @@ impl Session {
         self.client.subscribe(self.token, since).await
     }
 
-    async fn execute<T: FromResponse>(
+    async fn execute<T: FromResponse>(&self, operation: impl Into<Operation>) -> Result<T, Error> {
+        self.execute_with_key(operation, None).await
+    }
+
+    async fn execute_with_key<T: FromResponse>(
         &self,
-        operation: Operation,
+        operation: impl Into<Operation>,
         idempotency_key: Option<IdempotencyKey>,
     ) -> Result<T, Error> {
+        let operation = operation.into();
         let request = Request { token: Some(self.token), idempotency_key, operation };
         T::from_response(self.client.execute(request).await?)
     }
@@ -57,32 +62,27 @@ impl Session {
 impl Session {
     /// Lists the account's signed-in devices.
     pub async fn list_sessions(&self) -> Result<Vec<SessionInfo>, Error> {
-        let request = AccountRequest::ListSessions;
-        self.execute(Operation::Account(request), None).await
+        self.execute(AccountRequest::ListSessions).await
     }
 
     /// Signs a device out and closes its event streams.
     pub async fn revoke_session(&self, session_id: SessionId) -> Result<(), Error> {
-        let request = AccountRequest::RevokeSession { session_id };
-        self.execute(Operation::Account(request), None).await
+        self.execute(AccountRequest::RevokeSession { session_id }).await
     }
 
     /// Returns the profile of this session's account.
     pub async fn get_own_profile(&self) -> Result<Profile, Error> {
-        let request = AccountRequest::GetProfile { account_id: None };
-        self.execute(Operation::Account(request), None).await
+        self.execute(AccountRequest::GetProfile { account_id: None }).await
     }
 
     /// Returns the profile of an account.
     pub async fn get_profile(&self, account_id: AccountId) -> Result<Profile, Error> {
-        let request = AccountRequest::GetProfile { account_id: Some(account_id) };
-        self.execute(Operation::Account(request), None).await
+        self.execute(AccountRequest::GetProfile { account_id: Some(account_id) }).await
     }
 
     /// Returns the profile of the account that has `handle`, in any letter case.
     pub async fn look_up_handle(&self, handle: &str) -> Result<Profile, Error> {
-        let request = AccountRequest::LookUpHandle { handle: handle.to_owned() };
-        self.execute(Operation::Account(request), None).await
+        self.execute(AccountRequest::LookUpHandle { handle: handle.to_owned() }).await
     }
 
     /// Changes the fields that are given.
@@ -91,8 +91,7 @@ impl Session {
         display_name: Option<String>,
         bio: Option<String>,
     ) -> Result<Profile, Error> {
-        let request = AccountRequest::UpdateProfile { display_name, bio };
-        self.execute(Operation::Account(request), None).await
+        self.execute(AccountRequest::UpdateProfile { display_name, bio }).await
     }
 
     /// Changes the password and revokes the account's other sessions.
@@ -105,7 +104,7 @@ impl Session {
             current_password: Password(current_password.to_owned()),
             password: Password(password.to_owned()),
         };
-        self.execute(Operation::Account(request), None).await
+        self.execute(request).await
     }
 }
 
@@ -117,8 +116,7 @@ impl Session {
         position: SyncPosition,
         limit: u32,
     ) -> Result<SyncPage<Post>, Error> {
-        let request = PostRequest::GetFeed { position, limit };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::GetFeed { position, limit }).await
     }
 
     /// Publishes a post.
@@ -129,19 +127,17 @@ impl Session {
         key: Option<IdempotencyKey>,
     ) -> Result<Acknowledged<Post>, Error> {
         let request = PostRequest::CreatePost { text: text.into(), reply_to };
-        self.execute(Operation::Post(request), key).await
+        self.execute_with_key(request, key).await
     }
 
     /// Returns a post.
     pub async fn get_post(&self, post_id: PostId) -> Result<Post, Error> {
-        let request = PostRequest::GetPost { post_id };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::GetPost { post_id }).await
     }
 
     /// Deletes one of the account's posts.
     pub async fn delete_post(&self, post_id: PostId) -> Result<(), Error> {
-        let request = PostRequest::DeletePost { post_id };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::DeletePost { post_id }).await
     }
 
     /// Lists the replies to a post, oldest first.
@@ -150,8 +146,7 @@ impl Session {
         post_id: PostId,
         page: PageQuery,
     ) -> Result<Page<Post>, Error> {
-        let request = PostRequest::ListReplies { post_id, page };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::ListReplies { post_id, page }).await
     }
 
     /// Lists the posts of `account_id`, by default this session's account, newest first.
@@ -160,8 +155,7 @@ impl Session {
         account_id: Option<AccountId>,
         page: PageQuery,
     ) -> Result<Page<Post>, Error> {
-        let request = PostRequest::ListPosts { account_id, page };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::ListPosts { account_id, page }).await
     }
 
     /// Follows or unfollows an account.
@@ -170,26 +164,22 @@ impl Session {
         account_id: AccountId,
         is_following: bool,
     ) -> Result<(), Error> {
-        let request = PostRequest::SetFollowing { account_id, is_following };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::SetFollowing { account_id, is_following }).await
     }
 
     /// Lists the accounts that the account follows.
     pub async fn list_following(&self, page: PageQuery) -> Result<Page<AccountSummary>, Error> {
-        let request = PostRequest::ListFollowing { page };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::ListFollowing { page }).await
     }
 
     /// Blocks or unblocks an account.
     pub async fn set_blocked(&self, account_id: AccountId, is_blocked: bool) -> Result<(), Error> {
-        let request = PostRequest::SetBlocked { account_id, is_blocked };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::SetBlocked { account_id, is_blocked }).await
     }
 
     /// Lists the accounts that the account blocks.
     pub async fn list_blocks(&self, page: PageQuery) -> Result<Page<AccountSummary>, Error> {
-        let request = PostRequest::ListBlocks { page };
-        self.execute(Operation::Post(request), None).await
+        self.execute(PostRequest::ListBlocks { page }).await
     }
 }
 
@@ -199,7 +189,7 @@ impl Session {
     pub async fn open_direct_conversation(&self, peer: AccountId) -> Result<Conversation, Error> {
         let request =
             ConversationRequest::CreateConversation { member_ids: vec![peer], title: None };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(request).await
     }
 
     /// Creates a group of `member_ids` and this session's account, which is its admin.
@@ -211,7 +201,7 @@ impl Session {
     ) -> Result<Conversation, Error> {
         let request =
             ConversationRequest::CreateConversation { member_ids, title: Some(title.into()) };
-        self.execute(Operation::Conversation(request), key).await
+        self.execute_with_key(request, key).await
     }
 
     /// Lists the account's conversations, most recent first.
@@ -220,8 +210,7 @@ impl Session {
         position: SyncPosition,
         limit: u32,
     ) -> Result<SyncPage<Conversation>, Error> {
-        let request = ConversationRequest::ListConversations { position, limit };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(ConversationRequest::ListConversations { position, limit }).await
     }
 
     /// Returns a conversation with its members.
@@ -229,8 +218,7 @@ impl Session {
         &self,
         conversation_id: ConversationId,
     ) -> Result<Conversation, Error> {
-        let request = ConversationRequest::GetConversation { conversation_id };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(ConversationRequest::GetConversation { conversation_id }).await
     }
 
     /// Changes a group's title.
@@ -239,8 +227,7 @@ impl Session {
         conversation_id: ConversationId,
         title: impl Into<String>,
     ) -> Result<Conversation, Error> {
-        let request = ConversationRequest::SetTitle { conversation_id, title: title.into() };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(ConversationRequest::SetTitle { conversation_id, title: title.into() }).await
     }
 
     /// Appends a message to a conversation.
@@ -251,7 +238,7 @@ impl Session {
         key: Option<IdempotencyKey>,
     ) -> Result<Acknowledged<Message>, Error> {
         let request = ConversationRequest::SendMessage { conversation_id, text: text.into() };
-        self.execute(Operation::Conversation(request), key).await
+        self.execute_with_key(request, key).await
     }
 
     /// Lists messages, oldest first.
@@ -261,8 +248,7 @@ impl Session {
         range: MessageRange,
         limit: u32,
     ) -> Result<MessagePage, Error> {
-        let request = ConversationRequest::ListMessages { conversation_id, range, limit };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(ConversationRequest::ListMessages { conversation_id, range, limit }).await
     }
 
     /// Replaces one of the account's messages with a tombstone.
@@ -271,8 +257,7 @@ impl Session {
         conversation_id: ConversationId,
         sequence: u64,
     ) -> Result<(), Error> {
-        let request = ConversationRequest::DeleteMessage { conversation_id, sequence };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(ConversationRequest::DeleteMessage { conversation_id, sequence }).await
     }
 
     /// Raises the account's read position to `sequence`.
@@ -281,8 +266,7 @@ impl Session {
         conversation_id: ConversationId,
         sequence: u64,
     ) -> Result<(), Error> {
-        let request = ConversationRequest::MarkRead { conversation_id, sequence };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(ConversationRequest::MarkRead { conversation_id, sequence }).await
     }
 
     /// Adds an account to a group, or changes a member's role if `role` is given.
@@ -292,8 +276,7 @@ impl Session {
         account_id: AccountId,
         role: Option<Role>,
     ) -> Result<(), Error> {
-        let request = ConversationRequest::AddMember { conversation_id, account_id, role };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(ConversationRequest::AddMember { conversation_id, account_id, role }).await
     }
 
     /// Removes a member from a group. Members leave by removing themselves.
@@ -302,7 +285,6 @@ impl Session {
         conversation_id: ConversationId,
         account_id: AccountId,
     ) -> Result<(), Error> {
-        let request = ConversationRequest::RemoveMember { conversation_id, account_id };
-        self.execute(Operation::Conversation(request), None).await
+        self.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).await
     }
 }

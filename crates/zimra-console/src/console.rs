@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use zimra_admin::{AdminClient, Cluster};
 use zimra_orbit::Location;
 use zimra_protocol::Timestamp;
-use zimra_terminal::{Terminal, serve_static_file};
+use zimra_terminal::{Terminal, build_file_router};
 use zimra_transport::Role;
 
 use crate::poller::Poller;
@@ -90,16 +90,13 @@ impl Console {
 
     fn build_router(self: &Arc<Self>) -> Router {
         let token = self.token.clone();
-        let router = Router::new()
+        Router::new()
             .route("/admin/layout", get(map::get_layout))
             .route("/admin/state", get(map::get_state))
             .route("/admin/metrics", get(metrics::get_metrics))
             .route_layer(middleware::map_request_with_state(token, authentication::require_token))
             .route("/admin", get(Redirect::permanent("/admin/")))
-            .with_state(self.clone());
-        FILES.iter().fold(router, |router, (path, content)| {
-            let route = format!("/admin{}", path.trim_end_matches("index.html"));
-            router.route(&route, serve_static_file(path, content))
-        })
+            .with_state(self.clone())
+            .merge(build_file_router("/admin", FILES))
     }
 }

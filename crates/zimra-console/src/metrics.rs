@@ -37,7 +37,7 @@ impl Collector for ClusterCollector {
         };
         for (name, help, count) in [
             ("healthy", "Whether `zimra status` succeeds", status.healthy.into()),
-            ("cells", "Cells with a reachable replica", status.cell_count),
+            ("cells", "Cells that exist", status.cell_count),
             ("unavailable_groups", "Groups that no satellite serves", status.unavailable.len()),
             ("under_replicated_groups", "Groups that lack a voter", status.under_replicated.len()),
             ("late_handoffs", "Cells whose handoff is overdue", status.late_handoffs.len()),

@@ -44,8 +44,11 @@ impl Caller {
         Err(create_field_problem(ErrorCode::InvalidRequest, KEY_HEADER, reason))
     }
 
-    pub(crate) async fn execute<T: FromResponse>(self, operation: Operation) -> Result<T> {
-        self.anonymous.execute_with_token(Some(self.token), operation).await
+    pub(crate) async fn execute<T: FromResponse>(
+        self,
+        operation: impl Into<Operation>,
+    ) -> Result<T> {
+        self.anonymous.execute_with_token(Some(self.token), operation.into()).await
     }
 
     pub(crate) async fn subscribe(self, since: Option<Cursor>) -> Result<EventStream, Error> {
@@ -55,8 +58,11 @@ impl Caller {
 }
 
 impl AnonymousCaller {
-    pub(crate) async fn execute<T: FromResponse>(self, operation: Operation) -> Result<T> {
-        self.execute_with_token(None, operation).await
+    pub(crate) async fn execute<T: FromResponse>(
+        self,
+        operation: impl Into<Operation>,
+    ) -> Result<T> {
+        self.execute_with_token(None, operation.into()).await
     }
 
     async fn execute_with_token<T: FromResponse>(

@@ -17,4 +17,4 @@ pub use caller::get_bearer_token;
 pub use monitoring::encode_registry;
 pub use problem::Problem;
 pub use server::{BindError, Terminal, TlsFiles};
-pub use web::serve_static_file;
+pub use web::build_file_router;

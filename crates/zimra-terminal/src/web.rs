@@ -43,14 +43,19 @@ const FILES: &[(&str, &str)] = embed_files![
 ];
 
 pub(crate) fn build_router() -> Router {
-    FILES.iter().fold(Router::new(), |router, (path, content)| {
-        router.route(path.trim_end_matches("index.html"), serve_static_file(path, content))
+    build_file_router("", FILES)
+}
+
+/// Serves `files`, a result of [`embed_files`], below `prefix`, under a strict content security
+/// policy and with entity tags. `index.html` is served as its directory.
+pub fn build_file_router(prefix: &str, files: &[(&str, &'static str)]) -> Router {
+    files.iter().fold(Router::new(), |router, (path, content)| {
+        let route = format!("{prefix}{}", path.trim_end_matches("index.html"));
+        router.route(&route, serve_file(path, content))
     })
 }
 
-/// Returns a route that serves `content` under a strict content security policy, with an entity tag
-/// and the media type that the extension of `file_name` implies.
-pub fn serve_static_file(file_name: &str, content: &'static str) -> MethodRouter {
+fn serve_file(file_name: &str, content: &'static str) -> MethodRouter {
     let content_type = match file_name.rsplit('.').next() {
         Some("html") => "text/html; charset=utf-8",
         Some("css") => "text/css; charset=utf-8",

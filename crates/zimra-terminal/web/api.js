@@ -74,7 +74,7 @@ export function lookUpHandle(handle) {
 }
 
 /**
- * Repeats `call` until it succeeds, fails for good, or `signal` aborts.
+ * Repeats `call` until it succeeds, fails permanently, or `signal` aborts.
  * @template T
  * @param {() => Promise<T>} call
  * @param {AbortSignal} [signal]

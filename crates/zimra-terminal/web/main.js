@@ -1,6 +1,6 @@
 // Starts the web client, and shows the screen that the URL's fragment names.
 
-import { callApi, retryCall } from "./api.js";
+import { loadResource } from "./api.js";
 import { getElement, showToast } from "./dom.js";
 import {
   connectivityChanged,
@@ -58,7 +58,7 @@ function showUnreadCount() {
  * @param {Credentials} stored
  */
 async function refreshAccountId(stored) {
-  const { account_id } = await retryCall(() => callApi("GET", "/accounts/me"));
+  const { account_id } = await loadResource("/accounts/me");
   if (account_id !== stored.account_id) replaceCredentials({ ...stored, account_id });
 }
 

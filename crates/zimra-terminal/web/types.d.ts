@@ -79,7 +79,7 @@ interface OutboxEntry {
   key: string;
   path: string;
   body: { text: string; reply_to?: string };
-  /** Why the write was refused for good. */
+  /** Why the write was refused permanently. */
   refusal?: string;
 }
 

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{self, AccountRequest, Operation, Page, Password};
+use zimra_client::api::{self, AccountRequest, Page, Password};
 use zimra_client::{AccountId, Client, SessionId};
 use zimra_protocol::ParseIdError;
 
@@ -101,8 +101,7 @@ async fn sign_in(
     responses((status = OK, description = "All sessions.", body = List<Session>))
 )]
 async fn list_sessions(caller: Caller) -> Result<Json<List<Session>>> {
-    let items: Vec<api::SessionInfo> =
-        caller.execute(Operation::Account(AccountRequest::ListSessions)).await?;
+    let items: Vec<api::SessionInfo> = caller.execute(AccountRequest::ListSessions).await?;
     Ok(Json(Page { items, next_cursor: None }.into()))
 }
 
@@ -112,7 +111,7 @@ async fn list_sessions(caller: Caller) -> Result<Json<List<Session>>> {
     responses((status = NO_CONTENT, description = "The session is revoked."))
 )]
 async fn revoke_session(caller: Caller, Path(session_id): Path<SessionId>) -> Result<StatusCode> {
-    execute_command(caller, Operation::Account(AccountRequest::RevokeSession { session_id })).await
+    execute_command(caller, AccountRequest::RevokeSession { session_id }).await
 }
 
 /// Returns the caller's profile.
@@ -188,16 +187,16 @@ async fn change_password(caller: Caller, Body(body): Body<PasswordBody>) -> Resu
         current_password: Password(body.current_password),
         password: Password(body.password),
     };
-    execute_command(caller, Operation::Account(request)).await
+    execute_command(caller, request).await
 }
 
 async fn open_session(
     caller: AnonymousCaller,
     request: AccountRequest,
 ) -> Result<Created<Credentials>> {
-    respond_created(caller.execute::<api::Credentials>(Operation::Account(request)).await?)
+    respond_created(caller.execute::<api::Credentials>(request).await?)
 }
 
 async fn request_profile(caller: Caller, request: AccountRequest) -> Result<Json<Profile>> {
-    Ok(Json(caller.execute::<api::Profile>(Operation::Account(request)).await?.into()))
+    Ok(Json(caller.execute::<api::Profile>(request).await?.into()))
 }

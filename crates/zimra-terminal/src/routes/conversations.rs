@@ -6,7 +6,7 @@ use serde::Deserialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{self, ConversationRequest, Operation, SyncPage};
+use zimra_client::api::{self, ConversationRequest, SyncPage};
 use zimra_client::{AccountId, Client, ConversationId};
 
 use super::{Created, execute_command, respond_created};
@@ -61,8 +61,7 @@ async fn list_conversations(
 ) -> Result<Json<SyncList<Conversation>>> {
     let (position, limit) = (query.get_position()?, query.get_limit());
     let request = ConversationRequest::ListConversations { position, limit };
-    let page: SyncPage<api::Conversation> =
-        caller.execute(Operation::Conversation(request)).await?;
+    let page: SyncPage<api::Conversation> = caller.execute(request).await?;
     Ok(Json(page.into()))
 }
 
@@ -120,7 +119,7 @@ async fn add_member(
 ) -> Result<StatusCode> {
     let role = body.role.map(api::Role::from);
     let request = ConversationRequest::AddMember { conversation_id, account_id, role };
-    execute_command(caller, Operation::Conversation(request)).await
+    execute_command(caller, request).await
 }
 
 /// Removes a member from a group, as an admin. Any member can remove themselves.
@@ -134,12 +133,12 @@ async fn remove_member(
     Path(account_id): Path<AccountId, 1>,
 ) -> Result<StatusCode> {
     let request = ConversationRequest::RemoveMember { conversation_id, account_id };
-    execute_command(caller, Operation::Conversation(request)).await
+    execute_command(caller, request).await
 }
 
 async fn request_conversation(
     caller: Caller,
     request: ConversationRequest,
 ) -> Result<Conversation> {
-    Ok(caller.execute::<api::Conversation>(Operation::Conversation(request)).await?.into())
+    Ok(caller.execute::<api::Conversation>(request).await?.into())
 }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{AccountSummary, Operation, Page, PostRequest};
+use zimra_client::api::{AccountSummary, Page, PostRequest};
 use zimra_client::{AccountId, Client};
 
 use super::execute_command;
@@ -28,7 +28,7 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 )]
 async fn follow_account(caller: Caller, Path(account_id): Path<AccountId>) -> Result<StatusCode> {
     let request = PostRequest::SetFollowing { account_id, is_following: true };
-    execute_command(caller, Operation::Post(request)).await
+    execute_command(caller, request).await
 }
 
 /// Stops following an account.
@@ -38,7 +38,7 @@ async fn follow_account(caller: Caller, Path(account_id): Path<AccountId>) -> Re
 )]
 async fn unfollow_account(caller: Caller, Path(account_id): Path<AccountId>) -> Result<StatusCode> {
     let request = PostRequest::SetFollowing { account_id, is_following: false };
-    execute_command(caller, Operation::Post(request)).await
+    execute_command(caller, request).await
 }
 
 /// Lists the accounts that the caller follows.
@@ -60,7 +60,7 @@ async fn list_following(
 )]
 async fn block_account(caller: Caller, Path(account_id): Path<AccountId>) -> Result<StatusCode> {
     let request = PostRequest::SetBlocked { account_id, is_blocked: true };
-    execute_command(caller, Operation::Post(request)).await
+    execute_command(caller, request).await
 }
 
 /// Stops blocking an account.
@@ -70,7 +70,7 @@ async fn block_account(caller: Caller, Path(account_id): Path<AccountId>) -> Res
 )]
 async fn unblock_account(caller: Caller, Path(account_id): Path<AccountId>) -> Result<StatusCode> {
     let request = PostRequest::SetBlocked { account_id, is_blocked: false };
-    execute_command(caller, Operation::Post(request)).await
+    execute_command(caller, request).await
 }
 
 /// Lists the accounts that the caller blocks.
@@ -86,5 +86,5 @@ async fn list_blocks(
 }
 
 async fn request_accounts(caller: Caller, request: PostRequest) -> Result<Json<List<Account>>> {
-    Ok(Json(caller.execute::<Page<AccountSummary>>(Operation::Post(request)).await?.into()))
+    Ok(Json(caller.execute::<Page<AccountSummary>>(request).await?.into()))
 }

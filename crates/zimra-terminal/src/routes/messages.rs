@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{self, ConversationRequest, MessageRange, Operation};
+use zimra_client::api::{self, ConversationRequest, MessageRange};
 use zimra_client::{Acknowledged, Client, ConversationId, ErrorCode, MessagePage};
 use zimra_protocol::ParseIdError;
 use zimra_protocol::limits::DEFAULT_MESSAGE_PAGE_ITEMS;
@@ -44,9 +44,8 @@ async fn send_message(
     Body(MessageBody { text }): Body<MessageBody>,
 ) -> Result<Created<Message>> {
     caller.require_key()?;
-    let operation =
-        Operation::Conversation(ConversationRequest::SendMessage { conversation_id, text });
-    respond_created(caller.execute::<Acknowledged<api::Message>>(operation).await?)
+    let request = ConversationRequest::SendMessage { conversation_id, text };
+    respond_created(caller.execute::<Acknowledged<api::Message>>(request).await?)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -117,7 +116,7 @@ async fn list_messages(
 ) -> Result<Json<MessageList>> {
     let (range, limit) = (query.get_range()?, query.limit.unwrap_or(DEFAULT_MESSAGE_PAGE_ITEMS));
     let request = ConversationRequest::ListMessages { conversation_id, range, limit };
-    let page: MessagePage = caller.execute(Operation::Conversation(request)).await?;
+    let page: MessagePage = caller.execute(request).await?;
     let next_cursor = format_next_cursor(range, &page);
     Ok(Json(MessageList { items: convert_items(page.items), next_cursor, has_more: page.has_more }))
 }
@@ -133,7 +132,7 @@ async fn delete_message(
     Path(sequence): Path<u64, 1>,
 ) -> Result<StatusCode> {
     let request = ConversationRequest::DeleteMessage { conversation_id, sequence };
-    execute_command(caller, Operation::Conversation(request)).await
+    execute_command(caller, request).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -153,5 +152,5 @@ async fn mark_read(
     Body(ReadBody { sequence }): Body<ReadBody>,
 ) -> Result<StatusCode> {
     let request = ConversationRequest::MarkRead { conversation_id, sequence };
-    execute_command(caller, Operation::Conversation(request)).await
+    execute_command(caller, request).await
 }

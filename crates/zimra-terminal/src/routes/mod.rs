@@ -43,6 +43,6 @@ fn respond_created<T>(value: impl Into<T>) -> Result<Created<T>> {
 }
 
 /// Executes a write that has no result.
-async fn execute_command(caller: Caller, operation: Operation) -> Result<StatusCode> {
+async fn execute_command(caller: Caller, operation: impl Into<Operation>) -> Result<StatusCode> {
     caller.execute(operation).await.map(|()| StatusCode::NO_CONTENT)
 }

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{self, Operation, Page, PostRequest, SyncPage};
+use zimra_client::api::{self, Page, PostRequest, SyncPage};
 use zimra_client::{Acknowledged, Client, PostId};
 
 use super::accounts::AccountSelector;
@@ -44,7 +44,7 @@ async fn create_post(caller: Caller, Body(body): Body<PostBody>) -> Result<Creat
     caller.require_key()?;
     let request =
         PostRequest::CreatePost { text: body.text, reply_to: body.reply_to.map(|id| id.0) };
-    respond_created(caller.execute::<Acknowledged<api::Post>>(Operation::Post(request)).await?)
+    respond_created(caller.execute::<Acknowledged<api::Post>>(request).await?)
 }
 
 /// Returns a post.
@@ -54,7 +54,7 @@ async fn create_post(caller: Caller, Body(body): Body<PostBody>) -> Result<Creat
 )]
 async fn get_post(caller: Caller, Path(post_id): Path<PostId>) -> Result<Json<Post>> {
     let request = PostRequest::GetPost { post_id };
-    Ok(Json(caller.execute::<api::Post>(Operation::Post(request)).await?.into()))
+    Ok(Json(caller.execute::<api::Post>(request).await?.into()))
 }
 
 /// Deletes one of the caller's posts.
@@ -63,7 +63,7 @@ async fn get_post(caller: Caller, Path(post_id): Path<PostId>) -> Result<Json<Po
     responses((status = NO_CONTENT, description = "The post is deleted."))
 )]
 async fn delete_post(caller: Caller, Path(post_id): Path<PostId>) -> Result<StatusCode> {
-    execute_command(caller, Operation::Post(PostRequest::DeletePost { post_id })).await
+    execute_command(caller, PostRequest::DeletePost { post_id }).await
 }
 
 /// Lists the replies to a post, oldest first.
@@ -100,9 +100,9 @@ async fn list_posts(
 async fn get_feed(caller: Caller, Query(query): Query<SyncQuery>) -> Result<Json<SyncList<Post>>> {
     let request =
         PostRequest::GetFeed { position: query.get_position()?, limit: query.get_limit() };
-    Ok(Json(caller.execute::<SyncPage<api::Post>>(Operation::Post(request)).await?.into()))
+    Ok(Json(caller.execute::<SyncPage<api::Post>>(request).await?.into()))
 }
 
 async fn request_posts(caller: Caller, request: PostRequest) -> Result<Json<List<Post>>> {
-    Ok(Json(caller.execute::<Page<api::Post>>(Operation::Post(request)).await?.into()))
+    Ok(Json(caller.execute::<Page<api::Post>>(request).await?.into()))
 }
