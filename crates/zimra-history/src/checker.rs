@@ -11,13 +11,10 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp, codec};
 
-use crate::checks::{self, AccountHistory, Delivery, Leases, Relations, Streams, Timing};
-use crate::{
-    Call, FeedLag, Operation, PartialFindings, Partition, Record, Reply, ViolationKind, Violations,
-};
+use crate::checks::{self, AccountHistory, Leases, Relations, Streams, Timing};
+use crate::{Call, Findings, Operation, PartialFindings, Partition, Record, Reply, ViolationKind};
 
 /// A history with fewer accounts, such as a simulation's, is checked on the calling thread.
 const MIN_ACCOUNTS_PER_TASK: usize = 64;
@@ -47,53 +44,11 @@ impl Default for CheckOptions {
     }
 }
 
-/// How much a history contained, which shows what the checks had to work on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Statistics {
-    /// All operations, including events.
-    pub operation_count: u64,
-    /// The distinct messages and posts that were acknowledged.
-    pub acknowledged_write_count: u64,
-    /// Those of them that their writer read after [`Call::StartReadBack`].
-    pub read_back_write_count: u64,
-    /// The preloaded messages and posts.
-    pub import_count: u64,
-    /// Those of them that a read returned with the right text, within the stream owner's partition.
-    pub read_import_count: u64,
-    /// The receipts.
-    pub receipt_count: u64,
-    /// The distinct leases in receipts and lease records.
-    pub lease_count: u64,
-}
-
-/// The result of checking a history.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Findings {
-    /// The broken promises.
-    pub violations: Violations,
-    /// The size of the history.
-    pub statistics: Statistics,
-    /// The live deliveries of messages to accounts other than their senders.
-    pub deliveries: Vec<Delivery>,
-    /// The lag of feeds.
-    pub feed_lag: FeedLag,
-}
-
-impl Findings {
-    pub(crate) fn merge(&mut self, Self { violations, statistics, deliveries, feed_lag }: Self) {
-        self.violations.merge(violations);
-        self.statistics.merge(statistics);
-        self.deliveries.extend(deliveries);
-        self.feed_lag.merge(&feed_lag);
-    }
-}
-
 #[derive(Default)]
 struct AccountRecords {
     following: Vec<AccountKey>,
     conversations: Vec<ConversationKey>,
     encoded_operations: Vec<u8>,
-    operation_lengths: Vec<u32>,
 }
 
 impl AccountRecords {
@@ -102,7 +57,6 @@ impl AccountRecords {
             (self.following, self.conversations) = (other.following, other.conversations);
         }
         self.encoded_operations.extend(other.encoded_operations);
-        self.operation_lengths.extend(other.operation_lengths);
     }
 }
 
@@ -193,9 +147,7 @@ impl Checker {
         self.leases.add_operation(operation, &mut self.findings);
         if operation.call != Call::OtherWrite {
             let records = self.accounts.entry(operation.account).or_default();
-            let offset = records.encoded_operations.len();
             codec::encode_into(operation, &mut records.encoded_operations);
-            records.operation_lengths.push((records.encoded_operations.len() - offset) as u32);
         }
     }
 
@@ -239,11 +191,9 @@ fn check_concurrently(
 }
 
 fn decode_history(account: AccountKey, records: AccountRecords, timing: Timing) -> AccountHistory {
-    let mut remaining = records.encoded_operations.as_slice();
-    let decode_operation = |&length: &u32| {
-        let bytes = remaining.split_off(..length as usize).expect("the lengths match the buffer");
-        codec::decode(bytes).expect("the checker encoded the operation")
-    };
-    let operations = records.operation_lengths.iter().map(decode_operation).collect();
+    let (mut remaining, mut operations) = (records.encoded_operations.as_slice(), Vec::new());
+    while !remaining.is_empty() {
+        operations.push(codec::decode_next(&mut remaining).expect("the checker encoded it"));
+    }
     AccountHistory::new(account, operations, records.following, records.conversations, timing)
 }

@@ -15,15 +15,17 @@ mod checks;
 mod display;
 mod feed_lag;
 mod file;
+mod findings;
 mod partition;
 mod record;
 mod translator;
 mod violation;
 
-pub use checker::{CheckOptions, Checker, Findings, Statistics};
+pub use checker::{CheckOptions, Checker};
 pub use checks::Delivery;
 pub use feed_lag::FeedLag;
 pub use file::{HistoryError, HistoryReader, HistoryWriter};
+pub use findings::{Findings, Statistics};
 pub use partition::{PartialFindings, Partition, Partitioning};
 pub use record::{
     Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint, Operation, Record,

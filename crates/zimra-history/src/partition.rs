@@ -20,9 +20,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, ConversationKey};
 
 use crate::checks::{Leases, Timing, UnacknowledgedEntry};
-use crate::{
-    Call, CheckOptions, Content, Findings, Record, Relation, Statistics, StreamKey, ViolationKind,
-};
+use crate::{Call, CheckOptions, Content, Findings, Record, Relation, StreamKey, ViolationKind};
 
 /// An assignment of all accounts to this many partitions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,20 +186,5 @@ impl PartialFindings {
                 _ => {}
             }
         }
-    }
-}
-
-impl Statistics {
-    pub(crate) fn merge(&mut self, other: Self) {
-        *self = Self {
-            operation_count: self.operation_count + other.operation_count,
-            acknowledged_write_count: self.acknowledged_write_count
-                + other.acknowledged_write_count,
-            read_back_write_count: self.read_back_write_count + other.read_back_write_count,
-            import_count: self.import_count + other.import_count,
-            read_import_count: self.read_import_count + other.read_import_count,
-            receipt_count: self.receipt_count + other.receipt_count,
-            lease_count: self.lease_count + other.lease_count,
-        };
     }
 }

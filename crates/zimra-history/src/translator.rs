@@ -164,8 +164,7 @@ impl Translator {
                 let (key, digest) = self
                     .translate_encoded_post(post)
                     .filter(|(key, _)| stream == StreamKey::Posts(key.author))?;
-                let entry = Entry { sequence: key.sequence.into(), content: Content::Text(digest) };
-                Reply::Appended { entry, receipt: receipt.clone() }
+                Reply::Appended { entry: Entry::from_post(key, digest), receipt: receipt.clone() }
             }
             (Call::ListMessages { conversation, .. }, Response::Messages { items, has_more }) => {
                 let entries = map_all(items, |item| self.translate_message_of(conversation, item))?;
