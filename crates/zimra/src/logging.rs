@@ -14,11 +14,7 @@ use zimra_protocol::SatelliteId;
 
 /// Installs the process's subscriber, as `ZIMRA_LOG` and `ZIMRA_LOG_FORMAT` configure it.
 pub(crate) fn install_subscriber(satellite: Option<SatelliteId>) -> Result<()> {
-    let filter: Targets = env::var("ZIMRA_LOG")
-        .as_deref()
-        .unwrap_or("warn")
-        .parse()
-        .context("ZIMRA_LOG must be a filter such as `info` or `warn,zimra_core=debug`")?;
+    let filter = parse_filter(&env::var("ZIMRA_LOG").unwrap_or_default())?;
     let output = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(io::stderr);
     let format_name = env::var("ZIMRA_LOG_FORMAT").unwrap_or_default();
     let output = match format_name.trim().to_lowercase().as_str() {
@@ -27,6 +23,15 @@ pub(crate) fn install_subscriber(satellite: Option<SatelliteId>) -> Result<()> {
         _ => bail!("ZIMRA_LOG_FORMAT must be `text` or `json`, but is {format_name:?}"),
     };
     Ok(tracing_subscriber::registry().with(filter).with(output).try_init()?)
+}
+
+/// Targets that `text` gives no level get `warn`, so that a misspelt level hides no error.
+fn parse_filter(text: &str) -> Result<Targets> {
+    let text: String = text.split_whitespace().collect();
+    // Of two directives for one target, the later one applies.
+    let directives = ["warn"].into_iter().chain(text.split(',').filter(|it| !it.is_empty()));
+    (Vec::from_iter(directives).join(",").parse())
+        .context("ZIMRA_LOG must be a filter such as `info` or `warn,zimra_core=debug`")
 }
 
 /// The time and the satellite. A span could not name the satellite on every thread.
@@ -55,5 +60,25 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> FormatEvent<S, JsonFields> for Json
             line.insert_str("{".len(), &format!("\"satellite\":{satellite},"));
         }
         writer.write_str(&line)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::Level;
+
+    #[test]
+    fn filter_ignores_spaces_and_keeps_warnings_unless_it_sets_another_level() {
+        for (text, expected) in [
+            ("", [true, false]),
+            ("warning", [true, false]),
+            (" Debug\r", [true, true]),
+            ("warn, zimra_core = debug", [true, true]),
+            ("error", [false, false]),
+        ] {
+            let filter = super::parse_filter(text).unwrap();
+            let is_enabled = |level| filter.would_enable("zimra_core::caller", &level);
+            assert_eq!([Level::WARN, Level::DEBUG].map(is_enabled), expected, "{text:?}");
+        }
     }
 }
