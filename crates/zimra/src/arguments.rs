@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use zimra_admin::{AdminClient, Cluster, raise_descriptor_limit};
-use zimra_config::DataDirectory;
+use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_orbit::Location;
 use zimra_protocol::CellId;
 
@@ -28,6 +28,34 @@ impl ClusterArguments {
 
     pub(crate) fn create_admin_client(&self) -> Result<AdminClient> {
         AdminClient::new(&self.open_cluster()?)
+    }
+}
+
+/// The configuration of a new cluster.
+#[derive(clap::Args)]
+pub(crate) struct ProfileArguments {
+    /// `dev`, `full` or a TOML file [default for a new cluster: dev]
+    #[arg(long, value_name = "dev|full|FILE")]
+    pub(crate) profile: Option<String>,
+    /// The port of satellite 0; satellite N listens N ports higher [default: 20000]
+    #[arg(long, value_name = "N")]
+    base_port: Option<u16>,
+    /// Speed up the orbits by this factor; timeouts and link delays stay the same [default: 1]
+    #[arg(long, value_name = "X", allow_negative_numbers = true)]
+    time_scale: Option<f64>,
+}
+
+impl ProfileArguments {
+    pub(crate) fn load_profile(&self) -> Result<ClusterConfig> {
+        Ok(ClusterConfig::load_profile(self.profile.as_deref().unwrap_or("dev"))?)
+    }
+
+    pub(crate) fn apply_overrides(&self, config: ClusterConfig) -> ClusterConfig {
+        ClusterConfig {
+            base_port: self.base_port.unwrap_or(config.base_port),
+            time_scale: self.time_scale.unwrap_or(config.time_scale),
+            ..config
+        }
     }
 }
 

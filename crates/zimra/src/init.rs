@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use zimra_admin::Cluster;
 use zimra_config::ClusterConfig;
 
+use crate::arguments::ProfileArguments;
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The machines' DNS names or IP addresses
@@ -20,34 +22,6 @@ pub(crate) struct Arguments {
     output: PathBuf,
     #[command(flatten)]
     profile: ProfileArguments,
-}
-
-/// The configuration of a new cluster.
-#[derive(clap::Args)]
-pub(crate) struct ProfileArguments {
-    /// `dev`, `full` or a TOML file [default for a new cluster: dev]
-    #[arg(long, value_name = "dev|full|FILE")]
-    pub(crate) profile: Option<String>,
-    /// The port of satellite 0; satellite N listens N ports higher [default: 20000]
-    #[arg(long, value_name = "N")]
-    base_port: Option<u16>,
-    /// Speed up the orbits by this factor; timeouts and link delays stay the same [default: 1]
-    #[arg(long, value_name = "X", allow_negative_numbers = true)]
-    time_scale: Option<f64>,
-}
-
-impl ProfileArguments {
-    pub(crate) fn load_profile(&self) -> Result<ClusterConfig> {
-        Ok(ClusterConfig::load_profile(self.profile.as_deref().unwrap_or("dev"))?)
-    }
-
-    pub(crate) fn apply_overrides(&self, config: ClusterConfig) -> ClusterConfig {
-        ClusterConfig {
-            base_port: self.base_port.unwrap_or(config.base_port),
-            time_scale: self.time_scale.unwrap_or(config.time_scale),
-            ..config
-        }
-    }
 }
 
 impl Arguments {

@@ -1,26 +1,17 @@
-//! `zimra up`: the satellites of one host, and a terminal in Lagos.
+//! The data directory of `zimra up`: created from a profile, resumed, or joined to a cluster.
 
 use std::path::{self, Path, PathBuf};
-use std::time::{Duration, SystemTime};
-use std::{env, future};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use zimra_admin::{AdminClient, Cluster, Launcher};
+use zimra_admin::{Cluster, Launcher};
 use zimra_config::{ClusterConfig, DataDirectory};
-use zimra_console::Console;
-use zimra_orbit::Location;
 use zimra_protocol::Timestamp;
 
-use crate::arguments::DATA_DIRECTORY_VARIABLE;
-use crate::demo::{self, Demo};
-use crate::init::ProfileArguments;
-use crate::terminal::{HttpArguments, print_lines, run_until_signal};
-
-const BASE_START_TIMEOUT: Duration = Duration::from_secs(20);
-const START_TIMEOUT_PER_SATELLITE: Duration = Duration::from_millis(50);
+use crate::arguments::{DATA_DIRECTORY_VARIABLE, ProfileArguments};
 
 #[derive(clap::Args)]
-pub(crate) struct Arguments {
+pub(super) struct HostArguments {
     #[command(flatten)]
     profile: ProfileArguments,
     /// The cluster's directory, created or resumed [default: zimra-data, or the directory of a
@@ -30,60 +21,15 @@ pub(crate) struct Arguments {
     /// This machine, as cluster.toml names it; required if the cluster has several hosts
     #[arg(long)]
     host: Option<String>,
-    #[command(flatten)]
-    http: HttpArguments,
-    /// Run satellites only
-    #[arg(long, conflicts_with = "HttpArguments")]
-    no_terminal: bool,
-    /// Add demo accounts and light traffic in several cities
-    #[arg(long, conflicts_with = "no_terminal")]
-    demo: bool,
 }
 
-impl Arguments {
-    pub(crate) async fn run(self) -> Result<()> {
-        run_until_signal(self.run_host()).await
-    }
-
-    async fn run_host(&self) -> Result<()> {
+impl HostArguments {
+    /// Returns the cluster, with the overrides saved, and the index of this host, which is stopped.
+    pub(super) fn prepare_cluster(&self) -> Result<(Cluster, usize)> {
         let (cluster, config) = self.open_or_create_cluster()?;
         let host = self.find_host(&config)?;
         Launcher::check_stopped(&cluster, host)?;
-        let cluster = self.update_config(cluster, config)?;
-        if self.no_terminal {
-            let launcher = Launcher::start(&cluster, host, &env::current_exe()?)?;
-            wait_until_ready(&cluster, &launcher).await?;
-            println!("ready {}", describe_host(&cluster, host));
-            return future::pending().await;
-        }
-        self.run_with_terminal(&cluster, host).await
-    }
-
-    async fn run_with_terminal(&self, cluster: &Cluster, host: usize) -> Result<()> {
-        let sites = demo::list_sites().filter(|site| self.demo || site.location == Location::LAGOS);
-        let console = Console::open(cluster, sites.collect())?;
-        ensure!(
-            !self.demo || cluster.config.emulation.enabled && console.is_some(),
-            "--demo creates accounts with a public password, so it needs `emulation.enabled = true` \
-             and credentials/admin.pem"
-        );
-        let terminal = self.http.bind_terminal(cluster, Location::LAGOS, console.as_ref()).await?;
-        let url = terminal.get_url();
-        let mut lines = vec![format!("ready {url} {}", describe_host(cluster, host))];
-        lines.extend(console.iter().map(|console| format!("map   {}", console.build_link(&url))));
-        let launcher = Launcher::start(cluster, host, &env::current_exe()?)?;
-        let announce_ready = async {
-            wait_until_ready(cluster, &launcher).await?;
-            match console.filter(|_| self.demo) {
-                Some(console) => run_demo(cluster, &console, lines).await?,
-                None => print_lines(&lines),
-            }
-            future::pending().await
-        };
-        tokio::select! {
-            result = announce_ready => result,
-            result = terminal.serve() => Ok(result?),
-        }
+        Ok((self.update_config(cluster, config)?, host))
     }
 
     /// Returns the cluster and the configuration that it should have, before overrides.
@@ -175,25 +121,6 @@ impl Arguments {
     }
 }
 
-fn describe_host(cluster: &Cluster, host: usize) -> String {
-    let satellite_count = cluster.list_host_satellites(host).len();
-    format!("({satellite_count} satellites, data in {})", cluster.directory.get_root().display())
-}
-
-/// Prints `ready_lines` once the demo accounts exist, and then generates their traffic.
-async fn run_demo(
-    cluster: &Cluster,
-    console: &Console,
-    mut ready_lines: Vec<String>,
-) -> Result<()> {
-    let cluster = zimra_client::Cluster::open(cluster.directory.get_root())?;
-    let demo = Demo::create_accounts(&cluster).await?;
-    ready_lines.push(format!("demo  sign in as demo_lagos_1, password {}", demo::PASSWORD));
-    print_lines(&ready_lines);
-    demo.generate_traffic(console.get_recorder()).await;
-    Ok(())
-}
-
 fn check_profile(cluster: &Cluster, profile: &ClusterConfig) -> Result<()> {
     cluster.check_compatible(profile).with_context(|| {
         format!(
@@ -201,21 +128,4 @@ fn check_profile(cluster: &Cluster, profile: &ClusterConfig) -> Result<()> {
             cluster.directory.get_root().display()
         )
     })
-}
-
-/// Waits for the host's satellites and, on the only host, until every group is served. A cluster
-/// that is still degraded at the timeout keeps running, so that an operator can repair it.
-async fn wait_until_ready(cluster: &Cluster, launcher: &Launcher) -> Result<()> {
-    let satellite_count = cluster.config.constellation.get_satellite_count() as u32;
-    let timeout = BASE_START_TIMEOUT + START_TIMEOUT_PER_SATELLITE * satellite_count;
-    if let Err(error) = launcher.wait_until_listening(timeout).await {
-        eprintln!("warning: {error:#}; see `zimra status`");
-    } else if cluster.config.hosts.len() == 1 {
-        let admin = AdminClient::new(cluster)?;
-        let status = admin.wait_for_status(timeout, |status| status.is_serving()).await;
-        if !status.is_serving() {
-            eprintln!("warning: the cluster is degraded after {timeout:?}; see `zimra status`");
-        }
-    }
-    Ok(())
 }
