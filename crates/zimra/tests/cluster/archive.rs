@@ -7,7 +7,7 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::harness::{Environment, copy_directory, wait_until};
-use crate::http::{Conversation, User};
+use crate::http::{Conversation, User, resume_cluster};
 
 /// Returns the archive directories whose files contain `text`.
 fn find_archives(satellite_directories: &[PathBuf], text: &str) -> Vec<PathBuf> {
@@ -25,7 +25,7 @@ fn find_archives(satellite_directories: &[PathBuf], text: &str) -> Vec<PathBuf> 
 #[test]
 fn r27_wiped_and_rolled_back_archives_are_not_believed_and_are_repaired() {
     let environment = Environment::new();
-    environment.edit_file("profile.toml", "base_port", "archive_tail_age_s = 0\nbase_port");
+    environment.extend_profile("archive_tail_age_s = 0");
     let mut server = environment.start_cluster("");
     let status = environment.get_status("");
     let satellites = status["satellites"].as_array().unwrap().iter();
@@ -48,19 +48,13 @@ fn r27_wiped_and_rolled_back_archives_are_not_believed_and_are_repaired() {
     let archives = find_archives(&directories, &first_text);
     let old_copy = environment.get_path("old-archive");
     copy_directory(&archives[0], &old_copy);
-    let restart_cluster = |user: &mut User| {
-        let server = environment.start_cluster("");
-        environment.expect_success("status --wait-healthy");
-        user.set_terminal(&server);
-        server
-    };
-    server = restart_cluster(&mut user);
+    server = resume_cluster(&environment, &mut user);
     let second_text = archive_more_messages(&mut conversation, &user);
 
     server.stop(Signal::TERM);
     archives[..2].iter().for_each(|directory| fs::remove_dir_all(directory).unwrap());
     fs::rename(old_copy, &archives[0]).unwrap();
-    server = restart_cluster(&mut user);
+    server = resume_cluster(&environment, &mut user);
     conversation.check_history(&user);
     wait_until("both holders are repaired", || {
         (0..20).for_each(|_| conversation.send_message_with_retries(&user));
@@ -69,6 +63,6 @@ fn r27_wiped_and_rolled_back_archives_are_not_believed_and_are_repaired() {
 
     server.stop(Signal::TERM);
     fs::remove_dir_all(&archives[2]).unwrap();
-    let _server = restart_cluster(&mut user);
+    let _server = resume_cluster(&environment, &mut user);
     conversation.check_history(&user);
 }

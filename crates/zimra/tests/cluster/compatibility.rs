@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::harness::{Environment, Server, wait_until};
+use crate::harness::{DHAKA, Environment, Server, wait_until};
 use crate::http::{User, get_text, list_texts};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -80,10 +80,10 @@ fn assert_includes(actual: &Value, expected: &Value, path: &str) {
 #[ignore = "overwrites this version's fixture"]
 fn write_fixture() {
     let environment = Environment::new();
-    environment.edit_file("profile.toml", "base_port", "archive_tail_age_s = 0\nbase_port");
+    environment.extend_profile("archive_tail_age_s = 0");
     create_cluster(&environment);
     let server = environment.start_cluster("");
-    let dhaka = environment.start_server("terminal --latitude 23.81 --longitude 90.41");
+    let dhaka = environment.start_terminal(DHAKA);
     let (users, replies_path) = write_sample_data(&server, &dhaka);
     wait_until("posts and messages are archived", || {
         get_metric(&environment, "archive_records_total") > 2 * RECORD_COUNT as u64

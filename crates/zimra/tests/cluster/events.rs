@@ -71,12 +71,10 @@ fn r15_stream_resumes_and_crosses_handoffs_without_gap() {
 
 #[test]
 fn idle_stream_leaves_failed_satellite() {
-    let (latitude, longitude) = LAGOS.split_once(',').unwrap();
     for kind in ["cutoff", "pause"] {
         let mut fixture = Fixture::new();
         // This terminal sends no request that could reveal the fault.
-        let arguments = format!("terminal --latitude {latitude} --longitude {longitude}");
-        let idle_terminal = fixture.environment.start_server(&arguments);
+        let idle_terminal = fixture.environment.start_terminal(LAGOS);
         let mut device = fixture.user.clone();
         device.set_terminal(&idle_terminal);
         let mut reader = EventReader::open(&device, "", &[]);

@@ -122,7 +122,7 @@ fn r1_successor_is_paused_just_before_its_handoff() {
 #[test]
 fn faults_are_refused_without_emulation() {
     let environment = Environment::new();
-    environment.edit_file("profile.toml", "base_port", "emulation.enabled = false\nbase_port");
+    environment.extend_profile("emulation.enabled = false");
     let _server = environment.start_cluster("");
     environment.expect_error("fault kill --satellite 0", "emulation.enabled");
     // The running processes enforce it too, whatever the operator's copy of the file says.

@@ -6,14 +6,10 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use zimra_config::DataDirectory;
 
-use crate::harness::{Environment, Server, wait_until};
+use crate::harness::{DHAKA, Environment, wait_until};
 use crate::http::{Conversation, User, get_text, list_texts};
 
 const MAX_FEED_LAG: Duration = Duration::from_secs(10);
-
-fn start_dhaka_terminal(environment: &Environment) -> Server {
-    environment.start_server("terminal --latitude 23.81 --longitude 90.41")
-}
 
 /// Reads a feed by repeating `since`, as an application does.
 struct FeedReader {
@@ -45,7 +41,7 @@ impl FeedReader {
 fn conversation_and_feed_survive_five_handoffs_a_plane_change_and_a_cluster_kill() {
     let environment = Environment::new();
     let lagos = environment.start_cluster("--time-scale 4");
-    let dhaka = start_dhaka_terminal(&environment);
+    let dhaka = environment.start_terminal(DHAKA);
     let (mut ada, bilal) = (User::sign_up(&lagos, "ada"), User::sign_up(&dhaka, "bilal"));
     bilal.expect_success("PUT", &format!("/v1/following/{}", ada.account_id), "", json!(null));
     let mut conversation = Conversation::create(&ada, &bilal);

@@ -13,6 +13,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub(crate) const LAGOS: &str = "6.5244,3.3792";
+pub(crate) const DHAKA: &str = "23.81,90.41";
 pub(crate) const SATELLITE_COUNT: u16 = 32;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 /// The `dev` profile with a password hash that costs no time.
@@ -55,9 +56,20 @@ impl Environment {
         fs::write(self.get_path(relative_path), content.replace(old, new)).unwrap();
     }
 
+    /// Adds `line`, which sets one top-level or dotted key, to the profile.
+    pub(crate) fn extend_profile(&self, line: &str) {
+        self.edit_file("profile.toml", "base_port", &format!("{line}\nbase_port"));
+    }
+
     /// Starts or resumes the cluster in the default data directory.
     pub(crate) fn start_cluster(&self, extra_arguments: &str) -> Server {
         self.start_server(&format!("up --profile profile.toml {extra_arguments}"))
+    }
+
+    /// Starts one more terminal at `location`, which is `LATITUDE,LONGITUDE`.
+    pub(crate) fn start_terminal(&self, location: &str) -> Server {
+        let (latitude, longitude) = location.split_once(',').unwrap();
+        self.start_server(&format!("terminal --latitude {latitude} --longitude {longitude}"))
     }
 
     /// Starts `up` or `terminal`, and waits for its `ready` line.

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use ureq::http::{Request, Response};
 use ureq::{Agent, Body};
 
-use crate::harness::{Server, TIMEOUT, wait_until};
+use crate::harness::{Environment, Server, TIMEOUT, wait_until};
 
 pub(crate) const PASSWORD: &str = "correct horse";
 
@@ -99,6 +99,14 @@ impl User {
     pub(crate) fn post(&self, path: &str, key: &str, body: Value) -> Value {
         self.expect_success("POST", path, key, body)
     }
+}
+
+/// Starts the stopped cluster, waits until it is healthy, and moves `user` to its terminal.
+pub(crate) fn resume_cluster(environment: &Environment, user: &mut User) -> Server {
+    let server = environment.start_cluster("");
+    environment.expect_success("status --wait-healthy");
+    user.set_terminal(&server);
+    server
 }
 
 /// Returns null for an empty body.

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::faults::Fixture;
-use crate::harness::{Environment, LAGOS, Server, wait_until};
+use crate::harness::{DHAKA, Environment, LAGOS, Server, wait_until};
 use crate::http::{Conversation, User, get_text};
 
 /// Starts the host 127.0.0.`number` with a data directory of its own.
@@ -36,8 +36,8 @@ fn rolling_restart_shows_users_no_error() {
     let environment = create_three_host_cluster();
     let hosts = [1, 2, 3].map(|number| (number, start_host(&environment, number)));
     environment.expect_success("status --wait-healthy");
-    let lagos = environment.start_server("terminal --latitude 6.5244 --longitude 3.3792");
-    let dhaka = environment.start_server("terminal --latitude 23.81 --longitude 90.41");
+    let lagos = environment.start_terminal(LAGOS);
+    let dhaka = environment.start_terminal(DHAKA);
     let users = [User::sign_up(&lagos, "ada"), User::sign_up(&dhaka, "rafi")];
     let mut conversation = Conversation::create(&users[0], &users[1]);
     let restart_host = |(number, host): (u8, Server)| {

@@ -6,14 +6,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Environment, Server, copy_directory};
-use crate::http::{Conversation, User, get_text, list_texts};
-
-fn resume_cluster(environment: &Environment, user: &mut User) -> Server {
-    let server = environment.start_cluster("");
-    environment.expect_success("status --wait-healthy");
-    user.set_terminal(&server);
-    server
-}
+use crate::http::{Conversation, User, get_text, list_texts, resume_cluster};
 
 /// Makes the writes that a restore will lose. Returns paths with their cursors and ids, each with
 /// the error code that it must give after the restore.

@@ -4,11 +4,10 @@ use futures::TryStreamExt;
 use zimra_client::api::{EventBody, MessageContent, MessageRange, PageQuery, Role, SyncPosition};
 use zimra_client::{AccountId, Client, Cluster, Error, ErrorCode, Session, generate_key};
 
-use crate::harness::{Environment, LAGOS, wait_until};
+use crate::harness::{DHAKA, Environment, LAGOS, wait_until};
 use crate::http::PASSWORD;
 
 const FIRST_PAGE: PageQuery = PageQuery { cursor: None, limit: 10 };
-const DHAKA: &str = "23.8,90.4";
 
 fn create_client(environment: &Environment, location: &str) -> Client {
     let cluster = Cluster::open(environment.get_path("zimra-data")).unwrap();

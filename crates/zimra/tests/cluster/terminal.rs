@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Environment, wait_until};
+use crate::harness::{DHAKA, Environment, wait_until};
 use crate::http::{Conversation, User, get_text, list_texts, read_json};
 
 /// Follows `next_cursor` from the page that `query` selects, and returns each page's sequences.
@@ -50,8 +50,7 @@ fn text_returns_byte_for_byte_whatever_the_content_type() {
 #[test]
 fn rate_limit_has_retry_delay_and_is_counted() {
     let environment = Environment::new();
-    let limit = "limits.account_writes = { per_second = 0.01, burst = 1 }\nbase_port";
-    environment.edit_file("profile.toml", "base_port", limit);
+    environment.extend_profile("limits.account_writes = { per_second = 0.01, burst = 1 }");
     let server = environment.start_cluster("--time-scale 0.001");
     let user = User::sign_up(&server, "ada");
     user.post("/v1/posts", "1", json!({"text": "a"}));
@@ -71,7 +70,7 @@ fn rate_limit_has_retry_delay_and_is_counted() {
 fn terminal_without_satellites_is_not_ready_and_refuses_writes() {
     let environment = Environment::new();
     let server = environment.start_cluster("");
-    let terminal = environment.start_server("terminal --latitude 23.8 --longitude 90.4");
+    let terminal = environment.start_terminal(DHAKA);
     let user = User::sign_up(&terminal, "ada");
     let get_status = |path| user.send_raw_request("GET", path, &[], "").status();
     assert_eq!(get_status("/readyz"), 200);
