@@ -4,16 +4,13 @@
 use std::sync::Arc;
 
 use zimra_protocol::SatelliteId;
-use zimra_protocol::hash::hash_value;
+use zimra_protocol::hash::{GOLDEN_RATIO_MULTIPLIER, hash_value, select_bucket};
 
 use crate::Schedule;
 
-/// 2^64 divided by the golden ratio. Its multiples are evenly spread, whatever their number.
-const GOLDEN_RATIO_INCREMENT: u64 = 0x9e37_79b9_7f4a_7c15;
-
 /// The SplitMix64 output function. Library hashers do not promise a result that never changes.
 pub(crate) fn mix_bits(value: u64) -> u64 {
-    let value = value.wrapping_add(GOLDEN_RATIO_INCREMENT);
+    let value = value.wrapping_add(GOLDEN_RATIO_MULTIPLIER);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
@@ -39,8 +36,7 @@ impl Schedule {
     /// hosts if there are three.
     pub fn get_directory_satellites(&self, shard: u16) -> [SatelliteId; 3] {
         let constellation = self.get_constellation();
-        let fraction = u64::from(shard).wrapping_mul(GOLDEN_RATIO_INCREMENT) >> 32;
-        let first = SatelliteId(((fraction * self.hosts.len() as u64) >> 32) as u16);
+        let first = SatelliteId(select_bucket(shard.into(), self.hosts.len() as u16));
         let plane = i64::from(constellation.get_plane(first));
         let slot = i64::from(constellation.get_slot(first));
         let nearest_first = (0..i64::from(constellation.slots_per_plane) / 2)

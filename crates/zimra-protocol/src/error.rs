@@ -29,7 +29,7 @@ macro_rules! define_error_codes {
             }
 
             /// Returns a one-sentence description.
-            pub const fn get_description(self) -> &'static str {
+            const fn get_description(self) -> &'static str {
                 match self { $(Self::$variant => $description.trim_ascii(),)* }
             }
         }
