@@ -2,7 +2,6 @@
 //!
 //! `cluster.toml` is written last and atomically, so a directory that has it is complete.
 
-use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
@@ -17,8 +16,7 @@ use zimra_orbit::Schedule;
 use zimra_protocol::{SatelliteId, Timestamp};
 use zimra_transport::{Connector, Credential, Role, generate_credentials};
 
-/// The keys that decide where data is stored, with their values.
-type FixedKeys = BTreeMap<String, String>;
+use crate::fixed_keys::FixedKeys;
 
 /// A cluster's configuration, schedule and files on this machine. Clones are cheap.
 #[derive(Clone, Debug)]
@@ -107,7 +105,7 @@ impl Cluster {
 
     /// Fails if `config` differs from this cluster's in a key that decides where data is stored.
     pub fn check_compatible(&self, config: &ClusterConfig) -> Result<()> {
-        compare_fixed_keys(&list_fixed_keys(&self.config), config)
+        FixedKeys::new(&self.config).check_unchanged(&FixedKeys::new(config))
     }
 
     /// Loads the credential of `role`.
@@ -131,21 +129,20 @@ impl Cluster {
     pub fn check_satellite_data(&self) -> Result<()> {
         let directory = self.directory.get_satellites_directory();
         let path = directory.join("fixed-keys.json");
-        let keys = list_fixed_keys(&self.config);
+        let keys = FixedKeys::new(&self.config);
         if path.exists() {
-            let mut recorded: FixedKeys = serde_json::from_slice(&fs::read(&path)?)
+            let recorded = FixedKeys::from_json(&fs::read(&path)?)
                 .with_context(|| format!("cannot parse {}", path.display()))?;
             if keys == recorded {
                 return Ok(());
             }
-            // Version 0.1.0 neither had nor recorded this key.
-            recorded.entry(HOST_STRIDES_KEY.into()).or_insert(ABSENT_VALUE.into());
-            compare_fixed_keys(&recorded, &self.config).with_context(|| {
-            format!(
-                "cluster.toml does not match the data in {} (restore it, or use a new --data-dir)",
-                directory.display()
-            )
-        })?;
+            let data = directory.display();
+            recorded.check_unchanged(&keys).with_context(|| {
+                format!(
+                    "cluster.toml does not match the data in {data} (restore it, or use a new \
+                     --data-dir)"
+                )
+            })?;
         }
         fs::create_dir_all(directory)?;
         write_atomically(&path, &serde_json::to_vec(&keys)?)
@@ -181,41 +178,6 @@ impl Cluster {
     fn save_config(&self) -> Result<()> {
         write_atomically(&self.directory.get_config_path(), self.config.to_toml().as_bytes())
     }
-}
-
-const HOST_STRIDES_KEY: &str = "host_strides";
-const ABSENT_VALUE: &str = "absent";
-
-fn list_fixed_keys(config: &ClusterConfig) -> FixedKeys {
-    let constellation = &config.constellation;
-    let entries = [
-        ("cluster_id", config.cluster_id.clone()),
-        ("hosts", format!("a list of {}", config.hosts.len())),
-        (HOST_STRIDES_KEY, config.host_strides.map_or(ABSENT_VALUE.into(), |it| it.to_string())),
-        ("directory_shard_count", config.directory_shard_count.to_string()),
-        ("archive_shard_count", config.archive_shard_count.to_string()),
-        ("constellation.plane_count", constellation.plane_count.to_string()),
-        ("constellation.slots_per_plane", constellation.slots_per_plane.to_string()),
-        ("constellation.phasing", constellation.phasing.to_string()),
-        ("constellation.inclination_degrees", constellation.inclination_degrees.to_string()),
-    ];
-    // A replaced host has a new name, and so a new key. A name that remains must keep its index.
-    let host_indexes = config.hosts.iter().enumerate().map(|(index, name)| {
-        (format!("hosts.{}", name.to_ascii_lowercase()), format!("index {index}"))
-    });
-    entries.into_iter().map(|(key, value)| (key.to_owned(), value)).chain(host_indexes).collect()
-}
-
-fn compare_fixed_keys(recorded: &FixedKeys, config: &ClusterConfig) -> Result<()> {
-    for (key, value) in list_fixed_keys(config) {
-        if let Some(expected) = recorded.get(&key) {
-            ensure!(
-                *expected == value,
-                "`{key}` is {value}, but the cluster was created with {expected}"
-            );
-        }
-    }
-    Ok(())
 }
 
 /// Replaces the file at `path` durably. Only its owner can read the new file.

@@ -8,6 +8,7 @@
 mod client;
 mod cluster;
 mod fault;
+mod fixed_keys;
 mod launcher;
 mod maintenance;
 mod status;
