@@ -17,7 +17,8 @@ use zimra_history::{
 };
 use zimra_protocol::codec;
 
-use crate::parts::{Parts, decode_values};
+use crate::encoded_values::decode_values;
+use crate::parts::Parts;
 use crate::{history_files, progress};
 
 /// More partitions make each checker's indexes smaller, but copy each post to more of them.

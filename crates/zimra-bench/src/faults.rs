@@ -16,7 +16,7 @@ use zimra_service::select_first_archive_shard;
 use crate::clock;
 use crate::monitor::Monitor;
 use crate::population::{Cell, Population};
-use crate::random::{create_stream, sample_interval};
+use crate::random::{create_rng, sample_interval};
 use crate::scenario::{FaultSource, FaultTarget, Scenario};
 
 /// The time after a fault or an overload within which service must be normal again.
@@ -64,7 +64,7 @@ pub(crate) fn plan_faults(
 ) -> Result<Vec<PlannedFault>> {
     let mut candidates = Vec::new();
     for (number, source) in scenario.faults.iter().enumerate() {
-        let mut random = create_stream(scenario.seed, ("faults", number));
+        let mut random = create_rng(scenario.seed, ("faults", number));
         for time in list_times(source, measurement, &mut random) {
             let cell = select_cell(source, population, &mut random)?;
             candidates.push(plan_fault(source, cell, time, schedule, &mut random));

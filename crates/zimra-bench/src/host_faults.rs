@@ -30,14 +30,9 @@ pub(crate) fn load_host_faults(path: &Path, cluster: &Cluster) -> Result<Vec<Pla
             let [start, end] =
                 [start_unix_ms, end_unix_ms].map(|it| Timestamp(0) + Duration::from_millis(it));
             for host in hosts {
-                let index =
-                    cluster.config.hosts.iter().position(|it| it.eq_ignore_ascii_case(&host));
-                let index =
-                    index.with_context(|| format!("`{host}` is not a host of the cluster"))?;
-                let satellites = cluster.config.constellation.list_satellites();
-                faults.extend(satellites.filter(|it| cluster.schedule.get_host(*it) == index).map(
-                    |satellite| PlannedFault { name: name.clone(), kind, satellite, start, end },
-                ));
+                for satellite in cluster.list_host_satellites(cluster.config.find_host(&host)?) {
+                    faults.push(PlannedFault { name: name.clone(), kind, satellite, start, end });
+                }
             }
         }
         Ok(faults)

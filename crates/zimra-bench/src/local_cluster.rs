@@ -1,6 +1,6 @@
 //! [`LocalCluster`]: a temporary `dev` cluster for the benchmarks that measure single operations.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
@@ -10,9 +10,8 @@ use zimra_orbit::Location;
 use zimra_protocol::import::ImportedAccount;
 use zimra_protocol::{AccountKey, CellId, IdCipher};
 
-use crate::plan::load_cipher;
+use crate::cluster::{find_executable, load_cipher, wait_until_healthy};
 use crate::population::derive_token;
-use crate::run::wait_until_healthy;
 
 /// The rate limiters run, but refuse nothing.
 const UNLIMITED_RATE: RateLimit = RateLimit { per_second: 1e6, burst: 1_000_000 };
@@ -81,9 +80,4 @@ impl AccountLayout {
     ) -> impl Iterator<Item = u32> {
         (cell_index as u32..account_count).step_by(self.cells.len())
     }
-}
-
-/// Returns the path of the `zimra` binary.
-pub(crate) fn find_executable() -> Result<PathBuf> {
-    Ok(std::env::current_exe()?.with_file_name("zimra"))
 }

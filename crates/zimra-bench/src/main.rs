@@ -7,8 +7,10 @@
 
 mod allocator;
 mod clock;
+mod cluster;
 mod compare;
 mod distributed_check;
+mod encoded_values;
 mod faults;
 mod generator;
 mod history_files;
@@ -26,6 +28,7 @@ mod routes;
 mod run;
 mod samples;
 mod scenario;
+mod signals;
 
 use std::io::Write;
 use std::path::PathBuf;

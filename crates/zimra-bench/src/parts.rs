@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 use zimra_protocol::{Timestamp, codec};
 
 use crate::clock;
+use crate::encoded_values::decode_values;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -135,16 +136,6 @@ impl Parts {
         }
         Ok(self.share_value(&bounds).await?.into_iter().flatten().max().unwrap_or_default())
     }
-}
-
-/// Returns the values that were encoded one after another into `bytes`, up to the first error.
-pub(crate) fn decode_values<T: DeserializeOwned>(
-    mut bytes: &[u8],
-) -> impl Iterator<Item = Result<T>> {
-    std::iter::from_fn(move || {
-        let result = (!bytes.is_empty()).then(|| codec::decode_next(&mut bytes))?;
-        Some(result.inspect_err(|_| bytes = &[]).context("malformed message from another part"))
-    })
 }
 
 /// The part at `address` may not be listening yet.

@@ -3,11 +3,8 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use zimra_admin::Cluster;
-use zimra_protocol::{IdCipher, Timestamp};
-use zimra_transport::Role;
+use zimra_protocol::Timestamp;
 
 use crate::parts::Part;
 use crate::scenario::Scenario;
@@ -50,6 +47,10 @@ impl RunPlan {
         }
     }
 
+    pub(crate) fn get_preload_history_path(&self) -> PathBuf {
+        self.output_directory.join("preload.history")
+    }
+
     /// Returns the indexes of this part's generators.
     pub(crate) fn list_generators(&self) -> impl Iterator<Item = u16> {
         (0..self.generator_count).skip(self.part.index).step_by(self.part.count)
@@ -58,11 +59,4 @@ impl RunPlan {
     pub(crate) fn list_files(&self) -> impl Iterator<Item = GeneratorFiles> {
         self.list_generators().map(|index| self.get_files(index))
     }
-}
-
-/// Loads the cipher with which the ids and tokens of preloaded accounts are computed.
-pub(crate) fn load_cipher(cluster: &Cluster) -> Result<IdCipher> {
-    let key = cluster.load_credential(Role::Admin)?.get_id_key();
-    let cipher = IdCipher::new(key.context("the admin credential has no id key")?);
-    Ok(cipher.with_restore_generation(cluster.config.restore_generation))
 }

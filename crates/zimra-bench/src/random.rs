@@ -1,4 +1,4 @@
-//! Seeded randomness. Each use has its own stream, so any process can compute any part of a run's
+//! Seeded randomness. Each use has its own RNG, so any process can compute any part of a run's
 //! population without computing the rest.
 
 use std::hash::{Hash, Hasher};
@@ -17,8 +17,8 @@ const FEISTEL_ROUND_COUNT: u64 = 4;
 /// A label consists of literals and numbers, never of input.
 const MAX_LABEL_BYTES: usize = 96;
 
-/// Returns the stream that `seed` and `label` identify.
-pub(crate) fn create_stream(seed: u32, label: impl Hash) -> SmallRng {
+/// Returns the RNG that `seed` and `label` identify.
+pub(crate) fn create_rng(seed: u32, label: impl Hash) -> SmallRng {
     let mut hasher = LabelHasher { bytes: [0; MAX_LABEL_BYTES], length: 0 };
     (seed, label).hash(&mut hasher);
     SmallRng::seed_from_u64(hasher.finish())
@@ -98,7 +98,7 @@ mod tests {
     #[test]
     fn permutation_is_invertible() {
         for length in [1, 2, 3, 16, 17, 1000] {
-            let permutation = Permutation::new(length, create_stream(1, length));
+            let permutation = Permutation::new(length, create_rng(1, length));
             for index in 0..length {
                 let position = permutation.map_forward(index);
                 assert!(position < length);

@@ -1,14 +1,10 @@
 //! The timings that generators write for the report. They are classified only after the run,
 //! when the lease changes and faults are known.
 
-use std::io::Write;
-use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, ErrorCode, Timestamp, codec};
+use zimra_protocol::{CellId, ErrorCode, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum SampleKind {
@@ -26,6 +22,14 @@ pub(crate) enum SampleKind {
     /// From a celebrity's post, numbered across the scenario, to one follower's sight of it.
     FanOut(u16),
     Other,
+}
+
+impl SampleKind {
+    /// Returns whether the operation counts toward throughput.
+    pub(crate) fn is_main_operation(self) -> bool {
+        use SampleKind::{FarSend, FeedPage, FeedRefresh, LocalSend, Post};
+        matches!(self, LocalSend | FarSend | Post | FeedPage | FeedRefresh)
+    }
 }
 
 /// One operation, as the application saw it.
@@ -50,25 +54,4 @@ pub(crate) struct Sample {
 pub(crate) struct TerminalMove {
     pub(crate) terminal: u32,
     pub(crate) time: Timestamp,
-}
-
-/// Appends `value` to `output`. Unlike `postcard::to_io`, it does not flush `output`.
-pub(crate) fn write_value(value: &impl Serialize, output: &mut impl Write) -> Result<()> {
-    const MAX_VALUE_BYTES: usize = 128;
-    Ok(output.write_all(postcard::to_slice(value, &mut [0; MAX_VALUE_BYTES])?)?)
-}
-
-/// Calls `visit` with each of the values that were encoded one after another into `path`.
-pub(crate) fn read_values<T: DeserializeOwned>(
-    path: &Path,
-    mut visit: impl FnMut(T),
-) -> Result<()> {
-    let mut read_file = || -> Result<()> {
-        let mut bytes = &std::fs::read(path)?[..];
-        while !bytes.is_empty() {
-            visit(codec::decode_next(&mut bytes)?);
-        }
-        Ok(())
-    };
-    read_file().with_context(|| format!("cannot read {}", path.display()))
 }

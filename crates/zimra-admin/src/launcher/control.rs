@@ -12,8 +12,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
@@ -33,19 +33,12 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 type Handles = BTreeMap<SatelliteId, SupervisorHandle>;
 /// A command to execute, if any, before the processes are listed.
 type Request = Option<(SatelliteId, ProcessCommand)>;
-type Reply = Result<ProcessList, String>;
+type Reply = Result<Pids, String>;
+/// The process id of each running or paused satellite.
+type Pids = BTreeMap<SatelliteId, u32>;
 
-/// The processes of one host.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ProcessList {
-    /// The parent of all satellites. The CPU time of exited ones is in its `cutime` and `cstime`.
-    pub launcher_pid: u32,
-    /// The process id of each running or paused satellite.
-    pub satellites: BTreeMap<SatelliteId, u32>,
-}
-
-/// Asks the launcher of the host with index `host`, on this machine, for its processes.
-pub async fn list_processes(cluster: &Cluster, host: usize) -> Result<ProcessList> {
+/// Asks the launcher of the host with index `host`, on this machine, for its process ids.
+pub async fn list_pids(cluster: &Cluster, host: usize) -> Result<Pids> {
     send_request(cluster, host, None).await
 }
 
@@ -77,11 +70,13 @@ pub(crate) async fn control_process(
 
 /// Returns a running satellite that shares its host with `target`.
 async fn find_relay(client: &AdminClient, target: SatelliteId) -> Option<SatelliteId> {
-    let schedule = &client.get_cluster().schedule;
-    let mut probes: FuturesUnordered<_> = (client.list_satellites().into_iter())
-        .filter(|&id| id != target && schedule.get_host(id) == schedule.get_host(target))
+    let cluster = client.get_cluster();
+    let satellites = cluster.list_host_satellites(cluster.schedule.get_host(target)).into_iter();
+    let mut probes: FuturesUnordered<_> = satellites
+        .filter(|&id| id != target)
         .take(MAX_RELAY_CANDIDATES)
         .map(|id| async move {
+            // The reply is empty, and needs no worker.
             let request = AdminRequest::ListLeaseEvents { since: Timestamp(u64::MAX) };
             client.send_request(id, request, RELAY_TIMEOUT).await.map(|_| id)
         })
@@ -93,7 +88,7 @@ async fn find_relay(client: &AdminClient, target: SatelliteId) -> Option<Satelli
     }
 }
 
-async fn send_request(cluster: &Cluster, host: usize, request: Request) -> Result<ProcessList> {
+async fn send_request(cluster: &Cluster, host: usize, request: Request) -> Result<Pids> {
     let connect = async {
         let directory = File::open(cluster.directory.get_launcher_directory(host))?;
         UnixStream::connect(DataDirectory::get_control_socket_path(&directory)).await
@@ -188,18 +183,13 @@ async fn serve_connection(
     write_message(&mut stream, &reply).await
 }
 
-async fn execute_request(
-    request: Request,
-    handles: &Handles,
-    allows_faults: bool,
-) -> Result<ProcessList> {
+async fn execute_request(request: Request, handles: &Handles, allows_faults: bool) -> Result<Pids> {
     if let Some((satellite, command)) = request {
         ensure!(allows_faults, "the cluster was started without emulation");
         let handle = handles.get(&satellite).context("the satellite belongs to another host")?;
         handle.execute_command(command).await?;
     }
-    let satellites = handles.iter().filter_map(|(id, handle)| Some((*id, handle.get_pid()?)));
-    Ok(ProcessList { launcher_pid: std::process::id(), satellites: satellites.collect() })
+    Ok(handles.iter().filter_map(|(id, handle)| Some((*id, handle.get_pid()?))).collect())
 }
 
 async fn write_message(stream: &mut UnixStream, message: &impl Serialize) -> Result<()> {

@@ -22,7 +22,7 @@ use zimra_transport::Role;
 
 use self::control::ControlSocket;
 pub(crate) use self::control::control_process;
-pub use self::control::{ProcessList, list_processes};
+pub use self::control::list_pids;
 pub(crate) use self::disk::DiskDamage;
 pub use self::preflight::raise_descriptor_limit;
 pub(crate) use self::supervisor::ProcessCommand;

@@ -55,7 +55,7 @@ pub struct SatelliteStatus {
 
 impl AdminClient {
     /// Asks each of `satellites` for its status, with the replicas that `filter` selects.
-    pub async fn fetch_reports(
+    pub(crate) async fn fetch_reports(
         &self,
         satellites: Vec<SatelliteId>,
         filter: ReplicaFilter,

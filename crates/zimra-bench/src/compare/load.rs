@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use super::Trial;
 use super::servers::read_cpu_time;
 use super::workload::Workload;
-use crate::random::create_stream;
+use crate::random::create_rng;
 
 const MAX_CONCURRENT_HANDSHAKES: usize = 64;
 /// How long a phase may last beyond its duration.
@@ -98,7 +98,7 @@ impl Trial<'_> {
         for (index, mut connection) in (0..).zip(connections.drain(..)) {
             let workload = self.workload.clone();
             // The time gives each phase its own keys, and its own idempotency keys.
-            let mut random = create_stream(workload.seed, (index, Instant::now()));
+            let mut random = create_rng(workload.seed, (index, Instant::now()));
             let mut swept_keys = (index..workload.key_count).step_by(connection_count);
             tasks.spawn(async move {
                 let mut operation_count = 0;

@@ -25,7 +25,7 @@ use self::load::Measurement;
 use self::results::Results;
 use self::servers::Cores;
 use self::workload::Workload;
-use crate::run::run_until_signal;
+use crate::signals::run_until_signal;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {

@@ -81,7 +81,7 @@ impl Servers {
         let certificate = parameters.self_signed(&key)?;
         fs::write(directory.path().join("server.pem"), certificate.pem() + &key.serialize_pem())?;
 
-        #[allow(deprecated, reason = "the key exchange is not measured")]
+        #[expect(deprecated, reason = "the key exchange is not measured")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..ring::default_provider()

@@ -13,7 +13,7 @@ use rand_distr::Zipf;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Operation;
-use crate::random::create_stream;
+use crate::random::create_rng;
 
 pub(super) const TEXT_BYTES: usize = 150;
 /// A post as a peer stores it: the text, and 50 bytes that stand for Zimra's ids, names and time.
@@ -38,7 +38,7 @@ pub(super) struct Workload {
 
 impl Workload {
     pub(super) fn new(operation: Operation, key_count: u32, seed: u32) -> Self {
-        let random = &mut create_stream(seed, "workload");
+        let random = &mut create_rng(seed, "workload");
         let keys = rand::seq::index::sample(random, key_count as usize, key_count as usize);
         let mut workload = Self {
             operation,
@@ -67,7 +67,7 @@ impl Workload {
 
     /// Returns the distinct keys that `key` follows. They start with its page.
     pub(super) fn list_following(&self, key: u32) -> Vec<u32> {
-        let (random, other_count) = (&mut create_stream(self.seed, key), self.key_count - 1);
+        let (random, other_count) = (&mut create_rng(self.seed, key), self.key_count - 1);
         let others = rand::seq::index::sample(random, other_count as usize, FOLLOWED_ACCOUNT_COUNT);
         others.into_iter().map(|offset| (key + 1 + offset as u32) % self.key_count).collect()
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::SmallRng;
-use zimra_admin::list_processes;
+use zimra_admin::list_pids;
 use zimra_client::{Acknowledged, FromResponse, generate_key};
 use zimra_orbit::Location;
 use zimra_protocol::api::{
@@ -23,10 +23,10 @@ use super::servers::get_stat_path;
 use super::workload::{PAGE_POST_COUNT, TEXT_BYTES, Workload};
 use super::{Operation, Trial};
 use crate::clock;
+use crate::cluster::wait_until_healthy;
 use crate::local_cluster::{AccountLayout, LocalCluster};
 use crate::population::derive_token;
 use crate::preload::{BatchSender, ImportClient};
-use crate::run::wait_until_healthy;
 
 pub(super) async fn measure_cluster(
     trial: &Trial<'_>,
@@ -51,7 +51,7 @@ pub(super) async fn measure_cluster(
         let connection = connector.connect_terminal(address, Location::LAGOS).await?;
         Ok(Client { connection, accounts: accounts.clone() })
     };
-    let pids = list_processes(cluster, 0).await?.satellites.into_values();
+    let pids = list_pids(cluster, 0).await?.into_values();
     trial.measure_load(&Vec::from_iter(pids.map(get_stat_path)), open_connection).await
 }
 

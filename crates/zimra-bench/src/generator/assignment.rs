@@ -3,7 +3,7 @@
 //! A region that is overloaded or reconnects gets generators of its own. Otherwise its bursts would
 //! delay other cities' requests inside the generator, and be measured as the cluster's latency.
 
-use super::terminal::{Workload, list_terminals};
+use super::workload::{Workload, list_terminals};
 use crate::population::Population;
 use crate::scenario::Scenario;
 

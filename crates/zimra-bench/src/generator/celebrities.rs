@@ -29,12 +29,13 @@ struct TimedPost {
     label: Label,
 }
 
-fn list_posts(terminal: &Terminal, number: usize) -> impl Iterator<Item = TimedPost> {
+fn list_posts(terminal: &Terminal, celebrity_index: usize) -> impl Iterator<Item = TimedPost> {
     let generator = &terminal.generator;
     let celebrities = &generator.population.parameters.celebrities;
-    let author = get_author(terminal, number);
-    let earlier_count: usize = celebrities[..number].iter().map(|it| it.post_times_s.len()).sum();
-    celebrities[number].post_times_s.iter().enumerate().map(move |(index, offset)| {
+    let author = get_author(terminal, celebrity_index);
+    let earlier_count: usize =
+        celebrities[..celebrity_index].iter().map(|it| it.post_times_s.len()).sum();
+    celebrities[celebrity_index].post_times_s.iter().enumerate().map(move |(index, offset)| {
         let kind = SampleKind::FanOut((earlier_count + index) as u16);
         let time = generator.measurement.start + offset.to_duration();
         TimedPost {
@@ -44,19 +45,17 @@ fn list_posts(terminal: &Terminal, number: usize) -> impl Iterator<Item = TimedP
     })
 }
 
-fn get_author(terminal: &Terminal, number: usize) -> AccountKey {
-    terminal.generator.population.dedicated.celebrities[number].author
+fn get_author(terminal: &Terminal, celebrity_index: usize) -> AccountKey {
+    terminal.generator.population.dedicated.celebrities[celebrity_index].author
 }
 
-/// Starts the posts of the celebrity with index `number`.
-pub(super) fn start_posts(terminal: &Rc<Terminal>, number: usize) {
-    terminal.get_client();
-    let device = Device::new(terminal, get_author(terminal, number));
-    for TimedPost { label, .. } in list_posts(terminal, number) {
+pub(super) fn start_posts(terminal: &Rc<Terminal>, celebrity_index: usize) {
+    terminal.connect();
+    let device = Device::new(terminal, get_author(terminal, celebrity_index));
+    for TimedPost { label, .. } in list_posts(terminal, celebrity_index) {
         let device = device.clone();
         terminal.generator.tasks.spawn_local(async move {
-            let operation =
-                device.generate_post(None, &mut device.terminal.create_stream(label.kind));
+            let operation = device.generate_post(None, &mut device.terminal.create_rng(label.kind));
             clock::sleep_until(label.scheduled_at).await;
             device
                 .execute_operation(Some(Label { kind: SampleKind::Post, ..label }), operation)
@@ -69,16 +68,16 @@ pub(super) fn start_posts(terminal: &Rc<Terminal>, number: usize) {
 /// `reply_count` followers reply to it.
 pub(super) fn start_probes(
     terminal: &Rc<Terminal>,
-    number: usize,
+    celebrity_index: usize,
     block: &AccountBlock,
     reply_count: u32,
 ) {
-    terminal.get_client();
-    for post in list_posts(terminal, number) {
+    terminal.connect();
+    for post in list_posts(terminal, celebrity_index) {
         let mut followers = block.list_accounts();
         let probes = [followers.next(), followers.next_back()].into_iter().flatten();
         let probes: Vec<_> =
-            probes.map(|it| create_follower_device(terminal, number, it)).collect();
+            probes.map(|it| create_follower_device(terminal, celebrity_index, it)).collect();
         let repliers = block.list_accounts().take(reply_count as usize);
         let tasks = &terminal.generator.tasks;
         let terminal = terminal.clone();
@@ -93,18 +92,18 @@ pub(super) fn start_probes(
 }
 
 fn start_reply(device: Device, post: TimedPost, time: Timestamp) {
-    let mut random = device.terminal.create_stream((device.account, post.label.kind));
+    let mut random = device.terminal.create_rng((device.account, post.label.kind));
     let tasks = device.get_generator().tasks.clone();
     tasks.spawn_local(async move { device.publish_post(Some(post.id), time, &mut random).await });
 }
 
 pub(super) fn create_follower_device(
     terminal: &Rc<Terminal>,
-    number: usize,
+    celebrity_index: usize,
     follower: AccountKey,
 ) -> Device {
     let device = Device::new(terminal, follower);
-    device.record_import(vec![get_author(terminal, number)], Vec::new());
+    device.record_import(vec![get_author(terminal, celebrity_index)], Vec::new());
     device
 }
 

@@ -12,6 +12,7 @@ mod read_back;
 mod session;
 mod sign_ins;
 mod terminal;
+mod workload;
 mod writes;
 
 use std::cell::{Cell, RefCell};
@@ -27,16 +28,18 @@ use tokio_util::task::TaskTracker;
 use zimra_history::{Record, Translator};
 use zimra_protocol::{AccountKey, IdCipher, Timestamp};
 
+pub(crate) use self::assignment::select_generator_count;
 pub(crate) use self::processes::{run_generators, serve_coordinator};
 use self::read_back::WriteLog;
 use self::terminal::Terminal;
-pub(crate) use self::terminal::list_terminal_cells;
+pub(crate) use self::workload::list_terminal_cells;
 use crate::clock;
+use crate::cluster::load_cipher;
+use crate::encoded_values::write_value;
 use crate::history_files::{HistoryFile, create_file, create_history};
-use crate::plan::{RunPlan, load_cipher};
+use crate::plan::RunPlan;
 use crate::population::Population;
-use crate::samples::{Sample, TerminalMove, write_value};
-pub(crate) use assignment::select_generator_count;
+use crate::samples::{Sample, TerminalMove};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the backlog of a generator that cannot keep up, whose run would measure only itself.
@@ -136,7 +139,7 @@ impl Generator {
     }
 
     fn start_terminals(self: &Rc<Self>) -> Vec<Rc<Terminal>> {
-        let terminals = terminal::list_terminals(&self.plan.scenario, &self.population);
+        let terminals = workload::list_terminals(&self.plan.scenario, &self.population);
         let mut terminals: Vec<_> = (0..).zip(terminals).collect();
         // Terminals are assigned round-robin in order of size, which balances the generators.
         terminals.sort_by_key(|(_, (_, workload))| workload.count_ordinary_sessions());
@@ -162,13 +165,17 @@ impl Generator {
         count * u32::from(self.plan.generator_count) + u32::from(self.index)
     }
 
+    fn abort_run(&self, error: anyhow::Error) {
+        *self.outputs.borrow_mut() = Err(error);
+    }
+
     fn write_record(&self, record: &Record) {
         self.write_output(|outputs| Ok(outputs.history.write_record(record)?));
     }
 
     fn write_sample(&self, sample: &Sample) {
         if sample.generator_lag > MAX_LAG {
-            *self.outputs.borrow_mut() = Err(anyhow!(
+            self.abort_run(anyhow!(
                 "generator {} is over {MAX_LAG:?} behind its schedule: lower --scale, raise \
                  `generator_count` or use a machine with more idle cores",
                 self.index

@@ -17,7 +17,7 @@ use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
 
 use super::device::Device;
-use super::terminal::Workload;
+use super::workload::Workload;
 use super::{Generator, Terminal, celebrities};
 use crate::clock;
 
@@ -161,14 +161,13 @@ async fn read_posts(device: &Device, first_sequence: u64) {
 
 /// Loads the feeds of a terminal's followers, once the last post is due in all of them.
 async fn read_feeds(terminal: Rc<Terminal>) {
-    let Workload::Followers { number, ref block, .. } = terminal.workload else { return };
+    let Workload::Followers { celebrity_index, ref block, .. } = terminal.workload else { return };
     clock::sleep_until(clock::get_time() + CheckOptions::default().lag_limit).await;
     let load_feed = async |follower| {
-        let device = celebrities::create_follower_device(&terminal, number, follower);
+        let device = celebrities::create_follower_device(&terminal, celebrity_index, follower);
         if read_until_answered(&device, celebrities::WHOLE_FEED.into()).await.is_none() {
             // The checker judges only the feeds that were loaded.
-            let error = anyhow!("the final read of a follower's feed failed");
-            *terminal.generator.outputs.borrow_mut() = Err(error);
+            terminal.generator.abort_run(anyhow!("the final read of a follower's feed failed"));
         }
     };
     stream::iter(block.list_accounts())

@@ -49,10 +49,14 @@ pub(super) struct Session {
 }
 
 /// Runs one session after another from `start` to the end of the load.
-pub(super) async fn run_ordinary_sessions(terminal: Rc<Terminal>, slot: u32, mut start: Timestamp) {
+pub(super) async fn run_ordinary_sessions(
+    terminal: Rc<Terminal>,
+    session_index: u32,
+    mut start: Timestamp,
+) {
     let Generator { plan, population, measurement, last_account, .. } = &*terminal.generator;
     let load = &plan.scenario.load;
-    let mut random = terminal.create_stream(slot);
+    let mut random = terminal.create_rng(session_index);
     clock::sleep_until(start).await;
     while start < measurement.end {
         let is_roaming = load.roaming_share.sample(&mut random);
@@ -75,19 +79,19 @@ pub(super) async fn run_ordinary_sessions(terminal: Rc<Terminal>, slot: u32, mut
     }
 }
 
-/// Runs the one session of `member` of the hot group with index `number`.
+/// Runs the one session of `member` of a hot group.
 pub(super) async fn run_member_session(
     terminal: Rc<Terminal>,
-    number: usize,
+    group_index: usize,
     member: AccountKey,
     start: Timestamp,
 ) {
     let Generator { population, measurement, .. } = &*terminal.generator;
-    let group = &population.dedicated.hot_groups[number];
-    let sends_per_s = population.parameters.hot_groups[number].sends_per_s.0;
+    let group = &population.dedicated.hot_groups[group_index];
+    let sends_per_s = population.parameters.hot_groups[group_index].sends_per_s.0;
     let rates = ActionRates::from_sends(sends_per_s / group.members.len() as f64);
     Session::new(&terminal, member, Vec::new(), vec![group.clone()])
-        .run(start..measurement.end, &rates, terminal.create_stream(member))
+        .run(start..measurement.end, &rates, terminal.create_rng(member))
         .await;
 }
 

@@ -11,11 +11,11 @@ use crate::population::get_centre;
 use crate::random::sample_interval;
 use crate::samples::{Sample, SampleKind};
 
-/// Runs the sign-ins of the phase with index `number`.
-pub(super) async fn run_sign_ins(terminal: Rc<Terminal>, number: usize) {
+pub(super) async fn run_sign_ins(terminal: Rc<Terminal>, phase_index: usize) {
     let Generator { plan, measurement, tasks, .. } = &*terminal.generator;
-    let phase = &plan.scenario.load.phases[number];
-    let (handle, password) = (format!("phase_{number}"), Password("benchmark password".into()));
+    let phase = &plan.scenario.load.phases[phase_index];
+    let (handle, password) =
+        (format!("phase_{phase_index}"), Password("benchmark password".into()));
     let sign_in = AccountRequest::SignIn { handle: handle.clone(), password: password.clone() };
     let zimra_orbit::Location { latitude, longitude, .. } = get_centre(terminal.cell);
     // If this fails, so does every sign-in, which the report shows.
@@ -23,7 +23,7 @@ pub(super) async fn run_sign_ins(terminal: Rc<Terminal>, number: usize) {
         .await;
 
     let interval = phase.get_interval(measurement.start);
-    let (mut time, mut random) = (interval.start, terminal.create_stream("sign-ins"));
+    let (mut time, mut random) = (interval.start, terminal.create_rng("sign-ins"));
     while time < interval.end.min(measurement.end) {
         clock::sleep_until(time).await;
         tasks.spawn_local(measure_sign_in(terminal.clone(), sign_in.clone(), time));

@@ -10,8 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use zimra_protocol::{AccountKey, ConversationKey};
 
-use super::Population;
-use super::geography::measure_distance_km;
+use super::{Population, get_centre};
 use crate::random::{self, Permutation};
 
 /// The shuffled order is cut into groups in independent segments, which bounds a group's size.
@@ -31,7 +30,8 @@ impl Conversation {
     pub(crate) fn is_local(&self, sender: AccountKey) -> bool {
         self.members.iter().all(|member| {
             member.cell == sender.cell
-                || measure_distance_km(member.cell, sender.cell) <= LOCAL_DISTANCE_KM
+                || get_centre(member.cell).measure_distance_km(get_centre(sender.cell))
+                    <= LOCAL_DISTANCE_KM
         })
     }
 }
@@ -85,7 +85,7 @@ impl Population {
         &self,
         conversation: &Conversation,
     ) -> impl Iterator<Item = (AccountKey, String)> {
-        let mut random = self.create_stream(("messages", conversation.key));
+        let mut random = self.create_rng(("messages", conversation.key));
         (0..self.count_messages(conversation.key)).map(move |_| {
             let sender = *conversation.members.choose(&mut random).expect("there are members");
             (sender, random::generate_text(self.parameters.message_bytes, &mut random))
@@ -100,7 +100,7 @@ impl<'a> Round<'a> {
         label: (&'static str, u32, u32),
         own_index: u32,
     ) -> Self {
-        let random = population.create_stream((label, &scope));
+        let random = population.create_rng((label, &scope));
         let permutation = Permutation::new(scope.len() as u32, random);
         let own_position = permutation.map_forward(own_index - scope.start);
         Self { population, scope, label, permutation, own_position }
@@ -116,7 +116,7 @@ impl<'a> Round<'a> {
 
     fn find_group(&self, number: u32, probability: f64) -> Option<Conversation> {
         let segment_start = self.own_position / SEGMENT_LENGTH * SEGMENT_LENGTH;
-        let mut random = self.create_stream("sizes", segment_start);
+        let mut random = self.create_rng("sizes", segment_start);
         let mut positions = segment_start..segment_start;
         while positions.end <= self.own_position {
             let member_count = self.population.parameters.group_member_count.sample(&mut random);
@@ -135,12 +135,12 @@ impl<'a> Round<'a> {
         let get_member = |position| {
             self.population.get_account(self.scope.start + self.permutation.map_backward(position))
         };
-        self.create_stream("existence", positions.start)
+        self.create_rng("existence", positions.start)
             .random_bool(probability)
             .then(|| (positions.start..end).map(get_member).collect())
     }
 
-    fn create_stream(&self, purpose: &str, position: u32) -> SmallRng {
-        self.population.create_stream((self.label, &self.scope, purpose, position))
+    fn create_rng(&self, purpose: &str, position: u32) -> SmallRng {
+        self.population.create_rng((self.label, &self.scope, purpose, position))
     }
 }

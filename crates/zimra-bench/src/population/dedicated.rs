@@ -54,7 +54,7 @@ impl DedicatedAccounts {
                 "`cell_count` of a celebrity is {cell_count}, but only {} cells are inhabited",
                 population.cells.len()
             );
-            let mut random = population.create_stream(("follower cells", number));
+            let mut random = population.create_rng(("follower cells", number));
             let cells = population.cells.choose_multiple(&mut random, cell_count);
             let cells: Vec<_> = cells.map(|cell| cell.id).collect();
             let followers =

@@ -31,7 +31,7 @@ impl PopularitySampler {
 impl Population {
     /// Returns the accounts that an ordinary account follows at the start, in ascending order.
     pub(crate) fn list_following(&self, account: AccountKey) -> Vec<AccountKey> {
-        let mut random = self.create_stream(("following", account));
+        let mut random = self.create_rng(("following", account));
         let home = self.get_home(account);
         // The load needs room for further follows.
         let count = self.parameters.following_count.sample(&mut random);
@@ -75,7 +75,7 @@ impl Population {
     ) -> Vec<PostKey> {
         let mut posts = Vec::new();
         for (author, post_count) in authors.filter(|(_, post_count)| *post_count > 0) {
-            let phase: f64 = self.create_stream(("post times", author)).random();
+            let phase: f64 = self.create_rng(("post times", author)).random();
             posts.extend((1..=post_count).rev().take(MAX_FEED_ENTRIES).map(|sequence| {
                 let time = (f64::from(sequence) - phase) / f64::from(post_count);
                 (time, PostKey { author, sequence })
@@ -93,7 +93,7 @@ impl Population {
             first_index: scope.start,
             ranks: Zipf::new(account_count.into(), self.parameters.popularity_exponent.0)
                 .expect("the scope is not empty and the exponent is not negative"),
-            permutation: Permutation::new(account_count, self.create_stream(("popularity", scope))),
+            permutation: Permutation::new(account_count, self.create_rng(("popularity", scope))),
         }
     }
 }

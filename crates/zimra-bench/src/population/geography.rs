@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use h3o::{CellIndex, LatLng, Resolution};
+use h3o::{CellIndex, Resolution};
 use zimra_orbit::{Location, Schedule};
 use zimra_protocol::{CellId, Timestamp};
 
@@ -87,14 +87,14 @@ fn compute_weights(
     schedule: &Schedule,
 ) -> Result<BTreeMap<CellId, f64>> {
     let mut weights = BTreeMap::new();
-    let mut add_place = |cells: Vec<CellId>, weight: f64| {
+    let mut add_centre = |cells: Vec<CellId>, weight: f64| {
         for cell in &cells {
             *weights.entry(*cell).or_default() += weight / cells.len() as f64;
         }
     };
     for centre in &parameters.centres {
         let cells = select_nearest_cells(centre.location, centre.cell_count.get(), schedule)?;
-        add_place(cells, centre.weight.get().into());
+        add_centre(cells, centre.weight.get().into());
     }
     if parameters.centres.is_empty() {
         let people_per_cell = parameters.people_per_km2.0.max(1.0) * Resolution::Five.area_km2();
@@ -103,7 +103,7 @@ fn compute_weights(
             let (cell, people) =
                 (CellId::from_h3(u64::from_str_radix(index, 16)?), people.parse()?);
             let cells = list_rings(cell).take(f64::ceil(people / people_per_cell) as usize);
-            add_place(cells.filter(|cell| schedule.is_covered(*cell)).collect(), people);
+            add_centre(cells.filter(|cell| schedule.is_covered(*cell)).collect(), people);
         }
     }
     Ok(weights)
@@ -179,7 +179,7 @@ fn select_cells(
 
 /// Returns `centre`, then the cells around it ring by ring.
 fn list_rings(centre: CellId) -> impl Iterator<Item = CellId> {
-    // A search allocates 10 MB, and most places need only their own cell.
+    // A search allocates 10 MB, and most centres need only their own cell.
     let disk = iter::once_with(move || to_index(centre).grid_disk_safe(MAX_SEARCH_RING)).flatten();
     iter::once(centre).chain(disk.skip(1).map(|index| CellId::from_h3(index.into())))
 }
@@ -193,10 +193,6 @@ pub(crate) fn get_city(cell: CellId) -> CellId {
 
 pub(crate) fn get_centre(cell: CellId) -> Location {
     Location::from_cell(cell).expect("the population has only valid cells")
-}
-
-pub(super) fn measure_distance_km(first: CellId, second: CellId) -> f64 {
-    LatLng::from(to_index(first)).distance_km(to_index(second).into())
 }
 
 fn to_index(cell: CellId) -> CellIndex {

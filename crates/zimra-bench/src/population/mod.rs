@@ -83,7 +83,7 @@ impl Population {
     /// Returns how much `account` writes, relative to the mean.
     pub(crate) fn get_write_weight(&self, account: AccountKey) -> f64 {
         let PopulationParameters { heavy_writer_share, heavy_write_share, .. } = self.parameters;
-        if heavy_writer_share.sample(&mut self.create_stream(("activity", account))) {
+        if heavy_writer_share.sample(&mut self.create_rng(("activity", account))) {
             heavy_write_share.0 / heavy_writer_share.0
         } else {
             (1.0 - heavy_write_share.0) / (1.0 - heavy_writer_share.0)
@@ -93,11 +93,11 @@ impl Population {
     /// Returns the number of preloaded posts of an ordinary account.
     pub(crate) fn count_posts(&self, account: AccountKey) -> u32 {
         let mean = f64::from(self.parameters.posts_per_account) * self.get_write_weight(account);
-        (mean + self.create_stream(("post count", account)).random::<f64>()) as u32
+        (mean + self.create_rng(("post count", account)).random::<f64>()) as u32
     }
 
     pub(crate) fn generate_posts(&self, account: AccountKey) -> Vec<String> {
-        let mut random = self.create_stream(("posts", account));
+        let mut random = self.create_rng(("posts", account));
         let generate_post = |_| random::generate_text(self.parameters.post_bytes, &mut random);
         (0..self.count_posts(account)).map(generate_post).collect()
     }
@@ -115,8 +115,8 @@ impl Population {
         self.find_cell(account.cell).expect("the account is an ordinary one")
     }
 
-    fn create_stream(&self, label: impl Hash) -> SmallRng {
-        random::create_stream(self.seed, label)
+    fn create_rng(&self, label: impl Hash) -> SmallRng {
+        random::create_rng(self.seed, label)
     }
 }
 

@@ -9,7 +9,7 @@ fn build_population(text: &str) -> Population {
 }
 
 fn sample_accounts(population: &Population) -> Vec<AccountKey> {
-    let mut random = random::create_stream(1, "test");
+    let mut random = random::create_rng(1, "test");
     (0..4000).map(|_| population.sample_account(None, &mut random)).collect()
 }
 

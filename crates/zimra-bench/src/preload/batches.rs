@@ -13,11 +13,13 @@ use zimra_admin::AdminClient;
 use zimra_protocol::admin::{AdminRequest, CoreRequest};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation};
-use zimra_protocol::{CellId, Error, Timestamp, codec};
+use zimra_protocol::{AccountKey, CellId, Error, Timestamp, codec};
 
 use crate::clock;
+use crate::population::Conversation;
 
 const MAX_BATCH_BYTES: usize = 256 * 1024;
+const MESSAGES_PER_ITEM: usize = 256;
 const MAX_IN_FLIGHT_BATCHES: usize = 6;
 /// A worker applies whatever has arrived in one turn, and a long turn costs it its leases.
 const MAX_WORKER_BYTES: usize = 8 * MAX_BATCH_BYTES;
@@ -97,9 +99,23 @@ impl<'a> BatchSender<'a> {
         Ok(())
     }
 
-    pub(crate) async fn push_conversation(&mut self, item: ImportedConversation) -> Result<()> {
-        self.reserve_bytes(codec::measure_size(&item)).await?;
-        self.batch.conversations.push(item);
+    /// Adds `conversation`, with the sender and text of each of its `messages`.
+    pub(crate) async fn push_conversation(
+        &mut self,
+        conversation: &Conversation,
+        messages: impl Iterator<Item = (AccountKey, String)>,
+    ) -> Result<()> {
+        let mut remaining = messages.peekable();
+        for first_sequence in (1..).step_by(MESSAGES_PER_ITEM) {
+            let Conversation { key, members } = conversation.clone();
+            let messages = remaining.by_ref().take(MESSAGES_PER_ITEM).collect();
+            let item = ImportedConversation { key, members, first_sequence, messages };
+            self.reserve_bytes(codec::measure_size(&item)).await?;
+            self.batch.conversations.push(item);
+            if remaining.peek().is_none() {
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -11,7 +11,8 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{AccountKey, CellId, codec};
 
-use crate::parts::{Parts, decode_values};
+use crate::encoded_values::decode_values;
+use crate::parts::Parts;
 use crate::population::Population;
 
 /// A cell, and the index and follower count there of some authors of another cell.

@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
 use zimra_admin::AdminClient;
 use zimra_history::{Digest, Record, StreamKey};
-use zimra_protocol::import::{ImportedAccount, ImportedConversation};
+use zimra_protocol::import::ImportedAccount;
 use zimra_protocol::{AccountKey, CellId, IdCipher};
 
 pub(crate) use self::batches::{BatchSender, ImportClient};
@@ -28,9 +28,8 @@ use crate::{clock, progress};
 const CONCURRENT_CELLS_PER_CORE: usize = 128;
 /// For all parts together.
 const MAX_CONCURRENT_CELLS: usize = 2048;
-const MESSAGES_PER_ITEM: usize = 256;
 /// Preloaded records are old enough to be archived at once, as a real history would be.
-const HISTORY_AGE: Duration = Duration::from_hours(24);
+pub(crate) const HISTORY_AGE: Duration = Duration::from_hours(24);
 
 struct Importer {
     client: Arc<ImportClient>,
@@ -112,20 +111,13 @@ impl Importer {
         conversation: &Conversation,
         sender: &mut BatchSender<'_>,
     ) -> Result<()> {
-        let Conversation { key, ref members } = *conversation;
-        let mut remaining = self.population.generate_messages(conversation).peekable();
         let mut digests = Vec::new();
-        loop {
-            let first_sequence = digests.len() as u64 + 1;
-            let messages: Vec<_> = remaining.by_ref().take(MESSAGES_PER_ITEM).collect();
-            digests.extend(messages.iter().map(|(sender, text)| self.hash_text(*sender, text)));
-            let members = members.clone();
-            let item = ImportedConversation { key, members, first_sequence, messages };
-            sender.push_conversation(item).await?;
-            if remaining.peek().is_none() {
-                return self.record_stream(StreamKey::Conversation(key), digests);
-            }
-        }
+        let messages = self.population.generate_messages(conversation).map(|(writer, text)| {
+            digests.push(self.hash_text(writer, &text));
+            (writer, text)
+        });
+        sender.push_conversation(conversation, messages).await?;
+        self.record_stream(StreamKey::Conversation(conversation.key), digests)
     }
 
     fn build_ordinary_account(

@@ -113,7 +113,7 @@ impl<'a> LatencyAnalysis<'a> {
     }
 
     pub(super) fn add_sample(&mut self, sample: &Sample) {
-        use SampleKind::{BulkSend, FanOut, FarSend, FeedPage, FeedRefresh, LocalSend, Post};
+        use SampleKind::{BulkSend, FanOut, FarSend, LocalSend};
         let Sample { kind, terminal, cells, scheduled_at, latency, .. } = *sample;
         let interval = scheduled_at..scheduled_at + latency;
         let terminal_cell = self.timeline.get_terminal_cell(terminal);
@@ -161,7 +161,7 @@ impl<'a> LatencyAnalysis<'a> {
                 || (kind, code) == (SampleKind::SignIn, ErrorCode::Overloaded)
                 || code == ErrorCode::Blocked;
             self.totals.unexpected_error_count += u64::from(!is_expected);
-        } else if matches!(kind, LocalSend | FarSend | Post | FeedPage | FeedRefresh) {
+        } else if kind.is_main_operation() {
             self.totals.main_operation_count += 1;
         }
     }

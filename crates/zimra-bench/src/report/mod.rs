@@ -33,12 +33,12 @@ use self::stalls::StallAnalysis;
 pub(crate) use self::summary::format_check;
 use self::timeline::Timeline;
 use self::windows::WindowAnalysis;
+use crate::encoded_values::read_values;
 use crate::faults::PlannedFault;
 use crate::monitor::SatelliteLogs;
 use crate::parts::Parts;
 use crate::plan::{GeneratorFiles, RunPlan};
 use crate::population::Population;
-use crate::samples::read_values;
 use crate::scenario::Scenario;
 
 const FORMAT_VERSION: u32 = 1;

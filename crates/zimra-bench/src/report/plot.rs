@@ -13,7 +13,8 @@ use super::Observations;
 use super::criteria::find_latency_target;
 use super::merge::Merge;
 use super::metrics::Distribution;
-use crate::samples::{Sample, SampleKind, read_values};
+use crate::encoded_values::read_values;
+use crate::samples::{Sample, SampleKind};
 
 const SIZE_PIXELS: (u32, u32) = (1000, 700);
 const INTERVAL_COUNT: usize = 168;

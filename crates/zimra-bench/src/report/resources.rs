@@ -8,8 +8,8 @@ use anyhow::Result;
 use super::Observations;
 use super::merge::Merge;
 use super::metrics::Metrics;
+use crate::encoded_values::read_values;
 use crate::monitor::SatelliteLog;
-use crate::samples::read_values;
 
 const CPU_TIME_US: &str = "cpu_time_us_total";
 const PRIVATE_MEMORY_BYTES: &str = "private_memory_bytes";

@@ -153,8 +153,8 @@ impl<'a> WindowAnalysis<'a> {
 
 impl Results {
     fn add_sample(&mut self, &Sample { kind, latency, error, .. }: &Sample) {
-        use SampleKind::{FarSend, FeedPage, FeedRefresh, LocalSend, Post, SignIn};
-        if matches!(kind, LocalSend | FarSend | Post | FeedPage | FeedRefresh) {
+        use SampleKind::{FarSend, FeedPage, FeedRefresh, LocalSend, SignIn};
+        if kind.is_main_operation() {
             self.offered_count += 1;
             self.goodput_count += u64::from(error.is_none() && latency <= GOODPUT_TIMEOUT);
             self.error_count += u64::from(error.is_some());

@@ -12,7 +12,7 @@ use zimra_protocol::api::{MessageRange, PageQuery, Password, SyncPosition};
 
 use super::fixture::{Fixture, generate_text};
 use super::timer::RouteTimer;
-use crate::local_cluster::find_executable;
+use crate::cluster::find_executable;
 
 const HANDLE: &str = "ada";
 const PASSWORD: &str = "correct horse";

@@ -4,28 +4,24 @@
 //! follows, and is followed by, the next `follow_count` accounts, and blocks as many after those.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::distr::{Alphanumeric, SampleString};
 use zimra_client::{Client, Session};
 use zimra_orbit::Location;
-use zimra_protocol::import::{ImportedAccount, ImportedConversation};
+use zimra_protocol::import::ImportedAccount;
 use zimra_protocol::{AccountId, ConversationId, ConversationKey, PostId, PostKey, limits};
 
 use crate::clock;
+use crate::cluster::wait_until_healthy;
 use crate::local_cluster::{AccountLayout, LocalCluster};
-use crate::population::derive_token;
-use crate::preload::{BatchSender, ImportClient};
-use crate::run::wait_until_healthy;
+use crate::population::{Conversation, derive_token};
+use crate::preload::{BatchSender, HISTORY_AGE, ImportClient};
 
 const CELL_COUNT: usize = 16;
 const MESSAGE_BYTES: usize = 60;
-const MESSAGES_PER_ITEM: usize = 256;
 const MAX_CONCURRENT_REQUESTS: usize = 64;
-/// Imported records are old enough to be archived, as a real history would be.
-const HISTORY_AGE: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy)]
 pub(super) struct InputSize {
@@ -133,14 +129,10 @@ impl Fixture {
             sender.push_account(self.build_account(number)).await?;
         }
         let (key, owner) = (self.get_group(), self.layout.get_account(0));
-        let members = Vec::from_iter((0..size.member_count).map(|it| self.layout.get_account(it)));
-        let message_count = if cell == owner.cell { size.message_count.into() } else { 0 };
-        for sequences in Vec::from_iter(1..=message_count).chunks(MESSAGES_PER_ITEM) {
-            let messages =
-                sequences.iter().map(|_| (owner, generate_text(MESSAGE_BYTES))).collect();
-            let (members, first_sequence) = (members.clone(), sequences[0]);
-            let item = ImportedConversation { key, members, first_sequence, messages };
-            sender.push_conversation(item).await?;
+        if cell == owner.cell {
+            let members = (0..size.member_count).map(|it| self.layout.get_account(it)).collect();
+            let messages = (0..size.message_count).map(|_| (owner, generate_text(MESSAGE_BYTES)));
+            sender.push_conversation(&Conversation { key, members }, messages).await?;
         }
         sender.finish_import().await
     }

@@ -15,7 +15,7 @@ use anyhow::Result;
 use self::fixture::{Fixture, InputSize};
 use self::timer::{RouteTimer, Timing};
 use crate::local_cluster::LocalCluster;
-use crate::run::run_until_signal;
+use crate::signals::run_until_signal;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {

@@ -13,7 +13,7 @@ use super::{Quantity, Seconds, Share, SizeDistribution};
 pub(crate) struct PopulationParameters {
     /// At scale 1, without the accounts of regions, celebrities and hot groups.
     pub(crate) account_count: u32,
-    /// The density at which a populous place spreads over the cells around it.
+    /// The density at which a populous cell spreads over the cells around it.
     pub(crate) people_per_km2: Quantity,
     pub(crate) following_count: SizeDistribution,
     /// The exponent of the Zipf distribution from which followed accounts are drawn.
@@ -63,7 +63,7 @@ impl Default for PopulationParameters {
     }
 }
 
-/// A place that receives a share of the scaled accounts.
+/// A location that receives a share of the scaled accounts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Centre {

@@ -1,0 +1,112 @@
+//! The stages of a run that need the cluster: start-up, preload, load and the final health check.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::FutureExt;
+use rayon::prelude::*;
+use zimra_admin::{AdminClient, Cluster, Launcher};
+
+use crate::cluster::{find_executable, load_cipher, wait_until_healthy};
+use crate::faults::{self, PlannedFault};
+use crate::monitor::{Monitor, SatelliteLogs};
+use crate::parts::Parts;
+use crate::plan::RunPlan;
+use crate::population::Population;
+use crate::{clock, generator, preload, progress};
+
+const SATELLITE_NICE_INCREMENT: i32 = 10;
+/// The time that generators get to start.
+const GENERATOR_START_DELAY: Duration = Duration::from_secs(1);
+
+/// What part 0 observed of the cluster. It is empty on the other parts.
+#[derive(Default)]
+pub(super) struct ClusterResults {
+    pub(super) satellites: SatelliteLogs,
+    pub(super) faults: Vec<PlannedFault>,
+    pub(super) unhealthy_group_count: usize,
+}
+
+/// Runs all stages, and sets `plan.load_start`. If `is_new`, it starts and stops the satellites.
+pub(super) async fn run_stages(
+    cluster: &Cluster,
+    is_new: bool,
+    population: &Arc<Population>,
+    parts: &Parts,
+    plan: &mut RunPlan,
+) -> Result<ClusterResults> {
+    zimra_admin::raise_descriptor_limit(cluster)?;
+    let _launcher = is_new.then(|| start_satellites(cluster)).transpose()?;
+    let admin = AdminClient::new(cluster)?;
+    preload_cluster(&admin, population, parts, plan).await?;
+    plan.load_start = parts.broadcast_value(clock::get_time() + GENERATOR_START_DELAY).await?;
+    if parts.own.index > 0 {
+        generator::run_generators(plan).await?;
+        return Ok(ClusterResults::default());
+    }
+    let measurement = plan.get_measurement();
+    let faults = faults::plan_faults(&plan.scenario, &measurement, population, &cluster.schedule)?;
+    let monitor = Monitor::new(&admin, is_new);
+    let ((), faults, ()) = tokio::try_join!(
+        generator::run_generators(plan),
+        faults::inject_faults(faults, &admin, &monitor).map(Ok),
+        monitor.poll_during(measurement).map(Ok),
+    )?;
+    let _progress = progress::start_stage("checking the replicas", 1);
+    let unhealthy_group_count = count_unhealthy_groups(&admin, &faults).await;
+    Ok(ClusterResults { satellites: monitor.into_logs(), faults, unhealthy_group_count })
+}
+
+/// Part 0 checks the cluster's health before any part imports, and after all have imported.
+async fn preload_cluster(
+    admin: &AdminClient,
+    population: &Arc<Population>,
+    parts: &Parts,
+    plan: &RunPlan,
+) -> Result<()> {
+    if parts.own.index == 0 {
+        let cell_count = wait_until_healthy(admin, "waiting for the cluster").await?.cell_count;
+        ensure!(
+            cell_count == 0,
+            "--join needs an empty cluster, but this one has {cell_count} cells"
+        );
+    }
+    parts.share_value(&()).await?;
+    let (cipher, history_path) =
+        (load_cipher(admin.get_cluster())?, plan.get_preload_history_path());
+    preload::preload_population(admin, cipher, population, parts, &history_path).await?;
+    parts.share_value(&()).await?;
+    if parts.own.index == 0 {
+        wait_until_healthy(admin, "waiting for replication").await?;
+    }
+    Ok(())
+}
+
+/// Counts the groups that do not return to a holder and three voters after the last of `faults`.
+async fn count_unhealthy_groups(admin: &AdminClient, faults: &[PlannedFault]) -> usize {
+    if let Some(end) = faults.iter().map(|fault| fault.end).max() {
+        clock::sleep_until(end).await;
+    }
+    let status = admin.wait_for_status(faults::RECOVERY_TIME, |status| status.healthy).await;
+    status.unavailable.len() + status.under_replicated.len()
+}
+
+/// Satellites get a lower CPU priority than generators, which thousands of runnable satellite threads
+/// would otherwise starve. On Linux a thread has its own priority, which its descendants inherit.
+fn start_satellites(cluster: &Cluster) -> Result<Launcher> {
+    let start_launcher = || {
+        rustix::process::nice(SATELLITE_NICE_INCREMENT)?;
+        Launcher::start(cluster, 0, &find_executable()?)
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(start_launcher).join().expect("the thread does not panic")
+    })
+}
+
+/// One thread would take several seconds. Whatever remains goes with the temporary directory.
+pub(super) fn remove_satellite_directories(cluster: &Cluster) {
+    Vec::from_iter(cluster.config.constellation.list_satellites()).into_par_iter().for_each(|id| {
+        let _ = std::fs::remove_dir_all(cluster.directory.get_satellite_directory(id));
+    });
+}
