@@ -171,8 +171,14 @@ impl Translator {
                 Reply::Messages { entries, has_more: *has_more }
             }
             (Call::ListConversations { .. }, Response::Conversations(page)) => {
-                let rows = map_all(&page.items, |item| self.translate_conversation(item))?;
-                Reply::Conversations { rows, has_more: page.has_more }
+                // An unresolved conversation has no numbers, so it counts as being on a later page.
+                let items =
+                    page.items.iter().filter(|it| it.kind != api::ConversationKind::Unresolved);
+                let rows = map_all(&Vec::from_iter(items), |it| self.translate_conversation(it))?;
+                Reply::Conversations {
+                    has_more: page.has_more || rows.len() < page.items.len(),
+                    rows,
+                }
             }
             (Call::ListConversations { .. }, Response::Conversation(conversation)) => {
                 let rows = vec![self.translate_conversation(conversation)?];

@@ -240,8 +240,7 @@ impl Outputs for WorkerIo {
     fn send_to_client(&mut self, connection: ConnectionId, frame: &ServerFrame) {
         let endpoint = &mut self.event_loop.endpoint;
         let id = zimra_transport::ConnectionId(connection.0);
-        let converted =
-            frame.convert_to_version_1().filter(|_| endpoint.has_earlier_wire_version(id));
+        let converted = frame.convert_to_version(|| endpoint.get_wire_version(id));
         endpoint.send_to_client(id, converted.as_ref().unwrap_or(frame));
     }
 

@@ -19,12 +19,30 @@ impl Service {
     where
         Call: TypedRequest<CellCall, CellReply, Output = Vec<Output>>,
     {
-        map_by_cell(items, |cell, items| self.call_cell(cell, build_call(items))).await
+        map_by_cell(items, |cell, items| self.call_monitored_cell(cell, build_call(items))).await
+    }
+
+    /// Like [`Self::call_cells`], with `None` for each item whose cell or archive does not answer.
+    pub(crate) async fn call_reachable_cells<Item, Call, Output>(
+        &self,
+        items: impl IntoIterator<Item = (CellId, Item)>,
+        build_call: impl Fn(Vec<Item>) -> Call,
+    ) -> Result<Vec<Option<Output>>, Error>
+    where
+        Call: TypedRequest<CellCall, CellReply, Output = Vec<Output>>,
+    {
+        let read_batch = async |cell, items: Vec<Item>| {
+            let (item_count, call) =
+                (items.len(), self.call_monitored_cell(cell, build_call(items)));
+            let mut outputs = self.skip_if_unreachable(cell, call).await?.into_iter().flatten();
+            Ok((0..item_count).map(|_| outputs.next()).collect())
+        };
+        map_by_cell(items, &read_batch).await
     }
 }
 
 /// Runs `read_batch` on the items of each cell, in parallel, and restores the order of `items`.
-pub(crate) async fn map_by_cell<Item, Output, Batch>(
+async fn map_by_cell<Item, Output, Batch>(
     items: impl IntoIterator<Item = (CellId, Item)>,
     read_batch: impl Fn(CellId, Vec<Item>) -> Batch,
 ) -> Result<Vec<Output>, Error>

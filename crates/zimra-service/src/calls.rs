@@ -60,10 +60,10 @@ impl WorkerReply {
 }
 
 impl CellCall {
-    /// Returns whether a copy of this call could be accepted after another was refused. Streams
-    /// store their refusals, so that does not apply to messages.
+    /// Returns whether a copy of this call could be accepted after another was refused. A cell
+    /// stores its refusals of writes that have a key.
     pub fn may_write_after_refusal(&self) -> bool {
-        matches!(self, Self::Messaging(messaging::CellCall::ChangeGroup(_)))
+        matches!(self, Self::Messaging(messaging::CellCall::ChangeGroup(it)) if it.write.is_none())
     }
 
     /// Returns how long the handler usually waits for other satellites, if it has to.

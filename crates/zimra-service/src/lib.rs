@@ -19,7 +19,9 @@ mod host;
 mod messaging;
 mod outbox;
 mod publishing;
+mod reachability;
 mod records;
+mod reply_lists;
 mod service;
 #[cfg(test)]
 mod testing;

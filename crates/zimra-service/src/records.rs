@@ -6,17 +6,14 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{CellId, Error, ErrorCode, PostKey, Priority};
-use zimra_social::streams::{
-    Append, AppendOutcome, Record, RecordId, RestoreReplyList, StreamKey, build_header_record,
-};
+use zimra_protocol::{CellId, Error, ErrorCode, Priority};
+use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, StreamKey};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use crate::Service;
-use crate::archive::{self, ArchiveRead};
+use crate::archive::{self, ArchiveRead, IndexMatch};
 
 /// The result of a write, or of the first write with the same idempotency key.
 #[derive(Clone, Debug)]
@@ -92,64 +89,36 @@ impl Service {
         if let StreamKey::Replies(post) = stream {
             Box::pin(self.restore_reply_list(post)).await?;
         }
+        Ok(match self.find_key(stream, retry).await? {
+            (Some((sequence, Some(record))), _) => KeyLookup::Found(sequence, record),
+            (_, last_sequence) => KeyLookup::AbsentThrough(last_sequence),
+        })
+    }
+
+    /// Returns the newest match for the sender and key of `retry`, and the last sequence number that
+    /// was searched. A match has no record if a forced recovery lost that.
+    pub(crate) async fn find_key(
+        &self,
+        stream: StreamKey,
+        retry: &Record,
+    ) -> Result<(Option<IndexMatch>, u64), Error> {
         let (last_sequence, tail_match, lookup) = {
             let state = self.host.read_cell(stream.get_home_cell())?;
             let lookup = (state.streams.may_have_archived_key(stream, retry))
-                .then(|| self.find_archived_key(&state, stream, retry));
+                .then(|| archive::find_key(self, &state, stream, retry));
             (
                 state.streams.get_last_sequence(stream),
                 state.streams.find_tail_key(stream, retry),
                 lookup,
             )
         };
-        let candidate = match (tail_match, lookup) {
+        let found = match (tail_match, lookup) {
             (None, Some(lookup)) => lookup.await?,
-            (Some(sequence), _) => tail_match.zip(self.read_record(stream, sequence).await?),
+            (Some(sequence), _) => Some((sequence, self.read_record(stream, sequence).await?)),
             (None, None) => None,
         };
-        if let Some((sequence, record)) = candidate
-            && record.has_same_key(retry)
-        {
-            return Ok(KeyLookup::Found(sequence, record));
-        }
-        Ok(KeyLookup::AbsentThrough(last_sequence))
-    }
-
-    /// Searches the records that `state` has archived. After a forced recovery, the archive also has
-    /// lost records, whose retry must be stored again.
-    fn find_archived_key<'a>(
-        &'a self,
-        state: &CellState,
-        stream: StreamKey,
-        retry: &Record,
-    ) -> impl Future<Output = Result<Option<(u64, Record)>, Error>> + use<'a> {
-        let archived_sequence = state.streams.get_archived_sequence(stream);
-        let gaps = Vec::from_iter(state.streams.gaps.list_sequences(stream));
-        archive::find_key(self, state, stream.to_id(), retry).map_ok(move |found| {
-            found.filter(|(sequence, _)| {
-                *sequence <= archived_sequence && !gaps.iter().any(|gap| gap.contains(sequence))
-            })
-        })
-    }
-
-    /// Returns the length of the reply list of `post`, whose header is then in its cell.
-    pub(crate) async fn restore_reply_list(&self, post: PostKey) -> Result<u64, Error> {
-        let (stream, headers) = (StreamKey::Replies(post), StreamKey::ReplyHeaders(post.author));
-        loop {
-            let checked_sequence = {
-                let state = self.host.read_cell(post.author.cell)?;
-                if !state.streams.may_be_evicted(stream) {
-                    return Ok(state.streams.get_last_sequence(stream));
-                }
-                state.streams.get_last_sequence(headers)
-            };
-            let record = match self.look_up_key(headers, &build_header_record(post)).await? {
-                KeyLookup::Found(_, record) => Some(record),
-                KeyLookup::AbsentThrough(_) => None,
-            };
-            let command = RestoreReplyList { post, record, checked_sequence };
-            self.propose_command(post.author.cell, command).await?;
-        }
+        let has_key = |record: &Record| record.has_same_key(retry);
+        Ok((found.map(|(sequence, record)| (sequence, record.filter(has_key))), last_sequence))
     }
 
     /// Returns one record, or `None` if the stream has no such sequence number.

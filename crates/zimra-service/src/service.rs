@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, TryFutureExt};
+use serde::Serialize;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, Priority, WorkerAddress,
+    AccountKey, CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, Priority, WorkerAddress,
 };
-use zimra_social::{Command, Outcome, TypedRequest};
+use zimra_social::{Command, KeyedWrite, Outcome, TypedRequest};
 
+use crate::reachability::UnreachableCells;
 use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
 use crate::{accounts, archive, messaging, outbox, publishing};
 
@@ -43,6 +45,7 @@ pub struct ServiceState {
     pub(crate) cluster: Arc<ClusterConfig>,
     pub(crate) schedule: Arc<Schedule>,
     pub(crate) shared: SharedState,
+    pub(crate) unreachable_cells: UnreachableCells,
     pub(crate) accounts: accounts::WorkerState,
     pub(crate) messaging: messaging::WorkerState,
     pub(crate) publishing: publishing::WorkerState,
@@ -74,6 +77,7 @@ impl Service {
             cluster,
             schedule,
             shared,
+            unreachable_cells: UnreachableCells::default(),
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),
             publishing,
@@ -89,6 +93,20 @@ impl Service {
         command: C,
     ) -> impl Future<Output = Result<C::Output, Error>> + use<C> {
         self.propose_with_receipt(cell, command, Priority::Interactive).map_ok(|(output, _)| output)
+    }
+
+    /// Like [`Self::propose_command`], for a request of `sender` that the cell's state can refuse. If
+    /// the request has a key, `identity` is as for [`KeyedWrite::new`], and a refusal is stored.
+    pub(crate) async fn propose_write<C: TypedRequest<Command, Outcome>>(
+        &self,
+        cell: CellId,
+        sender: AccountKey,
+        identity: Option<impl Serialize>,
+        command: C,
+    ) -> Result<C::Output, Error> {
+        let Some(identity) = identity else { return self.propose_command(cell, command).await };
+        let write = KeyedWrite::new(sender, &identity, self.host.get_time().wall, command);
+        self.propose_command(cell, write).await
     }
 
     /// Like [`Self::propose_command`], for a command whose commit no request waits for.

@@ -98,7 +98,12 @@ fn measure_list(row_count: u32) {
     let send_ns = time_sends(&mut state, sends.rev());
     let start = Instant::now();
     for _ in 0..REPEAT_COUNT {
-        black_box(state.messaging.inboxes.select_rows(owner, RowRange::ActiveBefore(u64::MAX), 20));
+        black_box(state.messaging.inboxes.select_rows(
+            owner,
+            RowRange::ActiveBefore(u64::MAX),
+            20,
+            &[],
+        ));
     }
     let page_ns = (start.elapsed() / REPEAT_COUNT).as_nanos();
     println!("inbox of {row_count} rows: {send_ns} ns a new row, {page_ns} ns a page of 20");

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use zimra_protocol::import::ImportBatch;
 use zimra_protocol::{ConversationKey, Error, codec};
 
-use crate::{TypedRequest, accounts, messaging, outbox, publishing, streams};
+use crate::{KeyedWrite, TypedRequest, accounts, messaging, outbox, publishing, streams};
 
 /// An entry of a cell's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub enum Command {
     Import(ImportBatch),
     /// The first command after a forced recovery.
     SkipLostNumbers,
+    Keyed(KeyedWrite),
 }
 
 /// What a command of a send accesses.

@@ -11,6 +11,7 @@ mod checkpoint;
 mod command;
 #[cfg(feature = "defects")]
 pub mod defects;
+mod keyed_write;
 pub mod messaging;
 pub mod outbox;
 pub mod publishing;
@@ -23,6 +24,7 @@ mod typed_request;
 use zimra_protocol::prefetch;
 
 pub use command::{Applied, Command, Effect, Effects, Outcome};
+pub use keyed_write::KeyedWrite;
 pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_value, prefetch_values};
 pub use recovery::Gaps;
 pub use state::CellState;

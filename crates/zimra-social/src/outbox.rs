@@ -39,6 +39,7 @@ impl Topic {
 pub enum Notice {
     Messaging(messaging::Notice),
     Publishing(publishing::Notice),
+    Deletion(Box<messaging::DeletionNotice>),
 }
 
 /// How soon the notices of a topic are sent. Each class has its own queue.
@@ -198,6 +199,12 @@ impl Queue {
             .filter_map(|(&(_, topic), &entry)| Some((topic?, entry)))
     }
 
+    /// Returns the first topic from `lowest` on in the backlog of `destination`.
+    pub(crate) fn find_backlog_topic(&self, destination: CellId, lowest: Topic) -> Option<Topic> {
+        let (&(cell, topic), _) = self.backlog.range((destination, Some(lowest))..).next()?;
+        topic.filter(|_| cell == destination)
+    }
+
     /// Returns the earliest time at which an entry of the backlog was deferred.
     pub fn find_oldest_deferral(&self) -> Option<Timestamp> {
         self.backlog.iter().map(|(_, entry)| entry.deferred_at).min()
@@ -235,7 +242,7 @@ pub(crate) fn apply_command(
         Command::ApplyNotices(ApplyNotices(notices)) => {
             let messaging_notices = notices.iter().filter_map(|notice| match notice {
                 Notice::Messaging(notice) => Some(notice),
-                Notice::Publishing(_) => None,
+                Notice::Publishing(_) | Notice::Deletion(_) => None,
             });
             messaging::prefetch_notices(state, messaging_notices);
             let mut publishing_notices = Vec::new();
@@ -243,6 +250,7 @@ pub(crate) fn apply_command(
                 match notice {
                     Notice::Messaging(notice) => messaging::apply_notice(state, notice, effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
+                    Notice::Deletion(notice) => messaging::apply_deletion(state, *notice, effects),
                 }
             }
             publishing::apply_notices(state, publishing_notices, effects);

@@ -23,7 +23,7 @@ const SKIPPED_INDEX_COUNT: u32 = 1_000_000;
 /// Positions of each inbox and feed, and versions of the cell's follows and blocks.
 pub(crate) const SKIPPED_POSITION_COUNT: u64 = 64_000_000;
 /// Keeps account indexes within 28 bits, and inbox positions within 34.
-const MAX_RECOVERY_COUNT: u32 = 250;
+const MAX_RECOVERY_COUNT: u8 = 250;
 
 /// The numbers that forced recoveries have skipped. It is empty in almost every cell.
 #[derive(Default)]
@@ -53,8 +53,9 @@ impl Gaps {
         !self.is_empty() && self.list_sequences(stream).any(|gap| gap.contains(&sequence))
     }
 
-    pub(crate) fn count_recoveries(&self) -> u32 {
-        self.list_account_indexes().count() as u32
+    /// Returns the number of the cell's forced recoveries.
+    pub fn count_recoveries(&self) -> u8 {
+        self.list_account_indexes().count() as u8
     }
 
     /// Returns the number above which new records and versions of `stream` are numbered.
@@ -79,7 +80,7 @@ impl Gaps {
     }
 
     fn list_account_indexes(&self) -> impl Iterator<Item = Range<u32>> {
-        let starts = self.account_indexes.iter().take(MAX_RECOVERY_COUNT as usize);
+        let starts = self.account_indexes.iter().take(MAX_RECOVERY_COUNT.into());
         starts.map(|(&start, ())| start..start.saturating_add(SKIPPED_INDEX_COUNT))
     }
 }

@@ -7,7 +7,7 @@ use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 use crate::accounts::{self, Accounts};
 use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
-use crate::messaging::{self, Messaging, SendIntents};
+use crate::messaging::{self, AppliedDeletions, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
 use crate::streams::Streams;
@@ -33,10 +33,20 @@ pub struct CellState {
     pub outbox: Outbox,
     /// The sends to other cells that the inboxes may not reflect yet.
     pub send_intents: SendIntents,
+    /// The deletions of other cells' messages that the inboxes reflect.
+    pub applied_deletions: AppliedDeletions,
 }
 
 // Sections are numbered in this order, so a new one must come last.
-checkpoint_fields!(CellState { accounts, messaging, publishing, streams, outbox, send_intents });
+checkpoint_fields!(CellState {
+    accounts,
+    messaging,
+    publishing,
+    streams,
+    outbox,
+    send_intents,
+    applied_deletions
+});
 
 impl CellState {
     /// Returns the empty state of `cell`.
@@ -49,6 +59,7 @@ impl CellState {
             streams: Streams::new(cell),
             outbox: Outbox::default(),
             send_intents: SendIntents::default(),
+            applied_deletions: AppliedDeletions::default(),
         }
     }
 
@@ -71,7 +82,7 @@ impl CellState {
         Applied { outcome, effects }
     }
 
-    fn dispatch_command(
+    pub(crate) fn dispatch_command(
         &mut self,
         command: Command,
         effects: &mut Effects,
@@ -100,6 +111,7 @@ impl CellState {
                 recovery::skip_lost_numbers(self);
                 Ok(Outcome::Skipped)
             }
+            Command::Keyed(write) => write.apply_command(self, effects),
         }
     }
 }

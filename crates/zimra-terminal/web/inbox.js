@@ -39,6 +39,10 @@ export function loadInbox() {
 export async function loadNextPage() {
   const page = await loadResource(`/conversations${nextCursor ? `?cursor=${nextCursor}` : ""}`);
   for (const conversation of page.items) {
+    if (conversation.kind === "unresolved") {
+      // Its numbers are null. A merge never lowers one, so 0 keeps what is known.
+      Object.assign(conversation, { kind: "unavailable", last_sequence: 0, read_sequence: 0 });
+    }
     mergeConversation(conversation);
     if (conversation.kind === "unavailable") loadConversation(conversation.conversation_id);
   }

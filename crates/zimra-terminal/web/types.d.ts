@@ -52,7 +52,7 @@ interface Member extends Account {
 
 interface Conversation {
   conversation_id: string;
-  kind: "direct" | "group" | "unavailable";
+  kind: "direct" | "group" | "unavailable" | "unresolved";
   title?: string;
   peer?: Account;
   last_message: Message | null;

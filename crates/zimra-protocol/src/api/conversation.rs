@@ -83,6 +83,9 @@ pub enum ConversationKind {
     /// In a list, a conversation whose peer, title or last message is temporarily unreachable. Its
     /// numbers are current.
     Unavailable,
+    /// Like `Unavailable`, but the member's last send may have raised the numbers, and only the
+    /// unreachable cell knows. The numbers are therefore unknown, and their fields are 0.
+    Unresolved,
 }
 
 /// A conversation as one member sees it.

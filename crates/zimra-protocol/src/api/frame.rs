@@ -48,14 +48,19 @@ pub enum ServerFrame {
 }
 
 impl ServerFrame {
-    /// Returns a replacement if a terminal of wire version 1 cannot decode this frame. It would close
-    /// its connection, and so interrupt all of its sessions.
+    /// Returns a replacement if a terminal whose wire version `get_version` returns cannot decode this
+    /// frame. It would close its connection, and so interrupt all of its sessions.
     #[inline]
-    pub fn convert_to_version_1(&self) -> Option<Self> {
+    pub fn convert_to_version(&self, get_version: impl FnOnce() -> Option<u32>) -> Option<Self> {
         let Self::Response { id, result: Ok(Response::Conversations(page)) } = self else {
             return None;
         };
-        (page.items.iter().any(|item| item.kind == ConversationKind::Unavailable))
+        let required_versions = page.items.iter().filter_map(|item| match item.kind {
+            ConversationKind::Direct { .. } | ConversationKind::Group { .. } => None,
+            ConversationKind::Unavailable => Some(2),
+            ConversationKind::Unresolved => Some(3),
+        });
+        (required_versions.max()? > get_version()?)
             .then(|| Self::Response { id: *id, result: Err(ErrorCode::Unavailable.into()) })
     }
 }
@@ -145,10 +150,10 @@ mod tests {
     use crate::{AccountKey, ConversationKey, CursorKind, IdCipher};
 
     #[test]
-    fn version_1_gets_a_retry_signal_only_for_a_list_that_it_cannot_decode() {
+    fn earlier_version_gets_a_retry_signal_only_for_a_list_that_it_cannot_decode() {
         let cipher = IdCipher::new(Default::default());
         let creator = AccountKey { cell: CellId(1), index: 0 };
-        let convert_list = |kind| {
+        let convert_list = |kind, version| {
             let conversation = Conversation {
                 conversation_id: cipher
                     .encrypt_conversation(ConversationKey::Group { creator, number: 0 }),
@@ -163,10 +168,15 @@ mod tests {
                 (vec![conversation], cipher.encrypt_cursor(CursorKind::Inbox, creator, 1));
             let page = SyncPage { items, next_cursor: None, since_cursor, has_more: false };
             ServerFrame::Response { id: 7, result: Ok(Response::Conversations(page)) }
-                .convert_to_version_1()
+                .convert_to_version(|| Some(version))
         };
         let expected = ServerFrame::Response { id: 7, result: Err(ErrorCode::Unavailable.into()) };
-        assert_eq!(convert_list(ConversationKind::Unavailable), Some(expected));
-        assert_eq!(convert_list(ConversationKind::Group { title: String::new() }), None);
+        for (kind, version) in
+            [(ConversationKind::Unavailable, 2), (ConversationKind::Unresolved, 3)]
+        {
+            assert_eq!(convert_list(kind.clone(), version - 1).as_ref(), Some(&expected));
+            assert_eq!(convert_list(kind, version), None);
+        }
+        assert_eq!(convert_list(ConversationKind::Group { title: String::new() }, 1), None);
     }
 }

@@ -19,21 +19,27 @@ impl Service {
     /// Returns the summary of the account with `index` in the cell of `state`. Lists can name an
     /// account that a forced recovery lost, whose names are then empty.
     pub(crate) fn get_local_summary(&self, state: &CellState, index: u32) -> AccountSummary {
-        let account = state.accounts.get(index);
-        AccountSummary {
-            account_id: self.shared.cipher.encrypt_account(AccountKey { cell: state.cell, index }),
-            handle: account.map_or("", |account| &account.handle).to_owned(),
-            display_name: account.map_or("", Account::get_display_name).to_owned(),
-        }
+        self.build_summary(AccountKey { cell: state.cell, index }, state.accounts.get(index))
     }
 
-    /// Returns the summaries of `accounts` in the same order, with one call to each home cell.
+    /// Returns the summaries of `accounts` in the same order, with one call to each home cell. The
+    /// names of an account whose cell is unreachable are empty.
     pub(crate) async fn get_summaries(
         &self,
         accounts: &[AccountKey],
     ) -> Result<Vec<AccountSummary>, Error> {
         let indexes = accounts.iter().map(|account| (account.cell, account.index));
-        self.call_cells(indexes, GetSummaries).await
+        let replies = self.call_reachable_cells(indexes, GetSummaries).await?.into_iter();
+        let replies = replies.zip(accounts);
+        Ok(replies.map(|(it, &key)| it.unwrap_or_else(|| self.build_summary(key, None))).collect())
+    }
+
+    fn build_summary(&self, key: AccountKey, account: Option<&Account>) -> AccountSummary {
+        AccountSummary {
+            account_id: self.shared.cipher.encrypt_account(key),
+            handle: account.map_or("", |account| &account.handle).to_owned(),
+            display_name: account.map_or("", Account::get_display_name).to_owned(),
+        }
     }
 }
 

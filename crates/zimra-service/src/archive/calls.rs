@@ -1,5 +1,6 @@
 //! The calls that an archive holder answers or makes. Each use of its store is a blocking job.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,14 +38,19 @@ pub struct ReadRecords {
     pub(super) ids: Vec<RecordId>,
 }
 
-/// Like [`ReadRecords`], for the record of `stream` that has `key`, with its sequence number.
+/// Like [`ReadRecords`], for the record of `stream` that the index has for `key`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindKey {
     pub(super) partition: PartitionId,
     pub(super) version: u64,
     pub(super) stream: StreamId,
     pub(super) key: IndexedKey,
+    /// The numbers that the cell has not archived. A later chunk may have replaced such a record.
+    pub(super) unarchived_sequences: Vec<Range<u64>>,
 }
+
+/// A sequence number from the key index, and its record unless the cell has not archived it.
+pub(crate) type IndexMatch = (u64, Option<Record>);
 
 /// Succeeds if the holder has `version` and finds no damage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,7 +70,7 @@ define_requests! {
     Archive: WorkerCall -> WorkerReply {
         WriteBatch -> (),
         ReadRecords -> (u64, Vec<Record>),
-        FindKey -> (u64, Option<(u64, Record)>),
+        FindKey -> (u64, Option<IndexMatch>),
         AuditPartition -> (),
         ReadBatches -> Vec<Batch>,
         PushRecords -> (),
@@ -114,13 +120,18 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
                 Ok((stored.get_version()?, stored.read_records(&ids)?))
             })
             .map(WorkerReply::ReadRecords),
-        WorkerCall::FindKey(FindKey { partition, version, stream, key }) => holder
-            .read_partition(partition, version, |stored| {
-                let sequence = stored.find_key(key)?;
-                let id = sequence.map(|sequence| (stream, sequence));
-                Ok((stored.get_version()?, sequence.zip(stored.read_records(id.as_slice())?.pop())))
-            })
-            .map(WorkerReply::FindKey),
+        WorkerCall::FindKey(FindKey { partition, version, stream, key, unarchived_sequences }) => {
+            holder
+                .read_partition(partition, version, |stored| {
+                    let sequence = stored.find_key(key)?;
+                    let id = sequence
+                        .filter(|it| !unarchived_sequences.iter().any(|range| range.contains(it)))
+                        .map(|sequence| (stream, sequence));
+                    let record = stored.read_records(id.as_slice())?.pop();
+                    Ok((stored.get_version()?, sequence.map(|sequence| (sequence, record))))
+                })
+                .map(WorkerReply::FindKey)
+        }
         WorkerCall::AuditPartition(AuditPartition { partition, version }) => {
             holder.scrub_partition(partition, version).map(WorkerReply::AuditPartition)
         }

@@ -26,8 +26,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 pub(crate) use archiver::{archive_due_records, handle_lease_acquired, handle_lease_released};
-pub(crate) use calls::handle_worker_call;
-pub(crate) use calls::{WorkerCall, WorkerReply};
+pub(crate) use calls::{IndexMatch, WorkerCall, WorkerReply, handle_worker_call};
 pub(crate) use holder::Holder;
 pub use memory_store::MemoryStore;
 pub use placement::select_first_archive_shard;

@@ -9,11 +9,11 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Error, ErrorCode, WorkerAddress};
-use zimra_social::streams::{Record, RecordId, StreamId};
+use zimra_social::streams::{Record, RecordId, StreamId, StreamKey};
 use zimra_social::{CellState, TypedRequest, define_requests};
 
 use super::PartitionId;
-use super::calls::{FindKey, ReadRecords};
+use super::calls::{FindKey, IndexMatch, ReadRecords};
 use super::key_index::IndexedKey;
 use super::prefetch::wait_for_push;
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
@@ -123,26 +123,31 @@ pub(crate) fn handle_cell_call(
     Ok(CellReply::ArchiveRead(read.list_pending_erasures(&*service.host.read_cell(cell)?)))
 }
 
-/// Returns the newest archived record with the sender and key of `retry`, and its sequence number.
+/// Returns the newest entry of the key index for the sender and key of `retry`. After a forced
+/// recovery it can be that of a lost record, whose number another record may have taken.
 ///
 /// A lost index entry looks like an unused key, so two holders must answer.
 pub(crate) fn find_key<'a>(
     service: &'a Service,
     state: &CellState,
-    stream: StreamId,
+    stream: StreamKey,
     retry: &Record,
-) -> impl Future<Output = Result<Option<(u64, Record)>, Error>> + use<'a> {
+) -> impl Future<Output = Result<Option<IndexMatch>, Error>> + use<'a> {
+    let tail_sequences = state.streams.get_archived_sequence(stream) + 1..u64::MAX;
+    let unarchived_sequences =
+        state.streams.gaps.list_sequences(stream).chain([tail_sequences]).collect();
+    let stream = stream.to_id();
     let (partition, version) = locate_stream(state, stream);
-    let call = FindKey { partition, version, stream, key: IndexedKey::new(stream, retry) };
+    let key = IndexedKey::new(stream, retry);
+    let call = FindKey { partition, version, stream, key, unarchived_sequences };
     async move {
         loop {
             let replies = query_holders(service, partition, call.clone(), 2).await?;
             let matches =
                 replies.into_iter().filter_map(|(version, found)| Some((version, found?)));
-            let Some((version, (sequence, record))) =
-                matches.max_by_key(|(version, found)| (*version, found.0))
-            else {
-                return Ok(None);
+            let newest = matches.max_by_key(|(version, found)| (*version, found.0));
+            let Some((version, (sequence, Some(record)))) = newest else {
+                return Ok(newest.map(|(_, found)| found));
             };
             let read = ArchiveRead {
                 partitions: [(partition, (version, [(stream, sequence)].into()))].into(),
@@ -150,7 +155,7 @@ pub(crate) fn find_key<'a>(
             if let Some(records) =
                 read.apply_erasures(service, partition.cell, vec![record]).await?
             {
-                return Ok(records.into_values().next().map(|record| (sequence, record)));
+                return Ok(Some((sequence, records.into_values().next())));
             }
         }
     }

@@ -1,29 +1,23 @@
-//! Creating, describing and listing conversations, and marking them read.
+//! Creating and describing conversations, and marking them read.
 
 use std::collections::BTreeSet;
 
 use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, Member, MessageRange, Request, Response,
-    SyncPage, SyncPosition,
 };
-use zimra_protocol::{
-    AccountId, AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode, IdempotencyKey,
-};
+use zimra_protocol::{AccountId, AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{
-    CreateGroup, MarkRead, OpenDirect, Row, RowRange, check_member_count, locate_group,
+    CreateGroup, MarkRead, OpenDirect, Row, check_member_count, locate_group,
 };
 
 use super::Membership;
 use super::groups::normalize_title;
-use super::intents::resolve_own_sends;
+use super::intents::resolve_conversation_sends;
 use super::messages::build_message;
-use super::pages::{ListedPage, Page, PageQuery, read_page, read_pages};
-use super::reachability::call_reachable_cells;
-use super::stream_position::StreamPosition;
+use super::pages::{Page, PageQuery, read_page};
 use crate::Service;
-use crate::accounts::GetSummaries;
-use crate::validation::{check_limit, create_field_error, decrypt_cursor, require_key};
+use crate::validation::{create_field_error, require_key};
 
 pub(super) async fn create_conversation(
     service: &Service,
@@ -48,7 +42,9 @@ pub(super) async fn create_conversation(
             let conversation = ConversationKey::from_pair(caller, peer);
             if get_row(Membership { service, caller, conversation })?.is_none() {
                 take_token()?;
-                service.propose_command(cell, OpenDirect { index, peer, now: now.wall }).await?;
+                let identity = request.idempotency_key.as_ref().map(|key| (key, conversation));
+                let command = OpenDirect { index, peer, now: now.wall };
+                service.propose_write(cell, caller, identity, command).await?;
             }
             conversation
         }
@@ -60,7 +56,7 @@ pub(super) async fn create_conversation(
             if !is_repeat {
                 take_token()?;
             }
-            service.propose_command(cell, command).await?
+            service.propose_write(cell, caller, Some(write), command).await?
         }
     };
     let membership = Membership { service, caller, conversation };
@@ -83,7 +79,7 @@ fn normalize_members(
 
 pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
-    resolve_own_sends(service, caller, Some(conversation)).await?;
+    resolve_conversation_sends(membership).await?;
     let initial_row = get_row(membership)?;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
@@ -103,85 +99,8 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
     Ok(Response::Conversation(Box::new(Conversation { members: Some(members), ..conversation })))
 }
 
-/// The numbers of a page are those of one inbox position, so that an event stream from its
-/// `since_cursor` continues it exactly.
-pub(super) async fn list_conversations(
-    service: &Service,
-    caller: AccountKey,
-    position: SyncPosition,
-    limit: u32,
-) -> Result<Response, Error> {
-    resolve_own_sends(service, caller, None).await?;
-    let SyncPage { items: rows, next_cursor, since_cursor, has_more } =
-        select_rows(service, caller, position, check_limit(limit)?)?;
-    let queries = Vec::from_iter(rows.iter().map(|(conversation, row)| {
-        PageQuery::new(*conversation, MessageRange::Before(row.progress.last_sequence + 1), 1)
-    }));
-    let peers = rows.iter().filter_map(|(key, _)| key.find_peer(caller));
-    let peers = call_reachable_cells(service, peers.map(|it| (it.cell, it.index)), GetSummaries);
-    let (pages, peers) = futures::try_join!(read_pages(service, caller, &queries), peers)?;
-    let (mut items, mut peers) = (Vec::new(), peers.into_iter());
-    for ((conversation, row), page) in rows.into_iter().zip(pages) {
-        let membership = Membership { service, caller, conversation };
-        items.push(match (page, conversation.find_peer(caller).and_then(|_| peers.next())) {
-            (ListedPage::Lost, _) => continue,
-            (ListedPage::Unreachable, _) | (_, Some(None)) => build_unavailable(membership, row),
-            (ListedPage::Found(page), peer) => {
-                build_conversation(membership, &page, peer.flatten(), row.read_sequence)?
-            }
-        });
-    }
-    Ok(Response::Conversations(SyncPage { items, next_cursor, since_cursor, has_more }))
-}
-
-/// Returns what the caller's own cell knows. The row covers all that the caller has seen.
-fn build_unavailable(membership: Membership<'_>, row: Row) -> Conversation {
-    let (last_sequence, read_sequence) = (row.progress.last_sequence, row.read_sequence);
-    let cipher = &membership.service.shared.cipher;
-    Conversation {
-        conversation_id: cipher.encrypt_conversation(membership.conversation),
-        kind: ConversationKind::Unavailable,
-        last_message: None,
-        last_sequence,
-        read_sequence,
-        unread_count: last_sequence.saturating_sub(read_sequence),
-        members: None,
-    }
-}
-
-fn select_rows(
-    service: &Service,
-    caller: AccountKey,
-    position: SyncPosition,
-    limit: usize,
-) -> Result<SyncPage<(ConversationKey, Row)>, Error> {
-    let state = service.host.read_cell(caller.cell)?;
-    let last_position = state.messaging.inboxes.get_last_position(caller);
-    let decode_position = |field, cursor| {
-        let bits = decrypt_cursor(service, CursorKind::Inbox, caller, cursor, field)?;
-        // Only a cursor from before the restore of a backup is ahead of the inbox.
-        Some(StreamPosition(bits).get_complete())
-            .filter(|&position| position <= last_position)
-            .ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field(field))
-    };
-    let range = match position {
-        SyncPosition::Newest => RowRange::ActiveBefore(u64::MAX),
-        SyncPosition::Before(cursor) => RowRange::ActiveBefore(decode_position("cursor", cursor)?),
-        SyncPosition::Since(cursor) => RowRange::ChangedAfter(decode_position("since", cursor)?),
-    };
-    let (items, has_more) = state.messaging.inboxes.select_rows(caller, range, limit);
-    let rows = items.iter().map(|(_, row)| row).filter(|_| has_more);
-    let (next_position, since_position) = match range {
-        RowRange::ActiveBefore(_) => (rows.map(|row| row.activity_position).min(), None),
-        RowRange::ChangedAfter(_) => (None, rows.map(|row| row.change_position).max()),
-    };
-    let next_cursor = next_position.map(|position| encrypt_cursor(service, caller, position));
-    let since_cursor = encrypt_cursor(service, caller, since_position.unwrap_or(last_position));
-    Ok(SyncPage { items, next_cursor, since_cursor, has_more })
-}
-
 /// `page` holds the last record to report, if there is one.
-fn build_conversation(
+pub(super) fn build_conversation(
     membership: Membership<'_>,
     page: &Page,
     peer: Option<AccountSummary>,
@@ -214,20 +133,20 @@ pub(super) async fn mark_read(
 ) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
     if get_row(membership)?.is_none_or(|row| row.progress.last_sequence < sequence) {
-        // The notice of `sequence` may be in flight.
-        read_page(membership, PageQuery::new(conversation, MessageRange::Newest, 0)).await?;
+        // The notice of `sequence` may be in flight. The command stores the refusal of a non-member.
+        let page =
+            read_page(membership, PageQuery::new(conversation, MessageRange::Newest, 0)).await;
+        if let Some(error) = page.err().filter(|error| error.code != ErrorCode::NotFound) {
+            return Err(error);
+        }
     }
     let write = key.map(|key| WriteFingerprint::new(key, &conversation, &sequence));
     let command = MarkRead { index: caller.index, conversation, sequence, write };
-    service.propose_command(caller.cell, command).await.map(|()| Response::Done)
+    service.propose_write(caller.cell, caller, write, command).await.map(|()| Response::Done)
 }
 
 fn get_row(membership: Membership<'_>) -> Result<Option<Row>, Error> {
     let Membership { service, caller, conversation } = membership;
     let state = service.host.read_cell(caller.cell)?;
     Ok(state.messaging.inboxes.get_row(caller, conversation).copied())
-}
-
-pub(super) fn encrypt_cursor(service: &Service, owner: AccountKey, position: u64) -> Cursor {
-    service.shared.cipher.encrypt_cursor(CursorKind::Inbox, owner, position)
 }

@@ -14,8 +14,8 @@ use zimra_social::streams::Record;
 
 use super::Membership;
 use super::change_archive::read_changes;
-use super::conversations::encrypt_cursor;
-use super::intents::resolve_own_sends;
+use super::intents::resolve_reachable_sends;
+use super::lists::encrypt_cursor;
 use super::messages::build_message;
 use super::pages::{ListedPage, PageQuery, read_pages};
 use super::record_cache::RecordCache;
@@ -76,8 +76,9 @@ pub(super) async fn read_batch(
     subscription: &Subscription,
 ) -> Result<EventBatch, Error> {
     if subscription.position.is_none() {
-        // The end of the log comes after every send that the account has had acknowledged.
-        Box::pin(resolve_own_sends(service, subscription.session.account, None)).await?;
+        // The stream starts after the account's acknowledged sends. One that stays unresolved is
+        // an event once its cell returns.
+        Box::pin(resolve_reachable_sends(service, subscription.session.account)).await?;
     }
     let (reader, mut fetched) = (subscription.session.account, Fetched::default());
     loop {

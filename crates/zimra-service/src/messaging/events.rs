@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Event;
 use zimra_protocol::{Cursor, CursorKind, Error, ErrorCode, Priority, Token, codec};
 
-use super::conversations::encrypt_cursor;
 use super::event_batch::{EventBatch, MAX_BATCH_POSITIONS, Subscription, read_batch};
+use super::lists::encrypt_cursor;
 use crate::accounts::decrypt_session;
 use crate::validation::decrypt_cursor;
 use crate::{CallOptions, Service};

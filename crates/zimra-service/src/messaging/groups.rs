@@ -53,7 +53,9 @@ pub(super) async fn change_group(
 
 /// Runs on the holder of the group's home cell.
 pub(super) async fn commit_change(service: &Service, command: &ChangeGroup) -> Result<View, Error> {
-    let (cell, now) = (command.conversation.get_home_cell(), service.host.get_time().wall);
-    service.propose_command(cell, ChangeGroup { now, ..command.clone() }).await?;
-    get_view(&*service.host.read_cell(cell)?, command.conversation, command.actor)
+    let ChangeGroup { conversation, actor, write, .. } = *command;
+    let (cell, now) = (conversation.get_home_cell(), service.host.get_time().wall);
+    let identity = write.map(|write| (write, conversation));
+    service.propose_write(cell, actor, identity, ChangeGroup { now, ..command.clone() }).await?;
+    get_view(&*service.host.read_cell(cell)?, conversation, actor)
 }

@@ -3,7 +3,7 @@
 //! The sender's home cell commits an intent while the conversation's cell commits the message, and
 //! the send is acknowledged after both. One background command then updates the sender's inbox row
 //! and closes the intent. So an acknowledged send is always in its row or has an open intent, and a
-//! read of the row first resolves such intents ([`resolve_own_sends`]).
+//! read of the row first resolves such intents. If it cannot, it reveals no number of that row.
 //!
 //! An intent is closed without its message only if no acknowledgement can rely on it:
 //! - by its own execution, which has failed; or
@@ -121,29 +121,51 @@ fn close_in_background(service: &Service, cell: CellId, command: CloseIntent) {
     }
 }
 
-/// Makes the inbox of `reader` reflect each send to `conversation`, or else to any conversation,
-/// that was acknowledged before this call. It does not wait unless such a send has an open intent.
-pub(super) async fn resolve_own_sends(
+/// Makes the caller's row of the conversation reflect each send that was acknowledged before this call.
+pub(super) async fn resolve_conversation_sends(membership: Membership<'_>) -> Result<(), Error> {
+    let Membership { service, caller, conversation } = membership;
+    let intents = list_answered_intents(service, caller, |key| key == conversation).await?;
+    let resolutions =
+        intents.iter().map(|&(id, _)| resolve_intent(service, caller.cell, id, false));
+    try_join_all(resolutions).await.map(drop)
+}
+
+/// Does the same for all rows of `reader`, except for the returned conversations, whose cells or
+/// archives do not answer.
+pub(super) async fn resolve_reachable_sends(
     service: &Service,
     reader: AccountKey,
-    conversation: Option<ConversationKey>,
-) -> Result<(), Error> {
-    let is_relevant = |(id, intent): &(&IntentId, &SendIntent)| {
-        conversation.is_none_or(|key| key == intent.conversation)
-            && !service.messaging.intents.unanswered_ids.borrow().contains(id)
-    };
-    let ids = {
-        let state = service.host.read_cell(reader.cell)?;
-        let intents = state.send_intents.list_account_intents(reader.index);
-        Vec::from_iter(intents.filter(is_relevant).map(|(id, _)| *id))
-    };
-    if !ids.is_empty() {
+) -> Result<Vec<ConversationKey>, Error> {
+    let intents = list_answered_intents(service, reader, |_| true).await?;
+    let resolutions = intents.into_iter().map(async |(id, conversation)| {
+        let resolution = resolve_intent(service, reader.cell, id, false);
+        let result = service.skip_if_unreachable(conversation.get_home_cell(), resolution).await?;
+        Ok::<_, Error>(result.is_none().then_some(conversation))
+    });
+    let unresolved = BTreeSet::from_iter(try_join_all(resolutions).await?.into_iter().flatten());
+    Ok(unresolved.into_iter().collect())
+}
+
+/// Lists the open intents of `reader` whose sends may have been acknowledged before this call. It
+/// does not wait if there is none.
+async fn list_answered_intents(
+    service: &Service,
+    reader: AccountKey,
+    is_selected: impl Fn(ConversationKey) -> bool,
+) -> Result<Vec<(IntentId, ConversationKey)>, Error> {
+    let unanswered_ids = &service.messaging.intents.unanswered_ids;
+    let mut intents: Vec<_> = (service.host.read_cell(reader.cell)?.send_intents)
+        .list_account_intents(reader.index)
+        .map(|(&id, intent)| (id, intent.conversation))
+        .filter(|(id, key)| is_selected(*key) && !unanswered_ids.borrow().contains(id))
+        .collect();
+    if !intents.is_empty() {
         // Unless the lease has just moved, the commands that close them are queued on this worker.
         service.propose_command(reader.cell, Barrier).await?;
-        let resolve = |id| resolve_intent(service, reader.cell, id, false);
-        try_join_all(ids.into_iter().map(resolve)).await?;
+        let state = service.host.read_cell(reader.cell)?;
+        intents.retain(|&(id, _)| state.send_intents.get_intent(id).is_some());
     }
-    Ok(())
+    Ok(intents)
 }
 
 /// Asks the conversation's cell about an intent that is still open, and commits the result. If the
@@ -160,7 +182,7 @@ async fn resolve_intent(
     let (sender, conversation) = (AccountKey { cell, index: id.index }, intent.conversation);
     service.messaging.intent_lookup_count.update(|count| count + 1);
     let call = FindMessage { sender, intent };
-    let view = service.call_cell(conversation.get_home_cell(), call).await?;
+    let view = service.call_monitored_cell(conversation.get_home_cell(), call).await?;
     if view.is_some() || has_expired {
         let membership = Membership { service, caller: sender, conversation };
         service.call_cell(cell, build_close_command(membership, id, view)).await?;

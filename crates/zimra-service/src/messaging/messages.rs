@@ -7,7 +7,8 @@ use zimra_protocol::{
     AccountKey, CellId, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp,
 };
 use zimra_social::messaging::{
-    AppendMessage, Content, EraseMessage, SendIntent, View, decode_content, encode_text, get_view,
+    AppendMessage, Content, EraseMessage, RequireMessage, SendIntent, View, decode_content,
+    encode_text, get_view, require_message,
 };
 use zimra_social::streams::{Body, Record};
 
@@ -53,6 +54,7 @@ pub struct StoredMessage {
 pub struct DeleteMessage {
     conversation: ConversationKey,
     caller: AccountKey,
+    key: Option<IdempotencyKey>,
     sequence: u64,
 }
 
@@ -160,25 +162,26 @@ pub(super) async fn list_messages(
 
 pub(super) async fn delete_message(
     membership: Membership<'_>,
+    key: Option<&IdempotencyKey>,
     sequence: u64,
 ) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
-    let call = DeleteMessage { conversation, caller, sequence };
+    let call = DeleteMessage { conversation, caller, key: key.cloned(), sequence };
     let view = service.call_cell(conversation.get_home_cell(), call).await?;
     commit_view(membership, &view).await?;
     Ok(Response::Done)
 }
 
 pub(super) async fn erase_message(service: &Service, call: &DeleteMessage) -> Result<View, Error> {
-    let DeleteMessage { conversation, caller, sequence } = *call;
-    let cell = conversation.get_home_cell();
-    let read_view = || get_view(&*service.host.read_cell(cell)?, conversation, caller);
-    let create_error = || Error::new(ErrorCode::NotFound, "the message does not exist");
-    if !read_view()?.contains_record(sequence) {
-        return Err(create_error());
+    let DeleteMessage { conversation, caller, ref key, sequence } = *call;
+    let (cell, identity) = (conversation.get_home_cell(), key.is_some().then_some(call));
+    let requirement = RequireMessage { conversation, reader: caller, sequence };
+    if require_message(&*service.host.read_cell(cell)?, &requirement).is_err() {
+        // A later message can get this number, so the refusal must be stored.
+        service.propose_write(cell, caller, identity, requirement).await?;
     }
     let record = service.read_record(conversation.into(), sequence).await?;
-    let record = record.ok_or_else(create_error)?;
+    let record = record.ok_or(ErrorCode::NotFound)?;
     if record.sender != caller {
         return Err(Error::new(ErrorCode::Forbidden, "only its sender can delete a message"));
     }
@@ -186,11 +189,12 @@ pub(super) async fn erase_message(service: &Service, call: &DeleteMessage) -> Re
         Content::Deleted => {}
         Content::Text(_) => {
             let now = service.host.get_time().wall;
-            service.propose_command(cell, EraseMessage { conversation, sequence, now }).await?;
+            let command = EraseMessage { conversation, sequence, now };
+            service.propose_write(cell, caller, identity, command).await?;
         }
         _ => return Err(Error::new(ErrorCode::Forbidden, "a change to a group cannot be deleted")),
     }
-    read_view()
+    get_view(&*service.host.read_cell(cell)?, conversation, caller)
 }
 
 /// Returns a record as the caller sees it.

@@ -11,9 +11,9 @@ mod event_batch;
 mod events;
 mod groups;
 mod intents;
+mod lists;
 mod messages;
 mod pages;
-mod reachability;
 mod record_cache;
 mod stream_position;
 #[cfg(test)]
@@ -48,7 +48,6 @@ pub(crate) struct WorkerState {
     waiters: waiters::Waiters,
     intents: intents::WorkerState,
     archiving_accounts: change_archive::ArchivingAccounts,
-    unreachable_cells: reachability::UnreachableCells,
     record_cache: RefCell<record_cache::RecordCache>,
     new_conversations: RateLimiter<AccountKey>,
     send_count: Cell<u64>,
@@ -122,7 +121,7 @@ pub(crate) async fn handle_request(
             Box::pin(messages::list_messages(open(conversation_id)?, range, limit)).await
         }
         ConversationRequest::DeleteMessage { conversation_id, sequence } => {
-            Box::pin(messages::delete_message(open(conversation_id)?, sequence)).await
+            Box::pin(messages::delete_message(open(conversation_id)?, key, sequence)).await
         }
         ConversationRequest::CreateConversation { ref member_ids, ref title } => {
             let title = title.as_deref();
@@ -132,7 +131,7 @@ pub(crate) async fn handle_request(
             .await
         }
         ConversationRequest::ListConversations { position, limit } => {
-            Box::pin(conversations::list_conversations(service, caller, position, limit)).await
+            Box::pin(lists::list_conversations(service, caller, position, limit)).await
         }
         ConversationRequest::GetConversation { conversation_id } => {
             Box::pin(conversations::get_conversation(open(conversation_id)?)).await

@@ -10,7 +10,6 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
 use zimra_social::messaging::{View, create_not_found_error, get_view};
 use zimra_social::streams::{Record, StreamKey};
 
-use super::reachability::call_reachable_cells;
 use super::{Membership, commit_view};
 use crate::{Service, archive};
 
@@ -83,7 +82,7 @@ pub(super) async fn read_pages(
     archive::prefetch_ranges(service, queries.iter().filter_map(PageQuery::predict_records));
     let items = queries.iter().map(|query| (query.conversation.get_home_cell(), *query));
     let build_call = |queries| ReadPages { reader: caller, queries };
-    let replies = call_reachable_cells(service, items, build_call).await?;
+    let replies = service.call_reachable_cells(items, build_call).await?;
     let pages = queries.iter().zip(replies).map(async |(query, reply)| match reply {
         Some(Some(mut page)) => {
             page.view.progress.last_sequence = page.records.last().map_or(0, |(it, _)| *it);

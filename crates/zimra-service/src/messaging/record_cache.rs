@@ -12,7 +12,7 @@ use smallvec::smallvec;
 use zimra_protocol::{ConversationKey, codec};
 use zimra_social::CellState;
 use zimra_social::messaging::{Topic, build_notices};
-use zimra_social::outbox::{Notice, Versions};
+use zimra_social::outbox::Versions;
 use zimra_social::streams::{Record, RecordRef};
 
 use crate::{Service, outbox};
@@ -101,12 +101,8 @@ pub(crate) fn build_envelopes(
     let attachments = [outbox::Attachment::Messaging(attachment)]
         .into_iter()
         .chain(std::iter::repeat(outbox::Attachment::Shared));
-    envelopes.extend(notices.into_iter().zip(attachments).map(|((cell, notice), attachment)| {
-        outbox::Envelope {
-            notice: Notice::Messaging(notice),
-            attachment: Some(attachment),
-            destinations: smallvec![cell],
-        }
+    envelopes.extend(notices.zip(attachments).map(|((cell, notice), attachment)| {
+        outbox::Envelope { notice, attachment: Some(attachment), destinations: smallvec![cell] }
     }));
 }
 

@@ -9,11 +9,12 @@ use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode};
 use zimra_social::CellState;
 use zimra_social::publishing::{FeedPage, FeedRange};
 
-use super::fetch::{commit_heads, fetch_versions, list_heads};
+use super::fetch::{FetchedPost, commit_heads, fetch_versions, list_heads};
 use super::readers::ACTIVITY_S;
 use super::{add_count, warming};
 use crate::Service;
 use crate::accounts::authenticate_request;
+use crate::reachability::PageRead;
 use crate::validation::{check_limit, decrypt_cursor};
 
 /// Starts loading the activity of `reader` into the processor's cache.
@@ -78,12 +79,12 @@ struct LoadedPage {
 }
 
 /// Selects a page and fetches its missing bodies. A fetch that finds a deleted post hides it in
-/// the feed and selects again, so the loop ends after at most one round for each entry.
+/// the feed, and an unreachable post lowers `limit`. Either selects again, at most once for each entry.
 async fn load_page(
     service: &Service,
     reader: AccountKey,
     position: SyncPosition,
-    limit: u32,
+    mut limit: u32,
 ) -> Result<LoadedPage, Error> {
     let (mut has_missed, mut previous_page) = (false, None);
     loop {
@@ -93,11 +94,14 @@ async fn load_page(
         let cache = &service.publishing.cache;
         let cached: Vec<_> =
             page.items.iter().map(|&version| cache.borrow_mut().get_post(version)).collect();
-        let missing: Vec<_> = (page.items.iter().zip(&cached))
-            .filter_map(|(&version, body)| body.is_none().then_some(version))
-            .collect();
-        has_missed |= !missing.is_empty();
-        let fetched = fetch_versions(service, &missing).await?;
+        has_missed |= cached.contains(&None);
+        let fetched = match fetch_missing_posts(service, position, &page, &cached).await? {
+            PageRead::Complete(posts) => posts,
+            PageRead::Truncated(item_count) => {
+                limit = item_count as u32;
+                continue;
+            }
+        };
         commit_heads(service, reader, list_heads(&fetched)).await?;
         let mut fetched = fetched.into_iter();
         let bodies = cached.into_iter().filter_map(|body| body.or_else(|| fetched.next()?.body));
@@ -109,6 +113,23 @@ async fn load_page(
         }
         previous_page = Some(page);
     }
+}
+
+/// Fetches the posts of `page` that have no body in `cached`.
+async fn fetch_missing_posts(
+    service: &Service,
+    position: SyncPosition,
+    page: &FeedPage,
+    cached: &[Option<Encoded<Post>>],
+) -> Result<PageRead<Vec<FetchedPost>>, Error> {
+    let misses = page.items.iter().zip(cached).map(|(&it, body)| body.is_none().then_some(it));
+    let mut cells = Vec::from_iter(misses.clone().map(|miss| Some(miss?.post.author.cell)));
+    if let SyncPosition::Since(_) = position {
+        // Such a page starts at its oldest post.
+        cells.reverse();
+    }
+    let versions = Vec::from_iter(misses.flatten());
+    service.read_page_items(&cells, fetch_versions(service, &versions)).await
 }
 
 fn select_page(

@@ -15,6 +15,7 @@ mod pending_follows;
 mod posts;
 mod readers;
 mod relations;
+mod replies;
 #[cfg(test)]
 mod tests;
 mod warming;
@@ -34,7 +35,7 @@ pub(crate) use bodies::Bodies as Attachment;
 use cache::PostCache;
 pub(crate) use feed::{prefetch_reader, try_handle_request};
 use fetch::{CommitHeads, FetchPosts, FetchedPost, SharedFetch};
-use lists::{PostPage, ReadPostPage, ReadReplyLinks, ReplyLinks};
+use lists::{PostPage, ReadPostPage};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
@@ -42,6 +43,7 @@ use pending_follows::PendingFollows;
 use posts::StorePost;
 use readers::ActiveReaders;
 use relations::ReadHead;
+use replies::{ReadReplyLinks, ReplyLinks};
 use warming::{Handoffs, WarmCache};
 pub(crate) use warming::{is_warming_successor, prepare_handoff};
 
@@ -119,7 +121,7 @@ pub(crate) async fn handle_request(
         }
         PostRequest::ListReplies { post_id, page } => {
             let parent = decrypt_post(post_id)?;
-            Response::Posts(lists::list_replies(service, caller, parent, page).await?)
+            Response::Posts(replies::list_replies(service, caller, parent, page).await?)
         }
         PostRequest::ListPosts { account_id, page } => {
             let author = account_id.map_or(Ok(caller), |id| service.decrypt_account(id))?;
@@ -170,7 +172,7 @@ pub(crate) async fn handle_cell_call(
             lists::read_post_page(service, call).await.map(CellReply::ReadPostPage)
         }
         CellCall::ReadReplyLinks(call) => {
-            lists::read_reply_links(service, call).await.map(CellReply::ReadReplyLinks)
+            replies::read_reply_links(service, call).await.map(CellReply::ReadReplyLinks)
         }
         CellCall::CommitHeads(call) => {
             fetch::commit_local_heads(service, call).await.map(CellReply::CommitHeads)

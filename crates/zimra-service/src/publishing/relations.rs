@@ -55,7 +55,7 @@ pub(super) async fn set_following(
         .map(|key| WriteFingerprint::new(key, &("follow", author), &is_following));
     let now = service.host.get_time().wall;
     let command = SetFollowing { follower_index: follower.index, author, head, fingerprint, now };
-    service.propose_command(follower.cell, command).await?;
+    service.propose_write(follower.cell, follower, fingerprint, command).await?;
     drop(pending_follow);
     let (indexes, now) = (std::iter::once(follower.index), service.host.get_time().monotonic);
     if service.publishing.readers.borrow().is_any_active(follower.cell, indexes, now) {
@@ -81,7 +81,7 @@ pub(super) async fn set_blocked(
         .map(|key| WriteFingerprint::new(key, &("block", target), &is_blocked));
     let (blocker_index, now) = (blocker.index, service.host.get_time().wall);
     let command = SetBlocked { blocker_index, target, is_blocked, fingerprint, now };
-    service.propose_command(blocker.cell, command).await?;
+    service.propose_write(blocker.cell, blocker, fingerprint, command).await?;
     // The target's cell enforces the block too, so it commits before the acknowledgement.
     notices::deliver_topic(service, blocker.cell, Topic::Block { blocker_index, target }).await
 }

@@ -202,7 +202,7 @@ fn is_rate_limited(cluster: &Cluster, operation: &Operation, error: &Error) -> b
         && (error.code == ErrorCode::RateLimited || is_refused_resend)
 }
 
-/// A stream stores its refusals of appends. No other refusal is stored.
+/// A cell stores no retry signal, and no refusal of a request about accounts or sessions.
 fn may_accept_duplicate(call: &Call, error: &Error) -> bool {
-    call.is_write() && (error.code.is_retryable() || !matches!(call, Call::Append { .. }))
+    call.is_write() && (error.code.is_retryable() || *call == Call::OtherWrite)
 }

@@ -16,7 +16,7 @@ use zimra_protocol::Timestamp;
 
 /// The length from which the holder archives entries.
 const FULL_ENTRY_COUNT: usize = 64;
-/// The entries that stay behind. They serve slow readers, and deduplicate notices of deletions.
+/// The entries that stay behind. They serve slow readers.
 const RETAINED_ENTRY_COUNT: usize = 16;
 const MAX_SPLIT_ENTRY_COUNT: usize = 256;
 /// The entries that never expire.

@@ -25,6 +25,21 @@ pub struct EraseMessage {
     pub now: Timestamp,
 }
 
+/// [`EraseMessage`] as versions up to 0.2.0 logged and applied it. Only replay uses it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EraseMessageV1(pub EraseMessage);
+
+/// Changes nothing, and is refused unless an account may read a record of the cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequireMessage {
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// The account.
+    pub reader: AccountKey,
+    /// The record.
+    pub sequence: u64,
+}
+
 /// Adds a direct conversation to the inboxes of both members, starting in the caller's home cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenDirect {
@@ -141,7 +156,7 @@ pub struct ArchiveChanges {
 define_requests! {
     Messaging: Command -> Outcome {
         AppendMessage -> AppendOutcome,
-        EraseMessage -> (),
+        EraseMessageV1 -> (),
         OpenDirect -> (),
         CreateGroup -> ConversationKey,
         ChangeGroup -> (),
@@ -151,5 +166,7 @@ define_requests! {
         CloseIntent -> (),
         Barrier -> (),
         ArchiveChanges -> (),
+        EraseMessage -> (),
+        RequireMessage -> (),
     }
 }

@@ -159,9 +159,11 @@ impl Conversations {
         }
     }
 
-    pub(super) fn count_deletion(&mut self, conversation: ConversationKey, floor: u64) {
+    /// Raises the deletion count above `floor`, and returns it.
+    pub(super) fn count_deletion(&mut self, conversation: ConversationKey, floor: u64) -> u64 {
         let count = self.deletion_counts.get_or_default(conversation);
         *count = floor.max(*count) + 1;
+        *count
     }
 
     /// Gives `account` the role. If it is not a member, it joins with the record `sequence`.

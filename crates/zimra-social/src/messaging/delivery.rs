@@ -9,6 +9,7 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
 
 use super::Messaging;
 use super::conversations::Conversations;
+use super::deletions::create_notice_builder;
 use super::inbox::{Inboxes, Update};
 use super::view::{Progress, Span, Spans, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
@@ -21,7 +22,9 @@ pub enum Topic {
     Records(ConversationKey),
     /// The records up to the departure of a former member.
     Departure(ConversationKey, AccountKey),
-    /// The deletion of the message with this sequence number, for all who could read it.
+    /// A deletion as versions up to 0.2.0 published it, with the message's sequence number.
+    DeletionV1(ConversationKey, u64),
+    /// The conversation's deletion with this number, for all who could read the message.
     Deletion(ConversationKey, u64),
 }
 
@@ -29,7 +32,10 @@ impl Topic {
     /// Returns the conversation that changed.
     pub fn get_conversation(self) -> ConversationKey {
         match self {
-            Self::Records(key) | Self::Departure(key, _) | Self::Deletion(key, _) => key,
+            Self::Records(key)
+            | Self::Departure(key, _)
+            | Self::DeletionV1(key, _)
+            | Self::Deletion(key, _) => key,
         }
     }
 
@@ -40,6 +46,7 @@ impl Topic {
     fn visit_recipients(
         self,
         conversations: &Conversations,
+        sequence: u64,
         mut visit: impl FnMut((AccountKey, &[Span])),
     ) {
         match self {
@@ -49,7 +56,7 @@ impl Topic {
                     visit((account, spans));
                 }
             }
-            Self::Deletion(conversation, sequence) => conversations
+            Self::DeletionV1(conversation, _) | Self::Deletion(conversation, _) => conversations
                 .list_members(conversation)
                 .chain(conversations.list_former_members(conversation))
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
@@ -63,7 +70,8 @@ impl Topic {
         Update {
             conversation,
             progress: Progress { last_sequence: sequence, deletion_count },
-            deleted_sequence: matches!(self, Self::Deletion(..)).then_some(sequence),
+            deleted_sequence: matches!(self, Self::DeletionV1(..) | Self::Deletion(..))
+                .then_some(sequence),
             sender: None,
             now,
         }
@@ -90,7 +98,7 @@ pub(super) fn deliver_topic(
     let Messaging { conversations, inboxes } = &mut state.messaging;
     let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
     let mut has_remote_recipient = false;
-    topic.visit_recipients(conversations, |(account, spans)| {
+    topic.visit_recipients(conversations, sequence, |(account, spans)| {
         if account.cell != state.cell {
             has_remote_recipient = true;
         } else if state.accounts.get(account.index).is_some() {
@@ -109,11 +117,11 @@ pub fn build_notices(
     topic: Topic,
     sequence: u64,
     now: Timestamp,
-) -> BTreeMap<CellId, Notice> {
+) -> impl Iterator<Item = (CellId, outbox::Notice)> {
     let conversations = &state.messaging.conversations;
     let update = topic.build_update(conversations, sequence, now);
     let mut notices = BTreeMap::new();
-    topic.visit_recipients(conversations, |(account, spans)| {
+    topic.visit_recipients(conversations, sequence, |(account, spans)| {
         if account.cell != state.cell {
             let create_notice = || Notice { update, recipients: SmallVec::new() };
             let notice = notices.entry(account.cell).or_insert_with(create_notice);
@@ -123,7 +131,14 @@ pub fn build_notices(
             ));
         }
     });
-    notices
+    let build_deletion = match topic {
+        Topic::Deletion(key, number) => Some(create_notice_builder(state, key, number)),
+        _ => None,
+    };
+    notices.into_iter().map(move |(cell, notice)| match &build_deletion {
+        Some(build) => (cell, outbox::Notice::Deletion(Box::new(build(cell, notice)))),
+        None => (cell, outbox::Notice::Messaging(notice)),
+    })
 }
 
 pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Item = &'a Notice>) {

@@ -28,7 +28,7 @@ pub fn locate_group(
     let first_hash = u64::from_le_bytes(command.write.key_hash);
     let hashes = std::iter::successors(Some(first_hash), |&hash| Some(hash_integer(hash)));
     let mut number = 0;
-    for hash in hashes.take(1 + state.streams.gaps.count_recoveries() as usize) {
+    for hash in hashes.take(1 + usize::from(state.streams.gaps.count_recoveries())) {
         number = hash as u32;
         while let Some(group) = groups.get(&ConversationKey::Group { creator, number }) {
             if let Some(creation) = &group.creation

@@ -62,6 +62,18 @@ pub struct Row {
     pub change_position: u64,
 }
 
+impl Row {
+    fn new(key: RowKey, position: u64) -> Self {
+        Self {
+            key,
+            progress: Progress::default(),
+            read_sequence: 0,
+            activity_position: position,
+            change_position: position,
+        }
+    }
+}
+
 /// A change of a conversation, as each member's inbox merges it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Update {
@@ -154,17 +166,23 @@ impl Inboxes {
     }
 
     /// Returns up to `limit` rows, most recently active first, and whether `range` has more.
+    /// Each of the `unresolved` conversations gets an empty row at the position after the last.
     pub fn select_rows(
         &self,
         owner: AccountKey,
         range: RowRange,
         limit: usize,
+        unresolved: &[ConversationKey],
     ) -> (Vec<(ConversationKey, Row)>, bool) {
         let measure_distance = |row: &Row| match range {
             RowRange::ActiveBefore(position) => position.saturating_sub(row.activity_position),
             RowRange::ChangedAfter(position) => row.change_position.saturating_sub(position),
         };
-        let rows = self.get_inbox(owner).rows.iter().map(|row| (measure_distance(row), row));
+        let Inbox { rows, log, .. } = self.get_inbox(owner);
+        let keys = unresolved.iter().filter_map(|&conversation| RowKey::new(owner, conversation));
+        let empty_rows = Vec::from_iter(keys.map(|key| Row::new(key, log.get_last_position() + 1)));
+        let rows = rows.iter().filter(|row| empty_rows.iter().all(|empty| empty.key != row.key));
+        let rows = rows.chain(&empty_rows).map(|row| (measure_distance(row), row));
         let mut rows: Vec<_> = rows.filter(|(distance, _)| *distance > 0).collect();
         let has_more = rows.len() > limit;
         if has_more {
@@ -283,11 +301,9 @@ impl Inboxes {
         inbox.rows.reserve_exact(rows.len());
         for (&(conversation, last_sequence), position) in rows.iter().zip(1..) {
             inbox.rows.extend(RowKey::new(owner, conversation).map(|key| Row {
-                key,
                 progress: Progress { last_sequence, deletion_count: 0 },
                 read_sequence: last_sequence,
-                activity_position: position,
-                change_position: position,
+                ..Row::new(key, position)
             }));
         }
         inbox.rows.sort_by_key(|row| row.key);
@@ -323,15 +339,8 @@ impl Inbox {
         }
         self.log.shift_row_indexes(row_index as u32);
         let position = self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
-        let row = Row {
-            key,
-            progress: Progress::default(),
-            read_sequence: 0,
-            activity_position: position,
-            change_position: position,
-        };
         self.rows.reserve_exact(1);
-        self.rows.insert(row_index, row);
+        self.rows.insert(row_index, Row::new(key, position));
         row_index
     }
 
@@ -357,7 +366,7 @@ impl Inbox {
     fn merge_deletions(&mut self, row_index: usize, update: &Update) {
         let (row, row_index) = (&mut self.rows[row_index], row_index as u32);
         let is_count_new = update.progress.deletion_count > row.progress.deletion_count;
-        // A repeated notice is built from later state, so a new count does not prove it to be new.
+        // The notice of a `Topic::DeletionV1` has no number, so only the log identifies its repeat.
         let new_deletion = update.deleted_sequence.filter(|&sequence| {
             !self.log.contains_change(row_index, ChangeKind::Deleted, sequence)
         });

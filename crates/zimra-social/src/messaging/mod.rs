@@ -9,6 +9,7 @@ mod change_log;
 mod commands;
 mod content;
 mod conversations;
+mod deletions;
 mod delivery;
 mod groups;
 mod inbox;
@@ -22,10 +23,13 @@ use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, codec};
 pub use change_log::ChangeKind;
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
-    EraseMessage, GroupChange, MarkRead, MergeView, OpenDirect, OpenIntent, Outcome,
+    EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeView, OpenDirect, OpenIntent,
+    Outcome, RequireMessage,
 };
 pub use content::{Content, decode_content, encode_text};
 pub use conversations::Conversations;
+pub(crate) use deletions::apply_deletion;
+pub use deletions::{AppliedDeletions, DeletionNotice, require_message};
 pub use delivery::{Notice, Topic, build_notices};
 pub(crate) use delivery::{apply_notice, prefetch_notices};
 pub use groups::{check_member_count, locate_group};
@@ -101,8 +105,17 @@ pub(crate) fn apply_command(
             append_message(state, append, effects).map(Outcome::AppendMessage)
         }
         Command::EraseMessage(command) => {
-            erase_message(state, &command, effects);
+            let build_topic = |number| Topic::Deletion(command.conversation, number);
+            deletions::erase_message(state, &command, build_topic, effects);
             Ok(Outcome::EraseMessage(()))
+        }
+        Command::EraseMessageV1(EraseMessageV1(command)) => {
+            let build_topic = |_| Topic::DeletionV1(command.conversation, command.sequence);
+            deletions::erase_message(state, &command, build_topic, effects);
+            Ok(Outcome::EraseMessageV1(()))
+        }
+        Command::RequireMessage(command) => {
+            require_message(state, &command).map(Outcome::RequireMessage)
         }
         Command::OpenDirect(command) => {
             open_direct(state, &command, effects).map(Outcome::OpenDirect)
@@ -205,15 +218,6 @@ fn check_sender(
         return Err(ErrorCode::Blocked.into());
     }
     Ok(())
-}
-
-fn erase_message(state: &mut CellState, command: &EraseMessage, effects: &mut Effects) {
-    let EraseMessage { conversation, sequence, now } = *command;
-    if state.streams.delete_record(conversation.into(), sequence) {
-        let floor = state.streams.gaps.get_floor(conversation.into());
-        state.messaging.conversations.count_deletion(conversation, floor);
-        deliver_topic(state, Topic::Deletion(conversation, sequence), sequence, None, now, effects);
-    }
 }
 
 fn open_direct(

@@ -93,8 +93,8 @@ impl PartialOrd for StreamId {
 }
 
 impl StreamId {
-    /// Stands for every stream of another cell. No [`StreamKey`] has this id.
-    pub(super) const FOREIGN: Self = Self { owner: u32::MAX, discriminator: u64::MAX };
+    /// The id of no stream of this cell.
+    pub(crate) const NONE: Self = Self { owner: u32::MAX, discriminator: u64::MAX };
 
     /// Returns the number of the archive partition that holds the stream's old records. Account
     /// indexes are dense, so a cell gains partitions as it grows and no stream ever moves.

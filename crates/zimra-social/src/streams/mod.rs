@@ -66,7 +66,7 @@ pub struct Streams {
     /// Deleted records whose payload an archive holder may still have.
     erasures: Table<RecordId, ()>,
     partitions: FlatTable<u32, Partition>,
-    refusals: Refusals,
+    pub(crate) refusals: Refusals,
     /// The numbers that were skipped. The cell checkpoints them apart from the streams.
     pub gaps: Gaps,
 }
@@ -227,7 +227,7 @@ impl Streams {
     }
 
     fn require_local_stream(&self, stream: StreamKey) -> Result<StreamId, Error> {
-        let id = Some(self.resolve_key(stream)).filter(|&id| id != StreamId::FOREIGN);
+        let id = Some(self.resolve_key(stream)).filter(|&id| id != StreamId::NONE);
         id.ok_or_else(|| {
             Error::new(ErrorCode::InvalidRequest, "the stream belongs to another cell")
         })
@@ -238,6 +238,6 @@ impl Streams {
     }
 
     fn resolve_key(&self, stream: StreamKey) -> StreamId {
-        if stream.get_home_cell() == self.cell { stream.to_id() } else { StreamId::FOREIGN }
+        if stream.get_home_cell() == self.cell { stream.to_id() } else { StreamId::NONE }
     }
 }

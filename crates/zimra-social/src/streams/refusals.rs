@@ -1,4 +1,4 @@
-//! Recently refused appends.
+//! Recently refused appends, and the requests of refused [`crate::KeyedWrite`]s.
 //!
 //! Satellites resend calls, so a copy of a refused append can arrive after an unblock or after its
 //! sender has rejoined. It is refused too, because the sender was told that nothing was stored.
@@ -30,7 +30,7 @@ impl Refusal {
 }
 
 #[derive(Default)]
-pub(super) struct Refusals {
+pub(crate) struct Refusals {
     /// By sender and number, so that an append by any other sender costs one search and no hash.
     refusals: Table<(AccountKey, u64), Refusal>,
     last_number: u64,
@@ -46,28 +46,33 @@ impl Refusals {
         record: &Record,
         permission: Result<(), Error>,
     ) -> Result<(), Error> {
-        let Some(code) = self.find_code(stream, record) else {
-            return permission.inspect_err(|error| self.insert_refusal(stream, record, error.code));
-        };
-        let detail = "a request with this Idempotency-Key was refused; use a new key";
-        permission.and(Err(Error::new(code, detail)))
+        match self.check_earlier_copies(stream, record) {
+            Ok(()) => permission.inspect_err(|it| self.insert_refusal(stream, record, it.code)),
+            refusal => permission.and(refusal),
+        }
     }
 
-    fn find_code(&self, stream: StreamId, record: &Record) -> Option<ErrorCode> {
+    /// Returns an error if an earlier copy of `record` was refused.
+    pub(crate) fn check_earlier_copies(
+        &self,
+        stream: StreamId,
+        record: &Record,
+    ) -> Result<(), Error> {
         if self.refusals.is_empty() {
-            return None;
+            return Ok(());
         }
         let mut refusals = self.refusals.range((record.sender, 0)..=(record.sender, u64::MAX));
-        let (_, refusal) = refusals.find(|(_, refusal)| {
+        let refusal = refusals.find(|(_, refusal)| {
             refusal.stream == stream
                 && refusal.tombstone.has_same_key(record)
                 && refusal.tombstone.check_retry(record).is_ok()
                 && !refusal.is_expired(record.created_at)
-        })?;
-        Some(refusal.code)
+        });
+        let detail = "a request with this Idempotency-Key was refused; use a new key";
+        refusal.map_or(Ok(()), |(_, refusal)| Err(Error::new(refusal.code, detail)))
     }
 
-    fn insert_refusal(&mut self, stream: StreamId, record: &Record, code: ErrorCode) {
+    pub(crate) fn insert_refusal(&mut self, stream: StreamId, record: &Record, code: ErrorCode) {
         self.last_number += 1;
         let obsolete = self.refusals.iter().filter(|((_, number), refusal)| {
             self.last_number.saturating_sub(*number) >= MAX_REFUSAL_COUNT as u64

@@ -42,9 +42,11 @@ fn older_format_is_raised_and_newer_format_is_refused() {
             .unwrap();
         open_directory(root.path())
     };
-    open_with_format(1).unwrap();
-    assert!(fs::read_to_string(&path).unwrap().starts_with("format 2\n"));
-    assert!(matches!(open_with_format(3), Err(StorageError::OtherFormat { version: 3, .. })));
+    for version in [1, 2] {
+        open_with_format(version).unwrap();
+        assert!(fs::read_to_string(&path).unwrap().starts_with("format 3\n"));
+    }
+    assert!(matches!(open_with_format(4), Err(StorageError::OtherFormat { version: 4, .. })));
 }
 
 #[test]

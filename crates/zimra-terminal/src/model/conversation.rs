@@ -57,6 +57,8 @@ enum ConversationKind {
     },
     /// In a list: the peer, title or last message is temporarily unreachable.
     Unavailable,
+    /// Like `unavailable`, but the numbers are unknown too: the caller's last send may have raised them.
+    Unresolved,
 }
 
 /// A conversation as the caller sees it.
@@ -67,11 +69,15 @@ pub(crate) struct Conversation {
     kind: ConversationKind,
     #[schema(required)]
     last_message: Option<Message>,
-    /// The highest sequence number that the caller can read, or 0.
-    last_sequence: u64,
+    /// The highest sequence number that the caller can read, or 0. The three numbers are null if,
+    /// and only if, `kind` is `unresolved`.
+    #[schema(required)]
+    last_sequence: Option<u64>,
     /// The caller's read position, which is the same on all devices.
-    read_sequence: u64,
-    unread_count: u64,
+    #[schema(required)]
+    read_sequence: Option<u64>,
+    #[schema(required)]
+    unread_count: Option<u64>,
     /// Absent in lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -80,6 +86,7 @@ pub(crate) struct Conversation {
 
 impl From<api::Conversation> for Conversation {
     fn from(conversation: api::Conversation) -> Self {
+        let is_resolved = conversation.kind != api::ConversationKind::Unresolved;
         Self {
             conversation_id: ConversationId(conversation.conversation_id),
             kind: match conversation.kind {
@@ -88,11 +95,12 @@ impl From<api::Conversation> for Conversation {
                 }
                 api::ConversationKind::Group { title } => ConversationKind::Group { title },
                 api::ConversationKind::Unavailable => ConversationKind::Unavailable,
+                api::ConversationKind::Unresolved => ConversationKind::Unresolved,
             },
             last_message: conversation.last_message.map(Message::from),
-            last_sequence: conversation.last_sequence,
-            read_sequence: conversation.read_sequence,
-            unread_count: conversation.unread_count,
+            last_sequence: is_resolved.then_some(conversation.last_sequence),
+            read_sequence: is_resolved.then_some(conversation.read_sequence),
+            unread_count: is_resolved.then_some(conversation.unread_count),
             members: conversation.members.map(convert_items),
         }
     }

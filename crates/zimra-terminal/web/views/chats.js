@@ -40,8 +40,8 @@ export function renderChats(signal) {
 /** @param {Conversation} conversation */
 export function getTitle(conversation) {
   const { kind, peer, title } = conversation;
-  const placeholders = { direct: "Unknown account", group: "Group", unavailable: "Loading…" };
-  return peer?.display_name || title || placeholders[kind];
+  if (kind === "direct") return peer?.display_name || "Unknown account";
+  return kind === "group" ? title || "Group" : "Loading…";
 }
 
 /**
@@ -76,7 +76,8 @@ function getActivityTime(conversation) {
 function renderConversationRow(conversation) {
   const { conversation_id, last_message, peer } = conversation;
   const title = getTitle(conversation);
-  const emptyText = conversation.last_sequence ? "" : "No messages yet";
+  const emptyText =
+    conversation.last_sequence || conversation.kind === "unavailable" ? "" : "No messages yet";
   const summary = createElement(
     "span",
     { className: "row-text" },

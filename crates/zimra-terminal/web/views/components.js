@@ -55,8 +55,8 @@ export function renderAccountRow(account, ...trailing) {
   const names = createElement(
     "a",
     { className: "row-text", href: `#/profile/${account.account_id}` },
-    createElement("bdi", { className: "name" }, account.display_name),
-    createElement("small", {}, `@${account.handle}`),
+    createElement("bdi", { className: "name" }, account.display_name || "Unknown account"),
+    createElement("small", {}, account.handle && `@${account.handle}`),
   );
   const avatar = renderAvatar(account.display_name, account.handle);
   return createElement("div", { className: "row" }, avatar, names, ...trailing);

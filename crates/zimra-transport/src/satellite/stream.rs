@@ -65,9 +65,10 @@ impl Stream {
         Ok(certificate.ok_or(rustls::Error::NoCertificatesPresented)?)
     }
 
-    pub(super) fn has_current_wire_version(&self) -> bool {
-        let protocol = format_protocol(zimra_protocol::WIRE_VERSION);
-        self.socket.lock_state().tls.alpn_protocol() == Some(&protocol)
+    pub(super) fn get_wire_version(&self) -> Option<u32> {
+        let state = self.socket.lock_state();
+        let protocol = state.tls.alpn_protocol()?;
+        (1..=zimra_protocol::WIRE_VERSION).rfind(|&version| format_protocol(version) == protocol)
     }
 
     pub(super) fn count_unsent_bytes(&self) -> usize {

@@ -6,6 +6,7 @@ mod intents;
 mod lists;
 mod model;
 mod recovery;
+mod refusals;
 mod sending;
 mod unreachable;
 

@@ -200,7 +200,7 @@ struct Subscriber<'a> {
 impl<'a> Subscriber<'a> {
     fn new(user: TestUser<'a>, events: Vec<Event>) -> Self {
         let service = user.cluster.get_access_service();
-        let start = crate::messaging::conversations::encrypt_cursor(&service, user.key, 0);
+        let start = crate::messaging::lists::encrypt_cursor(&service, user.key, 0);
         let stream = user.subscribe(Some(events.last().map_or(start, |event| event.cursor)));
         Self { user, stream, events }
     }
@@ -239,18 +239,13 @@ fn run_step(users: &[TestUser], conversation: &mut ModelConversation, random: &m
         }
     };
     let (result, ()) = cluster.block_on(join(send_with_retries(cluster, &request), inject_fault));
-    let result = result.map(drop);
-    assert_eq!(result, expected, "{:?}", request.operation);
+    assert_eq!(result.map(drop), expected, "{:?}", request.operation);
     // Some writes are not read back, so that later steps meet their open intents.
     if conversation.records.len() > record_count && random.random_bool(0.7) {
         if random.random_bool(0.3) {
             cluster.move_lease(users[actor].key.cell);
         }
         check_own_write(users[actor], actor, conversation);
-    }
-    if result.is_err() {
-        // A refusal is not remembered, so a copy in flight could succeed after the next step.
-        cluster.advance_time(DELIVERY_TIME);
     }
 }
 

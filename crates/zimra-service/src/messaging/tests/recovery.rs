@@ -189,3 +189,18 @@ fn new_deletion_changes_a_list_that_counted_a_lost_one() {
     let row = far.list_conversations(SyncPosition::Since(cursor), 20).items.pop();
     assert_eq!(row.unwrap().last_message.unwrap().content, MessageContent::Deleted);
 }
+
+#[test]
+fn retry_of_a_lost_message_whose_chunk_was_replaced_is_stored_again() {
+    let cluster = create_cluster();
+    let (near, _, conversation_id) = create_far_pair(&cluster);
+    near.send_text(conversation_id, "kept").unwrap();
+    let recover_cell = cluster.prepare_forced_recovery(near.key.cell);
+    let request = near.build_send(conversation_id, "lost");
+    cluster.execute_request(&request).unwrap();
+    cluster.advance_time(ARCHIVING_TIME);
+    recover_cell();
+    let sequence = near.send_text(conversation_id, "new").unwrap().sequence;
+    cluster.advance_time(ARCHIVING_TIME);
+    assert_eq!(to_message(cluster.execute_request(&request).unwrap()).sequence, sequence + 1);
+}

@@ -119,3 +119,82 @@ fn stream_waits_without_a_gap_once_its_cursor_cannot_describe_the_deferred_event
         assert_eq!([events.len(), messages.len()], [indexes.len(); 2]);
     }
 }
+
+/// Leaves the reader's cell with the open intent of an acknowledged send to group 0, whose cell is
+/// then unreachable. Returns the sequence number of that send, and the cursor before it.
+fn interrupt_send(fixture: &Fixture) -> (u64, Cursor) {
+    let Fixture { reader, ref groups, .. } = *fixture;
+    loop {
+        fixture.send_messages([1, 2]);
+        let cursor = reader.list_conversations(SyncPosition::Newest, 1).since_cursor;
+        let sequence = reader.send_text(groups[0].1, "hello").unwrap().sequence;
+        fixture.set_reachable(0, false);
+        reader.cluster.move_lease(reader.key.cell);
+        if reader.cluster.get_state(reader.key.cell).send_intents.list_ids().count() == 1 {
+            return (sequence, cursor);
+        }
+        fixture.set_reachable(0, true);
+    }
+}
+
+#[test]
+fn list_omits_only_the_numbers_that_an_unresolved_send_may_have_raised() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 3);
+    let (reader, (sequence, start)) = (fixture.reader, interrupt_send(&fixture));
+    let list_rows = |mut position, limit| {
+        let mut rows = Vec::new();
+        loop {
+            let page = reader.list_conversations(position, limit);
+            assert!(page.items.len() <= limit as usize);
+            rows.extend(page.items.iter().map(|row| {
+                let is_resolved = row.kind != ConversationKind::Unresolved;
+                (row.conversation_id, is_resolved.then_some(row.last_sequence))
+            }));
+            position = match (position, page.next_cursor) {
+                (SyncPosition::Since(_), _) if page.has_more => {
+                    SyncPosition::Since(page.since_cursor)
+                }
+                (_, Some(cursor)) => SyncPosition::Before(cursor),
+                _ => return rows,
+            };
+        }
+    };
+    let mut expected = [0, 2, 1].map(|it| (fixture.groups[it].1, (it > 0).then_some(sequence)));
+    for limit in [1, 2, 20] {
+        assert_eq!(list_rows(SyncPosition::Newest, limit), expected);
+        assert_eq!(list_rows(SyncPosition::Since(start), limit), expected[..1]);
+    }
+    assert!(reader.get_conversation(expected[0].0).unwrap_err().is_retryable());
+    fixture.send_messages([2]);
+    expected[1].1 = Some(sequence + 1);
+    assert_eq!(list_rows(SyncPosition::Since(start), 1), [expected[1], expected[0]]);
+
+    fixture.set_reachable(0, true);
+    cluster.advance_time(DELIVERY_TIME);
+    assert!(list_rows(SyncPosition::Since(start), 20).contains(&(expected[0].0, Some(sequence))));
+}
+
+#[test]
+fn stream_without_a_cursor_starts_despite_an_unresolved_send() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 3);
+    let (sequence, _) = interrupt_send(&fixture);
+    let stream = fixture.reader.subscribe(None);
+    cluster.advance_time(2 * DELIVERY_TIME);
+    fixture.send_messages([1]);
+    cluster.advance_time(2 * DELIVERY_TIME);
+    assert_eq!(fixture.identify_messages(&stream.take_events()), [(1, sequence + 1)]);
+}
+
+#[test]
+fn group_lists_a_member_of_an_unreachable_cell_without_its_names() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 1);
+    let (reader, member) = (fixture.reader, fixture.groups[0].0);
+    let conversation_id = reader.create_conversation(&[member], Some("Group")).unwrap();
+    fixture.set_reachable(0, false);
+    let members = reader.get_conversation(conversation_id).unwrap().members.unwrap();
+    let actual = members.iter().map(|it| (it.account.account_id, it.account.handle.as_str()));
+    assert_eq!(Vec::from_iter(actual), [(member.id, ""), (reader.id, "reader")]);
+}

@@ -6,6 +6,7 @@ mod model;
 mod posts;
 mod recovery;
 mod relations;
+mod unreachable;
 
 use std::time::Duration;
 

@@ -82,3 +82,53 @@ fn following_list_keeps_a_lost_account_without_its_handle() {
     recover_cell();
     assert_eq!(load_list(bob, 20, |page| PostRequest::ListFollowing { page }), ["alice", ""]);
 }
+
+#[test]
+fn reply_list_survives_the_loss_of_its_second_eviction() {
+    for is_number_reused in [false, true] {
+        let cluster = TestCluster::new();
+        let [alice, bob, _] = sign_up_users(&cluster);
+        let post_ids = create_posts(alice, 0..20);
+        let reply_and_evict = |post_ids: &[PostId], text| {
+            for &post_id in post_ids {
+                create_reply(bob, text, Some(post_id)).unwrap();
+            }
+            (0..3).for_each(|_| wait_for_archiving(&cluster));
+        };
+        reply_and_evict(&post_ids, "kept");
+        let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+        reply_and_evict(&post_ids[..2], "lost");
+        recover_cell();
+        // One new header takes the number of a lost one, and replaces the chunk of both.
+        reply_and_evict(&post_ids[2..][..usize::from(is_number_reused)], "other");
+        for &post_id in &post_ids[..2] {
+            assert_eq!(load_replies(bob, post_id), ["kept"]);
+        }
+        reply_and_evict(&post_ids[..1], "new");
+        assert_eq!(load_replies(bob, post_ids[0]), ["kept", "new"]);
+    }
+}
+
+#[test]
+fn cursor_of_a_reply_list_skips_no_reply_that_takes_a_lost_position() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let post_id = create_post(alice, "parent");
+    let create_replies =
+        |texts: [_; 4]| texts.map(|it| create_reply(bob, it, Some(post_id)).unwrap());
+    let load_cursor = |cursor| {
+        let page = PageQuery { cursor, limit: 1 };
+        match bob.execute(PostRequest::ListReplies { post_id, page })? {
+            Response::Posts(page) => Ok(page.next_cursor),
+            response => panic!("expected posts, got {response:?}"),
+        }
+    };
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    create_replies(["lost"; 4]);
+    let cursor = load_cursor(None).unwrap();
+    wait_for_delivery(&cluster);
+    recover_cell();
+    create_replies(["a", "b", "c", "d"]);
+    assert_eq!(load_cursor(cursor), Err(ErrorCode::CursorExpired));
+    assert_eq!(load_replies(bob, post_id), ["a", "b", "c", "d"]);
+}

@@ -273,3 +273,17 @@ fn block_ends_a_follow_even_if_the_unblock_overtakes_its_notice() {
     wait_for_delivery(&cluster);
     assert_eq!(get_profile(bob).following_count, 0);
 }
+
+#[test]
+fn r25_late_copy_of_a_refused_follow_undoes_no_unfollow() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let follow =
+        bob.build_request(PostRequest::SetFollowing { account_id: alice.id, is_following: true });
+    let execute_follow = || cluster.execute_request(&follow).map_err(|error| error.code);
+    set_blocked(alice, bob, true).unwrap();
+    assert_eq!(execute_follow(), Err(ErrorCode::Blocked));
+    set_blocked(alice, bob, false).unwrap();
+    [true, false].into_iter().for_each(|value| set_following(bob, alice, value).unwrap());
+    assert_eq!((execute_follow(), get_profile(bob).following_count), (Err(ErrorCode::Blocked), 0));
+}

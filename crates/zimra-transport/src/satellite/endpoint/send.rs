@@ -34,9 +34,9 @@ pub(super) struct ClientOutput {
 }
 
 impl Endpoint {
-    /// Returns whether the connection `id` is open and uses an earlier wire version.
-    pub fn has_earlier_wire_version(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|it| !it.stream.has_current_wire_version())
+    /// Returns the wire version of the connection `id`, unless it has closed.
+    pub fn get_wire_version(&self, id: ConnectionId) -> Option<u32> {
+        self.connections.get(&id)?.stream.get_wire_version()
     }
 
     /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.

@@ -1,0 +1,69 @@
+//! Copies of refused writes that arrive after the cause of the refusal has ended.
+
+use super::*;
+
+/// Executes `operations` before and after `permit_writes`, and expects the same refusals.
+fn check_repeated_refusals(
+    user: TestUser,
+    operations: Vec<(ConversationRequest, ErrorCode)>,
+    permit_writes: impl FnOnce(),
+) {
+    let requests = Vec::from_iter(operations.iter().map(|it| user.build_request(it.0.clone())));
+    let list_codes = || {
+        let results = requests.iter().map(|request| user.cluster.execute_request(request));
+        Vec::from_iter(results.map(|result| result.err().map(|error| error.code)))
+    };
+    let expected = Vec::from_iter(operations.iter().map(|&(_, code)| Some(code)));
+    assert_eq!(list_codes(), expected);
+    permit_writes();
+    user.cluster.move_lease(user.key.cell);
+    assert_eq!(list_codes(), expected);
+    for (operation, _) in operations {
+        user.execute(operation).expect("the write succeeds with a new key");
+    }
+}
+
+#[test]
+fn late_copy_of_a_blocked_write_starts_no_conversation_and_adds_no_member() {
+    let cluster = create_cluster();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let blocker = TestUser::sign_up(&cluster, "bashir", DHAKA);
+    let conversation_id = user.create_conversation(&[], Some("Private")).unwrap();
+    blocker.set_blocked(user, true);
+    let build_creation =
+        |title| ConversationRequest::CreateConversation { member_ids: vec![blocker.id], title };
+    let addition =
+        ConversationRequest::AddMember { conversation_id, account_id: blocker.id, role: None };
+    let operations = [build_creation(None), build_creation(Some("Group".into())), addition];
+    let operations = operations.map(|operation| (operation, ErrorCode::Blocked));
+    check_repeated_refusals(user, operations.into(), || blocker.set_blocked(user, false));
+}
+
+#[test]
+fn late_copy_of_a_refused_write_reaches_no_later_message() {
+    let cluster = create_cluster();
+    let (_, user, conversation_id) = create_far_pair(&cluster);
+    let operations = vec![
+        (ConversationRequest::DeleteMessage { conversation_id, sequence: 1 }, ErrorCode::NotFound),
+        (ConversationRequest::MarkRead { conversation_id, sequence: 1 }, ErrorCode::InvalidRequest),
+    ];
+    check_repeated_refusals(user, operations, || {
+        user.send_text(conversation_id, "hello").unwrap();
+    });
+}
+
+#[test]
+fn refusal_applies_only_to_the_group_of_its_key() {
+    let cluster = create_cluster();
+    let (admin, member, _) = create_far_pair(&cluster);
+    let group_ids = [&[][..], &[member]].map(|it| admin.create_conversation(it, Some("Group")));
+    let idempotency_key = Some(crate::testing::user::generate_key());
+    let results = group_ids.map(|group_id| {
+        let (conversation_id, account_id) = (group_id.unwrap(), member.id);
+        let departure = ConversationRequest::RemoveMember { conversation_id, account_id };
+        let idempotency_key = idempotency_key.clone();
+        let request = Request { idempotency_key, ..member.build_request(departure) };
+        cluster.execute_request(&request).map_err(|error| error.code)
+    });
+    assert_eq!(results, [Err(ErrorCode::NotFound), Ok(Response::Done)]);
+}

@@ -1,0 +1,42 @@
+//! Brings the header of an evicted reply list back into its cell, on that cell's holder.
+
+use zimra_protocol::{Error, PostKey};
+use zimra_social::streams::{RestoreReplyList, StreamKey, build_header_record};
+
+use crate::Service;
+
+/// The headers that one round trip of a scan reads. Each has about 50 bytes.
+const SCAN_RECORD_COUNT: u64 = 4096;
+
+impl Service {
+    /// Returns the length of the reply list of `post`, whose header is then in its cell.
+    pub(crate) async fn restore_reply_list(&self, post: PostKey) -> Result<u64, Error> {
+        let stream = StreamKey::Replies(post);
+        loop {
+            {
+                let streams = &self.host.read_cell(post.author.cell)?.streams;
+                if !streams.may_be_evicted(stream) {
+                    return Ok(streams.get_last_sequence(stream));
+                }
+            }
+            let command = self.find_newest_header(post).await?;
+            self.propose_command(post.author.cell, command).await?;
+        }
+    }
+
+    /// The key index keeps only the last eviction of a list. If a forced recovery lost that one, a scan
+    /// finds the last that survived.
+    async fn find_newest_header(&self, post: PostKey) -> Result<RestoreReplyList, Error> {
+        let (headers, probe) = (StreamKey::ReplyHeaders(post.author), build_header_record(post));
+        let (found, checked_sequence) = self.find_key(headers, &probe).await?;
+        let mut last = if found.is_some() { checked_sequence } else { 0 };
+        let mut record = found.and_then(|(_, record)| record);
+        while record.is_none() && last > 0 {
+            let previous = last.saturating_sub(SCAN_RECORD_COUNT);
+            let records = self.read_records(headers, previous + 1..=last).await?.into_iter();
+            record = records.map(|(_, record)| record).rfind(|record| record.has_same_key(&probe));
+            last = previous;
+        }
+        Ok(RestoreReplyList { post, record, checked_sequence })
+    }
+}
