@@ -70,7 +70,7 @@ impl Gaps {
         match stream {
             StreamKey::Conversation(_) => recovery_count * MESSAGES_PER_RECOVERY,
             StreamKey::Posts(_) => recovery_count << POST_NUMBER_BITS,
-            // Their numbers name nothing outside the archive, where the newest record wins.
+            // In the archive the newest record wins, and a reply list's cursor has the recovery count.
             StreamKey::Replies(_) | StreamKey::Changes(_) | StreamKey::ReplyHeaders(_) => 0,
         }
     }

@@ -1,4 +1,4 @@
-//! Sending, listing and deleting messages.
+//! Sending and listing messages.
 
 use serde::{Deserialize, Serialize};
 use zimra_orbit::Location;
@@ -7,15 +7,14 @@ use zimra_protocol::{
     AccountKey, CellId, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp,
 };
 use zimra_social::messaging::{
-    AppendMessage, Content, EraseMessage, RequireMessage, SendIntent, View, decode_content,
-    encode_text, get_view, require_message,
+    AppendMessage, Content, SendIntent, View, decode_content, encode_text, get_view,
 };
 use zimra_social::streams::{Body, Record};
 
+use super::Membership;
 use super::intents::PendingSend;
 use super::pages::{PageQuery, read_page};
 use super::record_cache::cache_record;
-use super::{Membership, commit_view};
 use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::{check_limit, check_text};
@@ -47,15 +46,6 @@ pub struct StoredMessage {
     /// Set for a retry of a deleted message.
     tombstone: Option<Body>,
     receipt: Option<Receipt>,
-}
-
-/// Asks a conversation's home cell to delete a message of `caller`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DeleteMessage {
-    conversation: ConversationKey,
-    caller: AccountKey,
-    key: Option<IdempotencyKey>,
-    sequence: u64,
 }
 
 pub(super) async fn send_message(
@@ -158,43 +148,6 @@ pub(super) async fn list_messages(
     let items =
         page.records.iter().map(|(sequence, record)| build_message(membership, *sequence, record));
     Ok(Response::Messages { items: items.collect::<Result<_, _>>()?, has_more: page.has_more })
-}
-
-pub(super) async fn delete_message(
-    membership: Membership<'_>,
-    key: Option<&IdempotencyKey>,
-    sequence: u64,
-) -> Result<Response, Error> {
-    let Membership { service, caller, conversation } = membership;
-    let call = DeleteMessage { conversation, caller, key: key.cloned(), sequence };
-    let view = service.call_cell(conversation.get_home_cell(), call).await?;
-    commit_view(membership, &view).await?;
-    Ok(Response::Done)
-}
-
-pub(super) async fn erase_message(service: &Service, call: &DeleteMessage) -> Result<View, Error> {
-    let DeleteMessage { conversation, caller, ref key, sequence } = *call;
-    let (cell, identity) = (conversation.get_home_cell(), key.is_some().then_some(call));
-    let requirement = RequireMessage { conversation, reader: caller, sequence };
-    if require_message(&*service.host.read_cell(cell)?, &requirement).is_err() {
-        // A later message can get this number, so the refusal must be stored.
-        service.propose_write(cell, caller, identity, requirement).await?;
-    }
-    let record = service.read_record(conversation.into(), sequence).await?;
-    let record = record.ok_or(ErrorCode::NotFound)?;
-    if record.sender != caller {
-        return Err(Error::new(ErrorCode::Forbidden, "only its sender can delete a message"));
-    }
-    match decode_content(&record)? {
-        Content::Deleted => {}
-        Content::Text(_) => {
-            let now = service.host.get_time().wall;
-            let command = EraseMessage { conversation, sequence, now };
-            service.propose_write(cell, caller, identity, command).await?;
-        }
-        _ => return Err(Error::new(ErrorCode::Forbidden, "a change to a group cannot be deleted")),
-    }
-    get_view(&*service.host.read_cell(cell)?, conversation, caller)
 }
 
 /// Returns a record as the caller sees it.

@@ -7,12 +7,14 @@
 
 mod change_archive;
 mod conversations;
+mod deletions;
 mod event_batch;
 mod events;
 mod groups;
 mod intents;
 mod lists;
 mod messages;
+mod notices;
 mod pages;
 mod record_cache;
 mod stream_position;
@@ -32,15 +34,16 @@ use zimra_social::messaging::{
 
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
-pub(crate) use record_cache::{Attachment, accept_attachment, build_envelopes};
+pub(crate) use notices::{Attachment, accept_attachment, build_envelopes};
 
 use crate::Service;
 use crate::accounts::{RateLimiter, admit_request};
 use crate::validation::require_key;
+use deletions::DeleteMessage;
 use event_batch::EventBatch;
 use events::PollEvents;
 use intents::FindMessage;
-use messages::{DeleteMessage, StoreMessage, StoredMessage};
+use messages::{StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 
 #[derive(Default)]
@@ -90,7 +93,7 @@ pub(crate) async fn handle_cell_call(
             Box::pin(intents::find_message(service, call)).await.map(CellReply::FindMessage)
         }
         CellCall::DeleteMessage(call) => {
-            Box::pin(messages::erase_message(service, call)).await.map(CellReply::DeleteMessage)
+            Box::pin(deletions::erase_message(service, call)).await.map(CellReply::DeleteMessage)
         }
         CellCall::ChangeGroup(call) => {
             Box::pin(groups::commit_change(service, call)).await.map(CellReply::ChangeGroup)
@@ -121,7 +124,7 @@ pub(crate) async fn handle_request(
             Box::pin(messages::list_messages(open(conversation_id)?, range, limit)).await
         }
         ConversationRequest::DeleteMessage { conversation_id, sequence } => {
-            Box::pin(messages::delete_message(open(conversation_id)?, key, sequence)).await
+            Box::pin(deletions::delete_message(open(conversation_id)?, key, sequence)).await
         }
         ConversationRequest::CreateConversation { ref member_ids, ref title } => {
             let title = title.as_deref();

@@ -7,29 +7,15 @@ use std::mem;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-use smallvec::smallvec;
 use zimra_protocol::{ConversationKey, codec};
-use zimra_social::CellState;
-use zimra_social::messaging::{Topic, build_notices};
-use zimra_social::outbox::Versions;
 use zimra_social::streams::{Record, RecordRef};
 
-use crate::{Service, outbox};
+use crate::Service;
 
 /// The cache holds one to two generations. A record is needed for about one commit.
 const GENERATION_BYTES: usize = 384 * 1024;
 /// A generation ends at least this often, so an idle worker keeps nothing.
 const GENERATION_INTERVAL: Duration = Duration::from_secs(30);
-const MAX_ATTACHMENT_BYTES: usize = 64 * 1024;
-
-/// The newest records that a notice announces.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Attachment {
-    conversation: ConversationKey,
-    deletion_count: u64,
-    records: Vec<(u64, Record)>,
-}
 
 /// Records are encoded in one buffer, so that discarding them frees nothing one by one.
 #[derive(Default)]
@@ -82,53 +68,6 @@ impl RecordCache {
         })?;
         let (deletion_count, record): (u64, _) = codec::decode_next(&mut encoding).ok()?;
         (deletion_count >= min_deletion_count).then_some(record)
-    }
-}
-
-fn estimate_size(record: &Record<impl AsRef<[u8]>>) -> usize {
-    size_of::<Record>() + record.get_payload().map_or(0, |payload| payload.len())
-}
-
-pub(crate) fn build_envelopes(
-    service: &Service,
-    state: &CellState,
-    topic: Topic,
-    versions: Versions,
-    envelopes: &mut Vec<outbox::Envelope>,
-) {
-    let notices = build_notices(state, topic, versions.last, service.host.get_time().wall);
-    let attachment = build_attachment(state, topic.get_conversation(), versions);
-    let attachments = [outbox::Attachment::Messaging(attachment)]
-        .into_iter()
-        .chain(std::iter::repeat(outbox::Attachment::Shared));
-    envelopes.extend(notices.zip(attachments).map(|((cell, notice), attachment)| {
-        outbox::Envelope { notice, attachment: Some(attachment), destinations: smallvec![cell] }
-    }));
-}
-
-fn build_attachment(
-    state: &CellState,
-    conversation: ConversationKey,
-    versions: Versions,
-) -> Attachment {
-    let records =
-        state.streams.list_tail_records(conversation.into(), versions.first..=versions.last);
-    let mut total_bytes = 0;
-    let newest_records = records.rev().take_while(|(_, record)| {
-        total_bytes += estimate_size(record);
-        total_bytes <= MAX_ATTACHMENT_BYTES
-    });
-    Attachment {
-        conversation,
-        deletion_count: state.messaging.conversations.get_deletion_count(conversation),
-        records: newest_records.map(|(sequence, record)| (sequence, record.into_owned())).collect(),
-    }
-}
-
-pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {
-    let Attachment { conversation, deletion_count, ref records } = *attachment;
-    for (sequence, record) in records {
-        cache_record(service, conversation, *sequence, record, deletion_count);
     }
 }
 

@@ -77,6 +77,12 @@ impl<'a> TestUser<'a> {
         self.cluster.execute_request(&self.build_request(operation)).map_err(|error| error.code)
     }
 
+    /// Applies [`TestCluster::set_reachable`] to the current holder of the home cell.
+    pub(crate) fn set_cell_reachable(&self, is_reachable: bool) {
+        let satellite = self.cluster.get_holder(self.key.cell).address.satellite;
+        self.cluster.set_reachable(satellite, is_reachable);
+    }
+
     /// Opens an event stream on the current holder of the home cell.
     pub(crate) fn subscribe(&self, since: Option<Cursor>) -> TestStream {
         self.subscribe_at(self.cluster.get_holder(self.key.cell), since)

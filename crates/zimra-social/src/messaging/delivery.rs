@@ -4,14 +4,15 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
 
 use super::Messaging;
+use super::commands::MergeView;
 use super::conversations::Conversations;
 use super::deletions::create_notice_builder;
 use super::inbox::{Inboxes, Update};
-use super::view::{Progress, Span, Spans, exclude_gaps};
+use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
 use crate::{CellState, Effects};
 
@@ -153,4 +154,11 @@ pub(crate) fn apply_notice(state: &mut CellState, notice: Notice, effects: &mut 
             state.messaging.inboxes.merge_update(account, &spans, &notice.update, effects);
         }
     }
+}
+
+pub(super) fn merge_view(state: &mut CellState, command: MergeView, effects: &mut Effects) {
+    let MergeView { index, conversation, view: View { progress, spans }, is_sender, now } = command;
+    let sender = is_sender.then_some(AccountKey { cell: state.cell, index });
+    let update = Update { conversation, progress, deleted_sequence: None, sender, now };
+    apply_notice(state, Notice { update, recipients: smallvec![(index, spans)] }, effects);
 }

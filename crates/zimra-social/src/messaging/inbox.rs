@@ -5,7 +5,6 @@
 //! whichever updates were lost, repeated or reordered before it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -14,65 +13,15 @@ use zimra_protocol::limits::MAX_LISTED_CONVERSATIONS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
 
 use super::Effect;
-use super::change_log::{ChangeKind, ChangeLog, LoggedChange};
+use super::change_log::{ChangeKind, ChangeLog};
+use super::changes::{Change, OldChanges};
 use super::commands::MarkRead;
+use super::row::{Row, RowKey, RowRange};
 use super::view::{Progress, Span};
 use crate::accounts::RecentWrites;
 use crate::checkpoint::checkpoint_fields;
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::{DenseTable, Effects, PrefetchBatch, prefetch_value};
-
-/// A conversation's key without the inbox's owner, which saves about 7 bytes a row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum RowKey {
-    Direct { peer: AccountKey },
-    Group { creator: AccountKey, number: u32 },
-}
-
-impl RowKey {
-    /// Returns `None` for a direct conversation of two other accounts.
-    fn new(owner: AccountKey, conversation: ConversationKey) -> Option<Self> {
-        match conversation {
-            ConversationKey::Direct(..) => {
-                Some(Self::Direct { peer: conversation.find_peer(owner)? })
-            }
-            ConversationKey::Group { creator, number } => Some(Self::Group { creator, number }),
-        }
-    }
-
-    fn to_conversation(self, owner: AccountKey) -> ConversationKey {
-        match self {
-            Self::Direct { peer } => ConversationKey::from_pair(owner, peer),
-            Self::Group { creator, number } => ConversationKey::Group { creator, number },
-        }
-    }
-}
-
-/// What an account's home cell has committed about one of its conversations.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Row {
-    key: RowKey,
-    /// The highest version that the account may have seen.
-    pub progress: Progress,
-    /// The read position.
-    pub read_sequence: u64,
-    /// The position of the last record, or of joining. It orders the conversation list.
-    pub activity_position: u64,
-    /// The position of the last change of any kind.
-    pub change_position: u64,
-}
-
-impl Row {
-    fn new(key: RowKey, position: u64) -> Self {
-        Self {
-            key,
-            progress: Progress::default(),
-            read_sequence: 0,
-            activity_position: position,
-            change_position: position,
-        }
-    }
-}
 
 /// A change of a conversation, as each member's inbox merges it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -84,56 +33,6 @@ pub(super) struct Update {
     /// The author of the last record, who has thereby read the conversation.
     pub(super) sender: Option<AccountKey>,
     pub(super) now: Timestamp,
-}
-
-/// One position of an account's event stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Change {
-    /// The position.
-    pub position: u64,
-    /// The conversation that changed.
-    pub conversation: ConversationKey,
-    /// What happened.
-    pub kind: ChangeKind,
-    /// The sequence number that `kind` refers to.
-    pub sequence: u64,
-}
-
-impl Change {
-    fn new(change: LoggedChange, key: RowKey, owner: AccountKey) -> Self {
-        let LoggedChange { position, kind, sequence, .. } = change;
-        Self { position, conversation: key.to_conversation(owner), kind, sequence }
-    }
-}
-
-/// Consecutive changes that have left a log: one record of a [`crate::streams::StreamKey::Changes`].
-#[derive(Serialize, Deserialize)]
-pub struct OldChanges {
-    /// By the row indexes of `log`.
-    keys: BTreeMap<u32, RowKey>,
-    log: ChangeLog,
-}
-
-impl OldChanges {
-    /// Returns the position of the last change.
-    pub fn get_last_position(&self) -> u64 {
-        self.log.get_last_position()
-    }
-
-    /// Lists the changes after `position`, or none unless the first of those is among these.
-    pub fn list_changes(&self, owner: AccountKey, position: u64) -> impl Iterator<Item = Change> {
-        let changes = self.log.list_changes(position).into_iter().flatten();
-        changes.map_while(move |it| Some(Change::new(it, *self.keys.get(&it.row_index)?, owner)))
-    }
-}
-
-/// Which rows a page of the conversation list holds.
-#[derive(Clone, Copy, Debug)]
-pub enum RowRange {
-    /// The most recently active rows below an `activity_position`.
-    ActiveBefore(u64),
-    /// The least recently changed rows above a `change_position`.
-    ChangedAfter(u64),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

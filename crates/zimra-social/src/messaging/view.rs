@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::ConversationKey;
 use zimra_protocol::api::MessageRange;
+use zimra_protocol::{AccountKey, ConversationKey, Error};
 
-use crate::Gaps;
+use super::create_not_found_error;
+use crate::{CellState, Gaps};
 
 /// The records of one period of membership, from joining to leaving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +72,7 @@ pub struct View {
 
 impl View {
     /// Returns whether the account may read the record `sequence`.
-    pub fn contains_record(&self, sequence: u64) -> bool {
+    pub(super) fn contains_record(&self, sequence: u64) -> bool {
         sequence <= self.progress.last_sequence
             && self.spans.iter().any(|span| span.contains_record(sequence))
     }
@@ -104,4 +105,21 @@ impl View {
         }
         (page, excess_count > 0)
     }
+}
+
+/// Returns what `reader` may read of a conversation whose home is the cell of `state`.
+pub fn get_view(
+    state: &CellState,
+    conversation: ConversationKey,
+    reader: AccountKey,
+) -> Result<View, Error> {
+    let conversations = &state.messaging.conversations;
+    let spans = conversations.get_spans(conversation, reader).ok_or_else(create_not_found_error)?;
+    let departure_sequence = spans.last().and_then(|span| span.last_sequence);
+    let progress = Progress {
+        last_sequence: departure_sequence
+            .unwrap_or_else(|| state.streams.get_last_sequence(conversation.into())),
+        deletion_count: conversations.get_deletion_count(conversation),
+    };
+    Ok(View { progress, spans: exclude_gaps(spans, &state.streams.gaps, conversation) })
 }

@@ -101,7 +101,7 @@ impl<V: Clone> DenseTable<V> {
     }
 
     /// Returns the index that the next [`Self::push`] assigns.
-    pub fn get_next_index(&self) -> u32 {
+    pub(crate) fn get_next_index(&self) -> u32 {
         let skip_gap = |index: u32, gap: &Range<u32>| {
             index.saturating_add(if gap.start <= index { gap.len() as u32 } else { 0 })
         };
@@ -143,7 +143,7 @@ impl<V: Clone> DenseTable<V> {
 
     /// Returns the value at `index` after filling the table with default values up to it. The
     /// caller checks that `index` is that of an account, so it is bounded and in no gap.
-    pub fn get_or_default(&mut self, index: u32) -> &mut V
+    pub(crate) fn get_or_default(&mut self, index: u32) -> &mut V
     where
         V: Default,
     {

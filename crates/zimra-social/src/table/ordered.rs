@@ -148,7 +148,7 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
     }
 
     /// Returns the value of `key` for writing, after inserting the default if there is none.
-    pub fn get_or_default(&mut self, key: K) -> &mut V
+    pub(crate) fn get_or_default(&mut self, key: K) -> &mut V
     where
         V: Default,
     {
@@ -198,7 +198,7 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
     }
 
     /// Returns the number of entries within `bounds`, without visiting each.
-    pub fn count_range(&self, bounds: impl RangeBounds<K>) -> usize {
+    pub(crate) fn count_range(&self, bounds: impl RangeBounds<K>) -> usize {
         self.list_slices(bounds).map(|(keys, _)| keys.len()).sum()
     }
 

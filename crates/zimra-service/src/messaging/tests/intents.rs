@@ -125,7 +125,7 @@ fn cancelled_send_to_an_unreachable_cell_delays_no_read() {
     let cluster = create_cluster();
     let (near, far, conversation_id) = create_far_pair(&cluster);
     let cursor = far.list_conversations(SyncPosition::Newest, 1).since_cursor;
-    cluster.set_reachable(cluster.get_holder(near.key.cell).address.satellite, false);
+    near.set_cell_reachable(false);
     let request = far.build_send(conversation_id, "hello");
     poll_unanswered(&cluster, Box::pin(cluster.send_request(&request)), 2 * COMMIT_DELAY);
     assert_eq!(far.list_conversations(SyncPosition::Since(cursor), 1).items, []);

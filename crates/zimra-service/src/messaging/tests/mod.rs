@@ -1,5 +1,6 @@
 //! Conversations and event streams, through whole requests. This file has the shared helpers.
 
+mod deletions;
 mod events;
 mod groups;
 mod intents;

@@ -38,8 +38,7 @@ impl<'a> Fixture<'a> {
     }
 
     fn set_reachable(&self, index: usize, is_reachable: bool) {
-        let (cluster, cell) = (self.reader.cluster, self.groups[index].0.key.cell);
-        cluster.set_reachable(cluster.get_holder(cell).address.satellite, is_reachable);
+        self.groups[index].0.set_cell_reachable(is_reachable);
     }
 
     /// Returns the group index and sequence number of each message.

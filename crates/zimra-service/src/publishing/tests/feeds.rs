@@ -42,14 +42,14 @@ fn r17_late_post_follows_the_cursor_of_a_newer_one() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
     set_following(bob, alice, true).unwrap();
-    cluster.set_reachable(get_satellite(&cluster, alice.key.cell), false);
+    alice.set_cell_reachable(false);
     create_post(alice, "late");
     wait_for_delivery(&cluster);
     create_post(bob, "own");
     let seen = load_page(bob, SyncPosition::Newest, 20).unwrap();
     assert_eq!(list_texts(&seen.items), ["own"]);
 
-    cluster.set_reachable(get_satellite(&cluster, alice.key.cell), true);
+    alice.set_cell_reachable(true);
     wait_for_delivery(&cluster);
     let unseen = load_page(bob, SyncPosition::Since(seen.since_cursor), 20).unwrap();
     assert_eq!(list_texts(&unseen.items), ["late"]);
@@ -143,11 +143,11 @@ fn deletion_that_any_read_revealed_is_hidden_before_its_notice_arrives() {
         set_following(bob, alice, true).unwrap();
         assert_eq!(load_feed(bob), ["deleted"]);
 
-        cluster.set_reachable(get_satellite(&cluster, alice.key.cell), false);
+        alice.set_cell_reachable(false);
         delete_post(alice, post_id).unwrap();
         cluster.advance_time(Duration::from_millis(500));
         assert_eq!(load_feed(bob), ["deleted"]);
-        cluster.set_reachable(get_satellite(&cluster, alice.key.cell), true);
+        alice.set_cell_reachable(true);
         reveal_deletion(bob, alice, post_id);
         assert!(load_feed(bob).is_empty());
     }
@@ -160,9 +160,9 @@ fn miss_is_an_error_while_the_author_is_unreachable() {
     create_post(alice, "archived");
     set_following(bob, alice, true).unwrap();
     wait_for_archiving(&cluster);
-    cluster.set_reachable(get_satellite(&cluster, alice.key.cell), false);
+    alice.set_cell_reachable(false);
     assert!(load_page(bob, SyncPosition::Newest, 20).unwrap_err().is_retryable());
-    cluster.set_reachable(get_satellite(&cluster, alice.key.cell), true);
+    alice.set_cell_reachable(true);
     assert_eq!(load_feed(bob), ["archived"]);
 }
 

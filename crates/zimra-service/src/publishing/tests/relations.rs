@@ -156,7 +156,7 @@ fn r18_deletion_that_overtakes_its_post_hides_it() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
     set_following(bob, alice, true).unwrap();
-    cluster.set_reachable(get_satellite(&cluster, alice.key.cell), false);
+    alice.set_cell_reachable(false);
     let topic = Topic::Head { author_index: alice.key.index };
     let post_id = create_post(alice, "deleted");
     let commit_post = capture_notice(&cluster, alice.key.cell, topic);

@@ -2,10 +2,6 @@
 
 use super::*;
 
-fn set_reachable(user: TestUser, is_reachable: bool) {
-    user.cluster.set_reachable(get_satellite(user.cluster, user.key.cell), is_reachable);
-}
-
 #[test]
 fn feed_page_ends_before_an_unreachable_post_and_its_cursors_skip_none() {
     let cluster = TestCluster::new();
@@ -17,7 +13,7 @@ fn feed_page_ends_before_an_unreachable_post_and_its_cursors_skip_none() {
         wait_for_delivery(&cluster);
     }
     cluster.move_lease(bob.key.cell);
-    set_reachable(alice, false);
+    alice.set_cell_reachable(false);
     let newest = load_page(bob, SyncPosition::Newest, 20).unwrap();
     let time = cluster.get_time().monotonic;
     let oldest = load_page(bob, SyncPosition::Since(start), 20).unwrap();
@@ -36,7 +32,7 @@ fn feed_page_ends_before_an_unreachable_post_and_its_cursors_skip_none() {
     assert!(positions.map(load_texts).iter().all(|it| it.as_ref().unwrap_err().is_retryable()));
     create_post(bob, "own");
     assert_eq!(load_texts(SyncPosition::Since(newest.since_cursor)).unwrap(), ["own"]);
-    set_reachable(alice, true);
+    alice.set_cell_reachable(true);
     assert_eq!(
         positions.map(|position| load_texts(position).unwrap()),
         [vec!["unreachable", "old"], vec!["own", "new", "unreachable"]]
@@ -52,7 +48,7 @@ fn reply_page_ends_before_an_unreachable_reply_unless_its_author_is_blocked() {
         create_reply(author, text, Some(post_id)).unwrap();
     }
     set_blocked(carol, alice, true).unwrap();
-    set_reachable(alice, false);
+    alice.set_cell_reachable(false);
     let list_replies = |cursor| {
         bob.execute(PostRequest::ListReplies { post_id, page: PageQuery { cursor, limit: 20 } })
     };
@@ -60,7 +56,7 @@ fn reply_page_ends_before_an_unreachable_reply_unless_its_author_is_blocked() {
     assert_eq!(list_texts(&first.items), ["old"]);
     assert!(list_replies(first.next_cursor).unwrap_err().is_retryable());
     assert_eq!(load_replies(carol, post_id), ["old", "new"]);
-    set_reachable(alice, true);
+    alice.set_cell_reachable(true);
     let Ok(Response::Posts(second)) = list_replies(first.next_cursor) else {
         panic!("expected a page")
     };
@@ -74,7 +70,7 @@ fn account_lists_keep_an_unreachable_account_without_its_names() {
     [alice, carol].into_iter().for_each(|author| set_following(bob, author, true).unwrap());
     set_blocked(carol, alice, true).unwrap();
     for (is_reachable, handle) in [(false, ""), (true, "alice")] {
-        set_reachable(alice, is_reachable);
+        alice.set_cell_reachable(is_reachable);
         cluster.advance_time(Duration::from_secs(1));
         assert_eq!(
             load_list(bob, 20, |page| PostRequest::ListFollowing { page }),

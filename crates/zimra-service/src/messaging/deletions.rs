@@ -1,0 +1,58 @@
+//! Deleting messages.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::Response;
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
+use zimra_social::messaging::{
+    Content, EraseMessage, RequireMessage, View, decode_content, get_view, require_message,
+};
+
+use super::{Membership, commit_view};
+use crate::Service;
+
+/// Asks a conversation's home cell to delete a message of `caller`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteMessage {
+    conversation: ConversationKey,
+    caller: AccountKey,
+    key: Option<IdempotencyKey>,
+    sequence: u64,
+}
+
+pub(super) async fn delete_message(
+    membership: Membership<'_>,
+    key: Option<&IdempotencyKey>,
+    sequence: u64,
+) -> Result<Response, Error> {
+    let Membership { service, caller, conversation } = membership;
+    let call = DeleteMessage { conversation, caller, key: key.cloned(), sequence };
+    let view = service.call_cell(conversation.get_home_cell(), call).await?;
+    commit_view(membership, &view).await?;
+    Ok(Response::Done)
+}
+
+/// Runs on the holder of the conversation's home cell.
+pub(super) async fn erase_message(service: &Service, call: &DeleteMessage) -> Result<View, Error> {
+    let DeleteMessage { conversation, caller, ref key, sequence } = *call;
+    let (cell, identity) = (conversation.get_home_cell(), key.is_some().then_some(call));
+    let requirement = RequireMessage { conversation, reader: caller, sequence };
+    if require_message(&*service.host.read_cell(cell)?, &requirement).is_err() {
+        // A later message can get this number, so the refusal must be stored.
+        service.propose_write(cell, caller, identity, requirement).await?;
+    }
+    let record = service.read_record(conversation.into(), sequence).await?;
+    let record = record.ok_or(ErrorCode::NotFound)?;
+    if record.sender != caller {
+        return Err(Error::new(ErrorCode::Forbidden, "only its sender can delete a message"));
+    }
+    match decode_content(&record)? {
+        Content::Deleted => {}
+        Content::Text(_) => {
+            let now = service.host.get_time().wall;
+            let command = EraseMessage { conversation, sequence, now };
+            service.propose_write(cell, caller, identity, command).await?;
+        }
+        _ => return Err(Error::new(ErrorCode::Forbidden, "a change to a group cannot be deleted")),
+    }
+    get_view(&*service.host.read_cell(cell)?, conversation, caller)
+}

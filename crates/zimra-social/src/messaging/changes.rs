@@ -1,0 +1,65 @@
+//! An account's changes as event streams read them, from its change log or from the archive.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, ConversationKey, codec};
+
+use super::change_log::{ChangeKind, ChangeLog, LoggedChange};
+use super::commands::ArchiveChanges;
+use super::row::RowKey;
+use crate::CellState;
+use crate::streams::{Body, Record, StreamKey};
+
+/// One position of an account's event stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// The position.
+    pub position: u64,
+    /// The conversation that changed.
+    pub conversation: ConversationKey,
+    /// What happened.
+    pub kind: ChangeKind,
+    /// The sequence number that `kind` refers to.
+    pub sequence: u64,
+}
+
+impl Change {
+    pub(super) fn new(change: LoggedChange, key: RowKey, owner: AccountKey) -> Self {
+        let LoggedChange { position, kind, sequence, .. } = change;
+        Self { position, conversation: key.to_conversation(owner), kind, sequence }
+    }
+}
+
+/// Consecutive changes that have left a log: one record of a [`StreamKey::Changes`].
+#[derive(Serialize, Deserialize)]
+pub struct OldChanges {
+    /// By the row indexes of `log`.
+    pub(super) keys: BTreeMap<u32, RowKey>,
+    pub(super) log: ChangeLog,
+}
+
+impl OldChanges {
+    /// Returns the position of the last change.
+    pub fn get_last_position(&self) -> u64 {
+        self.log.get_last_position()
+    }
+
+    /// Lists the changes after `position`, or none unless the first of those is among these.
+    pub fn list_changes(&self, owner: AccountKey, position: u64) -> impl Iterator<Item = Change> {
+        let changes = self.log.list_changes(position).into_iter().flatten();
+        changes.map_while(move |it| Some(Change::new(it, *self.keys.get(&it.row_index)?, owner)))
+    }
+}
+
+pub(super) fn archive_changes(
+    state: &mut CellState,
+    ArchiveChanges { index, now }: ArchiveChanges,
+) {
+    let sender = AccountKey { cell: state.cell, index };
+    while let Some(changes) = state.messaging.inboxes.take_old_changes(index) {
+        let body = Body::Payload(codec::encode(&changes));
+        let record = Record { sender, idempotency_key: None, created_at: now, body };
+        state.streams.push_record(StreamKey::Changes(sender), &record);
+    }
+}

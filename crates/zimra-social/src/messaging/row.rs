@@ -1,0 +1,67 @@
+//! [`Row`]: one conversation in an inbox.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, ConversationKey};
+
+use super::view::Progress;
+
+/// A conversation's key without the inbox's owner, which saves about 7 bytes a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum RowKey {
+    Direct { peer: AccountKey },
+    Group { creator: AccountKey, number: u32 },
+}
+
+impl RowKey {
+    /// Returns `None` for a direct conversation of two other accounts.
+    pub(super) fn new(owner: AccountKey, conversation: ConversationKey) -> Option<Self> {
+        match conversation {
+            ConversationKey::Direct(..) => {
+                Some(Self::Direct { peer: conversation.find_peer(owner)? })
+            }
+            ConversationKey::Group { creator, number } => Some(Self::Group { creator, number }),
+        }
+    }
+
+    pub(super) fn to_conversation(self, owner: AccountKey) -> ConversationKey {
+        match self {
+            Self::Direct { peer } => ConversationKey::from_pair(owner, peer),
+            Self::Group { creator, number } => ConversationKey::Group { creator, number },
+        }
+    }
+}
+
+/// What an account's home cell has committed about one of its conversations.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Row {
+    pub(super) key: RowKey,
+    /// The highest version that the account may have seen.
+    pub progress: Progress,
+    /// The read position.
+    pub read_sequence: u64,
+    /// The position of the last record, or of joining. It orders the conversation list.
+    pub activity_position: u64,
+    /// The position of the last change of any kind.
+    pub change_position: u64,
+}
+
+impl Row {
+    pub(super) fn new(key: RowKey, position: u64) -> Self {
+        Self {
+            key,
+            progress: Progress::default(),
+            read_sequence: 0,
+            activity_position: position,
+            change_position: position,
+        }
+    }
+}
+
+/// Which rows a page of the conversation list holds.
+#[derive(Clone, Copy, Debug)]
+pub enum RowRange {
+    /// The most recently active rows below an `activity_position`.
+    ActiveBefore(u64),
+    /// The least recently changed rows above a `change_position`.
+    ChangedAfter(u64),
+}

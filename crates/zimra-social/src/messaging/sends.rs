@@ -1,0 +1,81 @@
+//! The rules for appending a message, and for opening a direct conversation.
+
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
+
+use super::commands::OpenDirect;
+use super::create_not_found_error;
+use super::delivery::{Topic, deliver_topic};
+use super::inbox::Inboxes;
+use crate::command::SendTarget;
+use crate::streams::{Append, AppendOutcome, Record, StreamKey, Streams};
+use crate::{CellState, Effects, PrefetchBatch};
+
+/// Starts loading the streams and inboxes that a batch of sends accesses, except groups' inboxes.
+pub(crate) fn prefetch_sends<'a>(targets: impl Iterator<Item = (&'a CellState, SendTarget)>) {
+    let (mut streams, mut inboxes) = (PrefetchBatch::new(), PrefetchBatch::new());
+    for (state, target) in targets {
+        let locate_inbox = |index| (&state.messaging.inboxes, index);
+        match target {
+            SendTarget::Inbox(index) => inboxes.push(locate_inbox(index)),
+            SendTarget::Conversation(conversation) => {
+                streams.push((&state.streams, conversation.into()));
+                if let ConversationKey::Direct(lower, higher) = conversation {
+                    let members = [lower, higher].into_iter().filter(|it| it.cell == state.cell);
+                    inboxes.extend(members.map(|member| locate_inbox(member.index)));
+                }
+            }
+        }
+    }
+    Streams::prefetch_tails(streams.into_iter());
+    Inboxes::prefetch_updates(inboxes.into_iter());
+}
+
+pub(super) fn append_message(
+    state: &mut CellState,
+    append: Append,
+    effects: &mut Effects,
+) -> Result<AppendOutcome, Error> {
+    let StreamKey::Conversation(conversation) = append.stream else {
+        return Err(create_not_found_error());
+    };
+    let Record { sender, created_at, .. } = append.record;
+    let permission = check_sender(state, conversation, sender);
+    let outcome = state.streams.append_record(append, permission)?;
+    if let AppendOutcome::Appended(sequence) = outcome {
+        let topic = Topic::Records(conversation);
+        deliver_topic(state, topic, sequence, Some(sender), created_at, effects);
+    }
+    Ok(outcome)
+}
+
+/// A block is committed in both members' cells, one of which is a direct conversation's home.
+fn check_sender(
+    state: &CellState,
+    conversation: ConversationKey,
+    sender: AccountKey,
+) -> Result<(), Error> {
+    let Some(peer) = conversation.find_peer(sender) else {
+        let group = state.messaging.conversations.get_group(conversation);
+        let member = group.and_then(|group| group.get_member(sender));
+        return member.map(drop).ok_or_else(create_not_found_error);
+    };
+    let (local, other) = if sender.cell == state.cell { (sender, peer) } else { (peer, sender) };
+    if state.publishing.is_blocked_between(local.index, other) {
+        return Err(ErrorCode::Blocked.into());
+    }
+    Ok(())
+}
+
+pub(super) fn open_direct(
+    state: &mut CellState,
+    command: &OpenDirect,
+    effects: &mut Effects,
+) -> Result<(), Error> {
+    let caller = AccountKey { cell: state.cell, index: command.index };
+    let conversation = ConversationKey::from_pair(caller, command.peer);
+    if state.messaging.inboxes.get_row(caller, conversation).is_none() {
+        check_sender(state, conversation, caller)?;
+        deliver_topic(state, Topic::Records(conversation), 0, None, command.now, effects);
+    }
+    Ok(())
+}

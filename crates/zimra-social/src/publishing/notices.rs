@@ -1,0 +1,92 @@
+//! The publishing topics of the outbox, and the notices that other cells commit about them.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, CellId};
+
+use super::{
+    Author, AuthorHead, BlockNotice, FollowerCount, ReplyLink, blocks, feeds, follows, posts,
+};
+use crate::outbox::DeliveryClass;
+use crate::{CellState, Effects};
+
+/// Publishing state whose changes other cells must learn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Topic {
+    /// A local author's head, for all follower cells. A version is the sequence number of the
+    /// first post whose body those cells have not been sent.
+    Head { author_index: u32 },
+    /// A local author's head, for one cell that may have missed it.
+    MissedHead { author_index: u32, destination: CellId },
+    /// The number of local followers of `author`. A version is a [`FollowerCount::head_version`].
+    FollowerCount { author: AccountKey },
+    /// Whether a local account blocks `target`.
+    Block { blocker_index: u32, target: AccountKey },
+    /// A local reply, for the cell of its parent.
+    Reply(ReplyLink),
+}
+
+impl Topic {
+    pub(crate) fn get_delivery_class(self) -> DeliveryClass {
+        match self {
+            Self::Block { .. } => DeliveryClass::Interactive,
+            _ => DeliveryClass::Bulk,
+        }
+    }
+}
+
+pub(super) fn publish_topic(state: &mut CellState, topic: Topic, version: u64) {
+    state.outbox.publish_topic(crate::outbox::Topic::Publishing(topic), version);
+}
+
+/// What a cell commits about a [`Topic`] of another cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// The head of an author that has followers in the cell.
+    Head(AccountKey, AuthorHead),
+    /// See [`FollowerCount`].
+    FollowerCount(FollowerCount),
+    /// See [`BlockNotice`].
+    Block(BlockNotice),
+    /// A reply to a post of the cell.
+    Reply(ReplyLink),
+}
+
+/// Returns the notice that covers the versions of `topic` from `first_version` on, and the cells
+/// that must commit it.
+pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Notice, Vec<CellId>) {
+    let publishing = &state.publishing;
+    let to_key = |index| AccountKey { cell: state.cell, index };
+    let build_head = |index| Notice::Head(to_key(index), publishing.get_head(index));
+    match topic {
+        Topic::Head { author_index } => {
+            let author = publishing.authors.get(author_index);
+            (build_head(author_index), author.map(Author::list_follower_cells).unwrap_or_default())
+        }
+        Topic::MissedHead { author_index, destination } => {
+            (build_head(author_index), vec![destination])
+        }
+        Topic::FollowerCount { author } => {
+            let count = follows::count_followers(state, author, first_version);
+            (Notice::FollowerCount(count), vec![author.cell])
+        }
+        Topic::Block { blocker_index, target } => {
+            let notice = publishing.blocks.build_notice(to_key(blocker_index), target);
+            (Notice::Block(notice), vec![target.cell])
+        }
+        Topic::Reply(link) => (Notice::Reply(link), vec![link.parent.author.cell]),
+    }
+}
+
+pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects: &mut Effects) {
+    let mut heads = Vec::with_capacity(notices.len());
+    for notice in notices {
+        match notice {
+            Notice::Head(author, head) => heads.push((author, head)),
+            Notice::FollowerCount(count) => follows::record_follower_count(state, count),
+            Notice::Block(notice) => blocks::record_block(state, notice),
+            Notice::Reply(link) => posts::record_reply_link(state, link, effects),
+        }
+    }
+    feeds::expand_heads(&mut state.publishing, &heads, effects);
+}
