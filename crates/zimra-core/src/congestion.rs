@@ -33,6 +33,7 @@ const NETWORK_GRACE_FACTOR: u32 = 25;
 /// That period takes this multiple of itself to shrink to zero.
 const NETWORK_GRACE_DECAY_FACTOR: u32 = 2;
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(4);
+const GRACE_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Over this range of queue delays, the share of refused requests rises from none to all. A single
 /// threshold would make all workers of a machine stop and start together.
 const SHEDDING_DELAYS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(160);
@@ -63,6 +64,7 @@ pub(crate) struct Congestion {
     queue_delay_expires_at: MonotonicTime,
     run_queue_delay: Duration,
     network_grace_ends_at: MonotonicTime,
+    next_grace_update_at: MonotonicTime,
 }
 
 impl Congestion {
@@ -111,10 +113,18 @@ impl Congestion {
 }
 
 impl Worker {
-    /// The driver calls this several times a second, so it also updates the engine's grace period.
     pub(crate) fn set_run_queue_delay(&self, delay: Duration) {
         self.congestion.borrow_mut().run_queue_delay = delay;
-        let (now, queue_delay) = (self.get_time().monotonic, self.get_queue_delay());
+    }
+
+    /// Tells the engine how long to postpone failure detection. Every turn calls this.
+    pub(crate) fn update_engine_grace_period(&self) {
+        let now = self.get_time().monotonic;
+        if now < self.congestion.borrow().next_grace_update_at {
+            return;
+        }
+        self.congestion.borrow_mut().next_grace_update_at = now + GRACE_UPDATE_INTERVAL;
+        let queue_delay = self.get_queue_delay();
         let network_grace_period =
             self.congestion.borrow_mut().update_network_grace_period(now, queue_delay);
         self.engine
