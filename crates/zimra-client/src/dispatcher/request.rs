@@ -94,8 +94,10 @@ impl PendingRequest {
         }
     }
 
-    pub(super) fn get_timeout(&self) -> MonotonicTime {
-        self.next_attempt_at.max(self.retry_at).min(self.deadline)
+    /// Batching delays attempts, but not the answer that is due at the deadline.
+    pub(super) fn get_timeout<N>(&self, context: &Context<N>) -> MonotonicTime {
+        let attempt_at = self.next_attempt_at.max(self.retry_at);
+        attempt_at.max(context.batching.next_batch_at).min(self.deadline)
     }
 
     /// Returns whether the request cannot succeed any more, or nobody waits for it.

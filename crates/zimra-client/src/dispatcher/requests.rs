@@ -37,7 +37,7 @@ impl Requests {
         if !context.batching.is_active(context.now.monotonic) {
             request.start_attempt(context);
         }
-        self.scan_at = self.scan_at.min(request.get_timeout());
+        self.scan_at = self.scan_at.min(request.get_timeout(context));
         self.pending.insert(id, request);
     }
 
@@ -56,7 +56,7 @@ impl Requests {
                 if request.is_expired(context.now.monotonic) {
                     entry.remove().send_timeout_error();
                 } else {
-                    self.scan_at = self.scan_at.min(request.get_timeout());
+                    self.scan_at = self.scan_at.min(request.get_timeout(context));
                 }
             }
             result => entry.remove().send_result(satellite, result, context),
@@ -89,23 +89,25 @@ impl Requests {
         let now = context.now.monotonic;
         if self.pending.is_empty() {
             self.scan_at = NEVER;
-        } else if now >= self.scan_at.max(context.batching.next_batch_at) {
-            context.batching.record_batch(now);
+        } else if now >= self.scan_at {
             for (_, request) in self.pending.extract_if(|_, request| request.is_expired(now)) {
                 request.send_timeout_error();
             }
-            self.start_due_attempts(context);
-            let timeout = self.pending.values().map(PendingRequest::get_timeout).min();
+            if now >= context.batching.next_batch_at {
+                self.start_due_attempts(context);
+                context.batching.record_batch(now);
+            }
+            let timeout = self.pending.values().map(|request| request.get_timeout(context)).min();
             self.scan_at = timeout.unwrap_or(NEVER).max(now + MIN_SCAN_INTERVAL);
         }
-        self.scan_at.max(context.batching.next_batch_at)
+        self.scan_at
     }
 
     fn start_due_attempts<N: Network>(&mut self, context: &mut Context<N>) {
         let now = context.now.monotonic;
         let is_hedged = |request: &&PendingRequest| request.count_viable_attempts(context) > 1;
         let mut hedged_count = self.pending.values().filter(is_hedged).count();
-        for request in self.list_in_order(|request| request.get_timeout() <= now) {
+        for request in self.list_in_order(|request| request.get_timeout(context) <= now) {
             let attempt_count = request.count_viable_attempts(context);
             if attempt_count > 0 {
                 let is_over_limit = attempt_count == 1 && hedged_count >= MAX_HEDGED_REQUESTS;
@@ -131,10 +133,10 @@ impl Requests {
     fn list_in_order(
         &mut self,
         is_selected: impl Fn(&PendingRequest) -> bool,
-    ) -> impl Iterator<Item = &mut PendingRequest> {
+    ) -> Vec<&mut PendingRequest> {
         let mut requests: Vec<_> =
             self.pending.iter_mut().filter(|(_, request)| is_selected(request)).collect();
         requests.sort_unstable_by_key(|(id, _)| **id);
-        requests.into_iter().map(|(_, request)| request)
+        requests.into_iter().map(|(_, request)| request).collect()
     }
 }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use zimra_protocol::{Error, ErrorCode};
 
-use super::harness::Harness;
+use super::harness::{Harness, TIMEOUT};
 use super::network::{Behaviour, ROUND_TRIP_MS};
+use crate::dispatcher::MIN_SCAN_INTERVAL;
 use crate::dispatcher::backoff::MAX_RETRY_BURST;
 
 fn start_with(behaviour: Behaviour) -> Harness {
@@ -112,6 +113,24 @@ fn requests_are_batched_during_an_overload_and_not_after_it() {
     harness.get_network().default_behaviour = Behaviour::Healthy;
     harness.run_for(2100);
     assert_eq!(harness.measure_worst_latency_ms(50, 3), ROUND_TRIP_MS);
+}
+
+#[test]
+fn batching_does_not_delay_a_timeout() {
+    for offset_ms in [0, 70, 140] {
+        let mut harness = start_with(Behaviour::Failing(ErrorCode::OutcomeUnknown.into()));
+        let mut interrupted_write = harness.submit_write();
+        let duration_ms = (TIMEOUT + MIN_SCAN_INTERVAL).as_millis() as u64;
+        harness.get_network().default_behaviour = Behaviour::Failing(ErrorCode::Overloaded.into());
+        harness.run_for(offset_ms);
+        let mut refused_writes = Vec::new();
+        for _ in (offset_ms..duration_ms).step_by(10) {
+            refused_writes.push(harness.submit_write());
+            harness.run_for(10);
+        }
+        let (result, _) = interrupted_write.try_recv().unwrap();
+        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    }
 }
 
 #[test]
