@@ -46,11 +46,19 @@ pub(super) struct StallAnalysis<'a> {
     stalls: BTreeMap<(usize, Role), Stall>,
     /// Writes started while their cell's holder was running but about to be deposed by a fault.
     stale_owner_write_count: u64,
+    /// Writes that ended with a retry signal, whose latency therefore understates their stall.
+    failed_write_count: u64,
 }
 
 impl<'a> StallAnalysis<'a> {
     pub(super) fn new(observations: &'a Observations<'a>, timeline: &'a Timeline<'a>) -> Self {
-        Self { observations, timeline, stalls: BTreeMap::new(), stale_owner_write_count: 0 }
+        Self {
+            observations,
+            timeline,
+            stalls: BTreeMap::new(),
+            stale_owner_write_count: 0,
+            failed_write_count: 0,
+        }
     }
 
     pub(super) fn add_sample(&mut self, sample: &Sample) {
@@ -78,15 +86,19 @@ impl<'a> StallAnalysis<'a> {
                 });
         }
         self.stale_owner_write_count += u64::from(is_stale_owner_write);
+        let has_failed = sample.error.is_some_and(|code| code.is_retryable());
+        self.failed_write_count += u64::from(role.is_some() && has_failed);
     }
 
     pub(super) fn merge(&mut self, other: Self) {
         Merge::merge(&mut self.stalls, other.stalls);
         self.stale_owner_write_count += other.stale_owner_write_count;
+        self.failed_write_count += other.failed_write_count;
     }
 
     pub(super) fn merge_parts(&mut self) -> Result<()> {
         self.stalls.merge_parts(self.observations.parts)?;
+        self.failed_write_count.merge_parts(self.observations.parts)?;
         self.stale_owner_write_count.merge_parts(self.observations.parts)
     }
 
@@ -103,6 +115,7 @@ impl<'a> StallAnalysis<'a> {
         self.write_stalls("faults", |_| true, metrics);
         metrics.set_value("faults.total", faults.len() as f64);
         metrics.set_value("faults.stale_owner_writes", self.stale_owner_write_count as f64);
+        metrics.set_value("faults.failed_writes", self.failed_write_count as f64);
         let long_stalls = self.stalls.values().filter(|stall| stall.latency > MAX_EXPECTED_STALL);
         BTreeSet::from_iter(long_stalls).into_iter().for_each(|stall| self.print_stall(stall));
     }
