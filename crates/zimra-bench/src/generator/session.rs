@@ -57,11 +57,15 @@ pub(super) async fn run_ordinary_sessions(
     let Generator { plan, population, measurement, last_account, .. } = &*terminal.generator;
     let load = &plan.scenario.load;
     let mut random = terminal.create_rng(session_index);
+    let mut required_weight = None;
     clock::sleep_until(start).await;
     while start < measurement.end {
         let is_roaming = load.roaming_share.sample(&mut random);
         let home = population.find_cell(terminal.cell).filter(|_| !is_roaming);
-        let new_account = population.sample_account(home, &mut random);
+        let new_account = population.sample_writer(home, required_weight, &mut random);
+        if load.constant_write_rate {
+            required_weight.get_or_insert(population.get_write_weight(new_account));
+        }
         let is_second_device = load.second_device_share.sample(&mut random);
         let account = last_account.get().filter(|_| is_second_device).unwrap_or(new_account);
         last_account.set(Some(account));

@@ -80,6 +80,20 @@ impl Population {
         self.get_account(random.random_range(accounts))
     }
 
+    /// Draws an account with `required_weight`, or any account if `cell` seems to have no such one.
+    pub(crate) fn sample_writer(
+        &self,
+        cell: Option<&Cell>,
+        required_weight: Option<f64>,
+        random: &mut SmallRng,
+    ) -> AccountKey {
+        const MAX_DRAW_COUNT: usize = 1000;
+        std::iter::repeat_with(|| self.sample_account(cell, random))
+            .take(MAX_DRAW_COUNT)
+            .find(|&account| required_weight.is_none_or(|it| it == self.get_write_weight(account)))
+            .unwrap_or_else(|| self.sample_account(cell, random))
+    }
+
     /// Returns how much `account` writes, relative to the mean.
     pub(crate) fn get_write_weight(&self, account: AccountKey) -> f64 {
         let PopulationParameters { heavy_writer_share, heavy_write_share, .. } = self.parameters;

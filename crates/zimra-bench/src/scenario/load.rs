@@ -15,6 +15,9 @@ use super::{Quantity, Seconds, Share};
 pub(crate) struct Load {
     pub(crate) session_count: NonZeroU32,
     pub(crate) session_duration_s: Seconds,
+    /// Whether a session is replaced by one whose account writes as much. Otherwise the write rate
+    /// varies with the number of heavy writers online.
+    pub(crate) constant_write_rate: bool,
     pub(crate) sessions_per_terminal: NonZeroU32,
     /// The least time between two writes of a terminal.
     pub(crate) batch_interval_ms: u8,
@@ -54,6 +57,7 @@ impl Default for Load {
         Self {
             session_count: const { NonZeroU32::new(3_000_000).unwrap() },
             session_duration_s: Seconds(600.0),
+            constant_write_rate: false,
             sessions_per_terminal: const { NonZeroU32::new(32).unwrap() },
             batch_interval_ms: 0,
             feed_loads_per_s: Quantity(2_000_000.0),
