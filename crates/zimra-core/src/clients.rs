@@ -103,7 +103,7 @@ impl Clients {
             }
         };
         if let Some(frame) = immediate_answer {
-            outputs.send_to_client(connection, &frame);
+            outputs.send_to_client(connection, frame);
         }
     }
 

@@ -47,7 +47,7 @@ pub trait Outputs {
     /// Sends a frame, which may be lost. `to` may be any worker, including this one.
     fn send_to_peer(&mut self, to: WorkerAddress, priority: Priority, frame: Bytes);
     /// Sends a frame to a client, unless its connection has closed.
-    fn send_to_client(&mut self, connection: ConnectionId, frame: &ServerFrame);
+    fn send_to_client(&mut self, connection: ConnectionId, frame: ServerFrame);
     /// Answers an [`Input::Admin`].
     fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>);
     /// Writes and syncs `operations`, then reports [`Input::LogSynced`].

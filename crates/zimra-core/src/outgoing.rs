@@ -83,7 +83,7 @@ impl Outgoing {
             outputs.send_to_peer(to, priority, frame.into());
         });
         for (connection, frame) in self.client_frames.drain(..) {
-            outputs.send_to_client(connection, &frame);
+            outputs.send_to_client(connection, frame);
         }
         for (id, result) in self.admin_replies.drain(..) {
             outputs.reply_to_admin(id, result);

@@ -6,7 +6,7 @@
 //! joins the next round or heartbeat. After an idle interval, a command does not wait.
 //!
 //! A holder is also a follower of the satellite ahead. A round that is nearly due starts when that
-//! one's entries arrive, so that both share a sync. The rounds of a plane thereby lock into step.
+//! one's entries arrive, so that both share a sync.
 
 use std::time::Duration;
 

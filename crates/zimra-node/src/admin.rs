@@ -42,7 +42,7 @@ pub(crate) fn run_admin(
     loop {
         admin.event_loop.wait_for_input(None, &mut messages).context("cannot wait for input")?;
         messages.drain(..).for_each(|message| admin.handle_message(message));
-        while let Some(event) = admin.event_loop.endpoint.poll_event() {
+        for event in Vec::from_iter(admin.event_loop.endpoint.drain_events()) {
             if let Event::AdminFrame { connection, frame: AdminFrame { id, request } } = event {
                 admin.handle_request(Requester { connection, request_id: id }, request);
             }

@@ -137,14 +137,8 @@ impl<M> EventLoop<M> {
             self.pause_count += 1;
             state = self.mailbox.pause_ended.wait_timeout(state, pause).expect(NOT_POISONED).0;
             if !state.needs_turn {
-                // A poll that may block would first arm a timer, which costs more than the poll.
                 drop(state);
-                self.endpoint.receive_events(Some(now))?;
-                let now = read_monotonic_clock();
-                if self.endpoint.has_received_input() || deadline.is_some_and(|time| time <= now) {
-                    self.pacer.record_poll(now);
-                }
-                state = self.mailbox.lock_state();
+                return self.wait_for_input(deadline, messages);
             }
         }
         (state.needs_turn, state.wait) = (false, None);

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `listener` | accepts sockets, and passes each to the thread that it names |
 //! | `worker-N` | drives one `NodeCore` and its own connections |
+//! | `terminals-N` | two threads that take over the terminals' connections of a busy `worker-N` |
 //! | `wal` | commits the log batches of all workers together |
 //! | `wal-deletion` | deletes log segments, and then ends |
 //! | `admin` | serves operators |
@@ -25,6 +26,7 @@ mod pacer;
 mod process;
 mod run_queue;
 mod satellite;
+mod terminal_threads;
 mod threads;
 mod worker;
 
@@ -54,7 +56,8 @@ pub fn run(
         "the satellite must be below {satellite_count}, but is {id}"
     );
     let (threads, failures) = Threads::new();
-    let satellite = Satellite::start(directory, cluster, id, threads)?;
+    let (satellite, records) = Satellite::open(directory, cluster, id, threads)?;
+    satellite.start_initial_workers(records);
     let listener = bind_listener(&satellite)?;
     satellite.threads.spawn_thread("listener", {
         let satellite = satellite.clone();

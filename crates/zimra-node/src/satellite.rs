@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use zimra_config::{ClusterConfig, DataDirectory};
@@ -54,13 +55,13 @@ pub(crate) struct Satellite {
 }
 
 impl Satellite {
-    /// Opens the satellite's disk, and starts the workers that have replicas.
-    pub(crate) fn start(
+    /// Opens the satellite's disk. Also returns the records for [`Self::start_initial_workers`].
+    pub(crate) fn open(
         data_directory: &DataDirectory,
         cluster: ClusterConfig,
         id: SatelliteId,
         threads: Threads,
-    ) -> Result<Arc<Self>> {
+    ) -> Result<(Arc<Self>, Vec<LogRecord>)> {
         let (schedule, cluster) = (Arc::new(cluster.build_schedule()?), Arc::new(cluster));
         let launcher_directory = data_directory.get_launcher_directory(schedule.get_host(id));
         let credential = Credential::load(&data_directory.get_credentials_directory(), Role::Host)?;
@@ -97,11 +98,11 @@ impl Satellite {
             is_disk_full,
             workers,
         });
-        satellite.start_initial_workers(replay.records);
-        Ok(satellite)
+        Ok((satellite, replay.records))
     }
 
-    fn start_initial_workers(self: &Arc<Self>, records: Vec<LogRecord>) {
+    /// Starts the workers that have `records` or a directory shard.
+    pub(crate) fn start_initial_workers(self: &Arc<Self>, records: Vec<LogRecord>) {
         let mut records_by_worker = vec![Vec::new(); self.workers.len()];
         for record in records {
             let index = record.group.select_worker(self.cluster.worker_count);
@@ -153,6 +154,15 @@ impl Satellite {
         if let Some(mailbox) = self.start_worker(index, Vec::new()) {
             mailbox.offer_message(message);
         }
+    }
+
+    /// Makes the running worker `index` run a turn.
+    pub(crate) fn wake_worker(&self, index: u8) {
+        self.workers[usize::from(index)].mailbox.request_turn();
+    }
+
+    pub(crate) fn get_poll_interval(&self) -> Duration {
+        Duration::from_millis(self.cluster.poll_interval_ms.into())
     }
 
     pub(crate) fn list_running_workers(&self) -> Vec<u8> {

@@ -22,6 +22,7 @@ use crate::admin;
 use crate::event_loop::{EventLoop, Mailbox};
 use crate::run_queue::RunQueueMonitor;
 use crate::satellite::Satellite;
+use crate::terminal_threads::TerminalThreads;
 
 /// A longer turn delays heartbeats enough to deserve a warning.
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
@@ -46,7 +47,7 @@ pub(crate) fn run_worker(
     mailbox: Arc<Mailbox<Message>>,
     records: Vec<LogRecord>,
 ) -> Result<Infallible> {
-    let poll_interval = Duration::from_millis(satellite.cluster.poll_interval_ms.into());
+    let poll_interval = satellite.get_poll_interval();
     let event_loop =
         EventLoop::new(satellite.network.clone(), Service::Worker(index), mailbox, poll_interval)
             .context("cannot create the event loop")?;
@@ -58,9 +59,11 @@ pub(crate) fn run_worker(
         seed: rand::random(),
         replication: Default::default(),
     };
+    let terminal_threads = TerminalThreads::new(satellite.clone(), index);
     let mut worker = Worker {
         core: NodeCore::new(config, records, satellite.clock.read_time()),
-        io: WorkerIo { satellite, index, event_loop, log_batch: None },
+        io: WorkerIo { satellite, index, event_loop, terminal_threads, log_batch: None },
+        events: Vec::new(),
         deadline: Some(MonotonicTime(0)),
         status_requests: Vec::new(),
         is_draining: false,
@@ -84,6 +87,8 @@ pub(crate) fn run_worker(
 struct Worker {
     core: NodeCore,
     io: WorkerIo,
+    /// Empty between turns.
+    events: Vec<Event>,
     /// When the core must next advance. A turn that only queues emulated frames skips the core.
     deadline: Option<MonotonicTime>,
     status_requests: Vec<(u64, ReplicaFilter)>,
@@ -99,11 +104,13 @@ struct Worker {
 
 impl Worker {
     fn run_turn(&mut self) {
-        while let Some(event) = self.io.event_loop.endpoint.poll_event() {
-            self.handle_event(event);
-        }
+        let mut events = mem::take(&mut self.events);
+        self.io.terminal_threads.receive_events(&mut self.io.event_loop.endpoint, &mut events);
+        events.drain(..).for_each(|event| self.handle_event(event));
+        self.events = events;
         self.forward_satellite_state();
         self.advance_core();
+        self.io.terminal_threads.flush_replies();
         self.io.event_loop.endpoint.flush_output();
         for (id, filter) in mem::take(&mut self.status_requests) {
             self.report_status(id, filter);
@@ -202,14 +209,15 @@ impl Worker {
         metrics.extend([
             ("workers", 1),
             ("worker_pauses_total", *pause_count),
+            ("moved_connections_total", self.io.terminal_threads.count_moved_connections()),
             ("dropped_worker_messages_total", mailbox.count_dropped_messages()),
         ]);
-        let replicas = self.core.list_replicas(filter);
-        self.io.satellite.start_admin().send_message(admin::Message::WorkerStatus {
-            id,
-            replicas,
-            metrics,
-        });
+        let (replicas, satellite) = (self.core.list_replicas(filter), self.io.satellite.clone());
+        let send_status = move |metrics| {
+            let status = admin::Message::WorkerStatus { id, replicas, metrics };
+            satellite.start_admin().send_message(status);
+        };
+        self.io.terminal_threads.collect_metrics(metrics, Box::new(send_status));
     }
 }
 
@@ -218,6 +226,7 @@ struct WorkerIo {
     satellite: Arc<Satellite>,
     index: u8,
     event_loop: EventLoop<Message>,
+    terminal_threads: TerminalThreads,
     /// The operations of this turn, with the last batch number.
     log_batch: Option<(u64, Vec<LogOperation>)>,
 }
@@ -237,11 +246,9 @@ impl Outputs for WorkerIo {
         }
     }
 
-    fn send_to_client(&mut self, connection: ConnectionId, frame: &ServerFrame) {
-        let endpoint = &mut self.event_loop.endpoint;
+    fn send_to_client(&mut self, connection: ConnectionId, frame: ServerFrame) {
         let id = zimra_transport::ConnectionId(connection.0);
-        let converted = frame.convert_to_version(|| endpoint.get_wire_version(id));
-        endpoint.send_to_client(id, converted.as_ref().unwrap_or(frame));
+        self.terminal_threads.send_frame(&mut self.event_loop.endpoint, id, frame);
     }
 
     fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>) {

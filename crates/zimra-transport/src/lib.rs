@@ -22,7 +22,9 @@ pub use error::TransportError;
 pub use ground::{AdminConnection, Connection, Connector, TerminalConnection};
 pub use handshake::{Refusal, Service};
 pub use mio::Waker;
-pub use satellite::{AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network};
+pub use satellite::{
+    AcceptedSocket, ConnectionId, DetachedTerminal, Endpoint, Event, Listener, Network,
+};
 
 /// The number of variants of `zimra_protocol::Priority`.
 const PRIORITY_COUNT: usize = zimra_protocol::Priority::Bulk as usize + 1;

@@ -39,9 +39,9 @@ impl Outputs for RecordedOutputs {
         }
     }
 
-    fn send_to_client(&mut self, _: ConnectionId, frame: &ServerFrame) {
+    fn send_to_client(&mut self, _: ConnectionId, frame: ServerFrame) {
         if let ServerFrame::Response { result, .. } = frame {
-            self.result = Some(result.clone().map_err(|error| error.code));
+            self.result = Some(result.map_err(|error| error.code));
         }
     }
 

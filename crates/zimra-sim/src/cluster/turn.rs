@@ -31,8 +31,8 @@ impl Outputs for TurnOutputs {
         self.peer_frames.push((to, frame));
     }
 
-    fn send_to_client(&mut self, connection: ConnectionId, frame: &ServerFrame) {
-        self.client_frames.push((connection, frame.clone()));
+    fn send_to_client(&mut self, connection: ConnectionId, frame: ServerFrame) {
+        self.client_frames.push((connection, frame));
     }
 
     fn reply_to_admin(&mut self, id: u64, _result: Result<(), Error>) {

@@ -157,7 +157,7 @@ impl Connection {
         hello: Hello,
     ) -> Result<Received, TransportError> {
         let certificate = self.stream.get_remote_certificate()?;
-        let role = Role::from_certificate(&certificate).ok_or(TransportError::OtherCluster)?;
+        let role = Role::from_certificate(certificate).ok_or(TransportError::OtherCluster)?;
         if role != Role::Terminal
             && self.stream.get_wire_version() != Some(zimra_protocol::WIRE_VERSION)
         {
@@ -166,7 +166,7 @@ impl Connection {
         let mut hasher = DefaultHasher::new();
         (certificate.as_ref(), remote_address).hash(&mut hasher);
 
-        let result = check_hello(network, service, &self.stream.socket.tcp, role, hello, time);
+        let result = check_hello(network, service, &self.stream.socket, role, hello, time);
         let reply: HelloReply = result.map(drop);
         append_frame(&mut self.stream.output, &reply, MAX_HELLO_BYTES)?;
         let lifetime = result?;

@@ -10,11 +10,9 @@ mod peer;
 mod poller;
 mod resolver;
 mod stream;
-mod tls_socket;
-mod writer;
 
 pub use connection::ConnectionId;
-pub use endpoint::{Endpoint, Event};
+pub use endpoint::{DetachedTerminal, Endpoint, Event};
 pub(crate) use fragment::PeerFrame;
 pub use listener::{AcceptedSocket, Listener};
 pub use network::Network;

@@ -55,6 +55,10 @@ impl Poller {
         )
     }
 
+    pub(super) fn deregister_socket(&self, socket: &TcpStream) -> io::Result<()> {
+        self.poll.registry().deregister(&mut SourceFd(&socket.as_raw_fd()))
+    }
+
     /// Waits for events until the first tick at or after `deadline`. It may return earlier.
     pub(super) fn wait_until(&mut self, deadline: Option<MonotonicTime>) -> io::Result<()> {
         let now = read_clocks().monotonic;

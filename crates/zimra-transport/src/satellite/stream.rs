@@ -2,25 +2,21 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::mem;
-use std::sync::Arc;
 
 use mio::net::TcpStream;
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConnection, ServerConnection};
 
-use super::tls_socket::TlsSocket;
-use super::writer::Writer;
 use crate::handshake::{Preamble, Service};
 use crate::tls::{TlsConfig, format_protocol};
 use crate::{Role, TransportError};
 
 /// The most plaintext that is encrypted before the socket has taken it.
 const MAX_WRITE_BYTES: usize = 256 * 1024;
-/// Larger output is encrypted by the worker, in whose processor cache it is.
-const MAX_DEFERRED_BYTES: usize = 16 * 1024;
 
 pub(super) struct Stream {
-    pub(super) socket: Arc<TlsSocket>,
+    pub(super) socket: TcpStream,
+    tls: rustls::Connection,
     /// Decrypted bytes that do not form a whole frame yet.
     pub(super) input: Vec<u8>,
     /// Bytes to send, of which the first `encrypted_bytes` have been passed to TLS.
@@ -48,7 +44,8 @@ impl Stream {
     fn new(socket: TcpStream, mut tls: rustls::Connection, preamble: Option<Preamble>) -> Self {
         tls.set_buffer_limit(None);
         Self {
-            socket: TlsSocket::new(socket, tls),
+            socket,
+            tls,
             input: Vec::new(),
             output: Vec::new(),
             encrypted_bytes: 0,
@@ -58,16 +55,14 @@ impl Stream {
     }
 
     /// Returns the remote end's verified certificate, if it also negotiated a wire version.
-    pub(super) fn get_remote_certificate(&self) -> Result<CertificateDer<'static>, TransportError> {
-        let tls = &self.socket.lock_state().tls;
-        tls.alpn_protocol().ok_or(TransportError::OtherVersion)?;
-        let certificate = tls.peer_certificates().and_then(<[_]>::first).cloned();
+    pub(super) fn get_remote_certificate(&self) -> Result<&CertificateDer<'_>, TransportError> {
+        self.tls.alpn_protocol().ok_or(TransportError::OtherVersion)?;
+        let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
         Ok(certificate.ok_or(rustls::Error::NoCertificatesPresented)?)
     }
 
     pub(super) fn get_wire_version(&self) -> Option<u32> {
-        let state = self.socket.lock_state();
-        let protocol = state.tls.alpn_protocol()?;
+        let protocol = self.tls.alpn_protocol()?;
         (1..=zimra_protocol::WIRE_VERSION).rfind(|&version| format_protocol(version) == protocol)
     }
 
@@ -78,13 +73,13 @@ impl Stream {
     /// Reads once through `scratch`, appends the plaintext to `input`, and returns the number of
     /// bytes read. If that is less than the length of `scratch`, the socket has no more data.
     pub(super) fn read_input(&mut self, scratch: &mut [u8]) -> Result<usize, TransportError> {
-        let byte_count = match (&self.socket.tcp).read(scratch) {
+        let byte_count = match self.socket.read(scratch) {
             Ok(0) => return Err(TransportError::Closed),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
             result => result?,
         };
         let mut ciphertext = &scratch[..byte_count];
-        let tls = &mut self.socket.lock_state().tls;
+        let tls = &mut self.tls;
         while !ciphertext.is_empty() && !self.has_remote_finished {
             tls.read_tls(&mut ciphertext)?;
             self.has_remote_finished = tls.process_new_packets()?.peer_has_closed();
@@ -108,55 +103,28 @@ impl Stream {
     pub(super) fn flush_output(&mut self, sent_bytes: &mut u64) -> io::Result<()> {
         if let Some(preamble) = self.unsent_preamble {
             // A socket that is still connecting takes nothing, and a new one takes all four bytes.
-            (&self.socket.tcp).write_all(&preamble)?;
+            self.socket.write_all(&preamble)?;
             self.unsent_preamble = None;
         }
-        let mut state = self.socket.lock_state();
         loop {
-            let result = state.write_pending_output(&self.socket.tcp);
-            *sent_bytes += mem::take(&mut state.uncounted_bytes);
-            if result.is_err() || self.count_unsent_bytes() == 0 {
-                return result;
+            while self.tls.wants_write() {
+                *sent_bytes += self.tls.write_tls(&mut self.socket)? as u64;
+            }
+            if self.count_unsent_bytes() == 0 {
+                return Ok(());
             }
             let plaintext = &self.output[self.encrypted_bytes..];
             let plaintext = &plaintext[..plaintext.len().min(MAX_WRITE_BYTES)];
-            self.encrypted_bytes += state.tls.writer().write(plaintext)?;
+            self.encrypted_bytes += self.tls.writer().write(plaintext)?;
             if self.encrypted_bytes >= self.count_unsent_bytes() {
                 self.output.drain(..mem::take(&mut self.encrypted_bytes));
             }
         }
     }
 
-    /// Like [`Self::flush_output`], but a busy worker leaves a small write to its `writer`.
-    pub(super) fn flush_or_defer_output(
-        &mut self,
-        sent_bytes: &mut u64,
-        writer: &mut Writer,
-    ) -> io::Result<()> {
-        let mut state = self.socket.lock_state();
-        *sent_bytes += mem::take(&mut state.uncounted_bytes);
-        let may_defer = !state.tls.wants_write()
-            && self.encrypted_bytes == 0
-            && state.deferred_output.len() + self.output.len() <= MAX_DEFERRED_BYTES;
-        if may_defer && self.output.is_empty() {
-            return Ok(());
-        }
-        if !may_defer || !writer.count_write() {
-            drop(state);
-            return self.flush_output(sent_bytes);
-        }
-        if state.deferred_output.is_empty() {
-            state.deferred_output = mem::take(&mut self.output);
-            writer.push_socket(self.socket.clone());
-        } else {
-            state.deferred_output.append(&mut self.output);
-        }
-        Ok(())
-    }
-
     /// Announces, at the next flush, that this end sends nothing more. Reading continues.
     pub(super) fn finish_output(&mut self) {
-        self.socket.lock_state().tls.send_close_notify();
+        self.tls.send_close_notify();
     }
 
     /// Frees the output buffer if it is empty.

@@ -1,14 +1,16 @@
 //! Connections from terminals.
 
-use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use zimra_orbit::Location;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{Error, ErrorCode, Timestamp};
-use zimra_transport::{Endpoint, Event, Refusal, Role, TransportError};
+use zimra_transport::{
+    ConnectionId, Endpoint, Event, Network, Refusal, Role, Service, TransportError,
+};
 
-use crate::harness::{FIRST, TestCluster, repeat_until};
+use crate::harness::{FIRST, TestCluster};
 
 /// Returns a frame with `id` whose size is about `id` bytes.
 fn create_reply(id: u64) -> ServerFrame {
@@ -25,10 +27,10 @@ fn answer_frame(endpoint: &mut Endpoint, event: Event) {
 }
 
 /// Sends a frame for each of `ids` at once, checks the replies, and returns the time that took.
-fn exchange_frames(mut cluster: TestCluster, ids: Vec<u64>) -> Duration {
+fn create_client(cluster: &TestCluster, ids: Vec<u64>) -> impl Future<Output = Duration> + use<> {
     let (connector, location) =
         (cluster.create_connector(Role::Terminal), cluster.locate_first_satellite());
-    let client = async move {
+    async move {
         let mut connection = connector.connect_terminal(FIRST, location).await.unwrap();
         let start = Instant::now();
         ids.iter().for_each(|&id| connection.send(&ClientFrame::Unsubscribe { id }).unwrap());
@@ -36,54 +38,46 @@ fn exchange_frames(mut cluster: TestCluster, ids: Vec<u64>) -> Duration {
             assert!(connection.receive().await.unwrap() == create_reply(id), "reply {id}");
         }
         start.elapsed()
-    };
+    }
+}
+
+fn exchange_frames(mut cluster: TestCluster, ids: Vec<u64>) -> Duration {
+    let client = create_client(&cluster, ids);
     cluster.start_worker(FIRST).serve_client(client, answer_frame)
+}
+
+fn list_mixed_ids() -> Vec<u64> {
+    (0..15_000).map(|index| index % 300).chain([8_000_000, 1, 3_000_000, 2]).collect()
+}
+
+/// Moves `connection` to a new endpoint, which replaces `endpoint`.
+fn replace_endpoint(endpoint: &mut Endpoint, network: &Arc<Network>, connection: ConnectionId) {
+    endpoint.flush_output();
+    let terminal = endpoint.detach_terminal(connection).unwrap();
+    *endpoint = Endpoint::new(network.clone(), Service::Worker(0)).unwrap().0;
+    endpoint.attach_terminal(terminal);
 }
 
 #[test]
 fn many_small_and_some_large_frames_arrive_in_order() {
-    let small_ids = (0..15_000).map(|index| index % 300);
-    let ids = small_ids.chain([8_000_000, 1, 3_000_000, 2]).collect();
-    exchange_frames(TestCluster::without_emulation(), ids);
+    exchange_frames(TestCluster::without_emulation(), list_mixed_ids());
 }
 
 #[test]
-fn deferred_writes_arrive_in_order_after_their_sockets_were_full() {
-    const CLIENT_COUNT: usize = 24;
-    /// Together, the replies to one client exceed its socket's buffers.
-    const IDS: Range<u64> = 9000..9700;
+fn connection_keeps_its_partial_input_and_blocked_output_when_it_moves() {
     let mut cluster = TestCluster::without_emulation();
+    let client = create_client(&cluster, list_mixed_ids());
     let mut satellite = cluster.start_worker(FIRST);
-    let connector = cluster.create_connector(Role::Terminal);
-    let (sent_signal, all_sent) = tokio::sync::oneshot::channel::<()>();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let clients = runtime.spawn(async move {
-        let mut connections = Vec::new();
-        for _ in 0..CLIENT_COUNT {
-            connections.push(connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap());
+    let network = satellite.network.clone();
+    satellite.serve_client(client, |endpoint, event| {
+        if let Event::TerminalFrame {
+            connection, frame: ClientFrame::Unsubscribe { id: 1 }, ..
+        } = event
+        {
+            replace_endpoint(endpoint, &network, connection);
         }
-        all_sent.await.unwrap();
-        for connection in &mut connections {
-            for id in IDS {
-                assert!(connection.receive().await.unwrap() == create_reply(id), "reply {id}");
-            }
-        }
+        answer_frame(endpoint, event);
     });
-    let mut connections = Vec::new();
-    repeat_until(|| {
-        connections.extend(satellite.run_turn().into_iter().filter_map(|event| match event {
-            Event::TerminalConnected { connection, .. } => Some(connection),
-            _ => None,
-        }));
-        connections.len() == CLIENT_COUNT
-    });
-    for reply in IDS.map(create_reply) {
-        connections.iter().for_each(|&id| satellite.endpoint.send_to_client(id, &reply));
-        satellite.run_turn();
-    }
-    sent_signal.send(()).unwrap();
-    satellite.serve_client(clients, |_, _| {}).unwrap();
-    assert!(satellite.get_metric("deferred_client_writes_total") > 0);
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl TestSatellite {
         self.endpoint
             .receive_events(Some(read_clocks().monotonic + Duration::from_micros(100)))
             .unwrap();
-        std::iter::from_fn(|| self.endpoint.poll_event()).collect()
+        self.endpoint.drain_events().collect()
     }
 
     /// Passes events to `handle_event` until `client`, which runs on another thread, has finished.

@@ -97,7 +97,7 @@ impl Endpoint {
         self.metrics.opened_connection_count += 1;
         let id = ConnectionId(self.metrics.opened_connection_count);
         let mut connection = Box::new(Connection::new(stream, state));
-        self.poller.register_socket(&connection.stream.socket.tcp, id)?;
+        self.poller.register_socket(&connection.stream.socket, id)?;
         connection.queue_for_write(id, &mut self.writable);
         self.connections.insert(id, connection);
         self.set_timeout(id, Some(HANDSHAKE_TIMEOUT));
@@ -155,10 +155,18 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn close_connection(&mut self, id: ConnectionId, cause: &TransportError) {
-        self.set_timeout(id, None);
-        let Some(mut connection) = self.connections.remove(&id) else { return };
+    /// The queues for reading and writing skip the id of a connection that has been removed.
+    pub(super) fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
+        let connection = self.connections.remove(&id)?;
+        if let Some(deadline) = connection.deadline {
+            self.timers.remove(&(deadline, Timer::Connection(id)));
+        }
         self.set_blocked_bytes(id, 0);
+        Some(connection)
+    }
+
+    pub(super) fn close_connection(&mut self, id: ConnectionId, cause: &TransportError) {
+        let Some(mut connection) = self.remove_connection(id) else { return };
         // The remote end learns of a refusal or a TLS alert only if the socket takes it now.
         let traffic = self.metrics.get_traffic(&connection);
         let _ = connection.stream.flush_output(&mut traffic.sent_bytes);
@@ -169,7 +177,7 @@ impl Endpoint {
             State::Connecting(satellite) | State::Peer(satellite, _) => {
                 self.detach_peer(id, satellite)
             }
-            State::Terminal(_) => self.events.push_back(Event::TerminalClosed { connection: id }),
+            State::Terminal(_) => self.events.push(Event::TerminalClosed { connection: id }),
             State::Admin => {}
         }
     }

@@ -2,6 +2,7 @@
 
 mod fair_queue;
 mod lifecycle;
+mod migration;
 mod receive;
 mod send;
 
@@ -18,12 +19,12 @@ use zimra_protocol::api::ClientFrame;
 use zimra_protocol::{MonotonicTime, Now, SatelliteId};
 
 use self::lifecycle::Timer;
+pub use self::migration::DetachedTerminal;
 use self::receive::ReadQueues;
 use self::send::ClientOutput;
 use super::connection::{Connection, Received, State};
 use super::peer::Peer;
 use super::poller::Poller;
-use super::writer::Writer;
 use super::{ConnectionId, Network, PeerFrame};
 use crate::emulation::DelayQueue;
 use crate::{PRIORITY_COUNT, Service, read_clocks};
@@ -75,7 +76,7 @@ impl Metrics {
 /// The connections of one thread. A client is a terminal, an operator, or a connection that has not
 /// said which it is; a peer is another satellite.
 ///
-/// One turn of the thread is [`Self::receive_events`], then [`Self::poll_event`] and any sends,
+/// One turn of the thread is [`Self::receive_events`], then [`Self::drain_events`] and any sends,
 /// then [`Self::flush_output`].
 pub struct Endpoint {
     network: Arc<Network>,
@@ -99,10 +100,9 @@ pub struct Endpoint {
     blocked_bytes_by_client: FxHashMap<ConnectionId, usize>,
     blocked_bytes: usize,
     client_output: ClientOutput,
-    writer: Writer,
     read_buffer: Box<[u8]>,
     received: Vec<Received>,
-    events: VecDeque<Event>,
+    events: Vec<Event>,
     metrics: Metrics,
 }
 
@@ -127,18 +127,17 @@ impl Endpoint {
             blocked_bytes_by_client: FxHashMap::default(),
             blocked_bytes: 0,
             client_output: ClientOutput::default(),
-            writer: Writer::default(),
             read_buffer: vec![0; receive::PEER_BUDGET.read_bytes].into(),
             received: Vec::new(),
-            events: VecDeque::new(),
+            events: Vec::new(),
             metrics: Metrics::default(),
         };
         Ok((endpoint, waker))
     }
 
-    /// Returns the next event that was received.
-    pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+    /// Removes and returns the events that were received.
+    pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {
+        self.events.drain(..)
     }
 
     /// Returns the endpoint's metrics by name. Byte counts include TLS.
@@ -161,7 +160,6 @@ impl Endpoint {
             ("opened_connections_total", metrics.opened_connection_count),
             ("failed_handshakes_total", metrics.failed_handshake_count),
             ("slow_client_disconnects_total", metrics.slow_client_count),
-            ("deferred_client_writes_total", self.writer.deferred_write_count),
             ("sent_control_frames_total", control_count),
             ("sent_interactive_frames_total", interactive_count),
             ("sent_bulk_frames_total", bulk_count),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use zimra_protocol::MonotonicTime;
-use zimra_protocol::prefetch::{prefetch_value, prefetch_values};
+use zimra_protocol::prefetch::prefetch_values;
 
 use super::fair_queue::FairQueue;
 use super::{Endpoint, Event};
@@ -42,7 +42,7 @@ pub(super) struct ReadQueues {
 }
 
 impl ReadQueues {
-    fn push_connection(
+    pub(super) fn push_connection(
         &mut self,
         id: ConnectionId,
         connection: &mut Connection,
@@ -78,11 +78,6 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Returns whether the last [`Self::receive_events`] found a ready socket or queued an event.
-    pub fn has_received_input(&self) -> bool {
-        !self.events.is_empty() || self.poller.list_events().next().is_some()
-    }
-
     /// Returns whether no input or output is left over from the last turn.
     pub fn is_idle(&self) -> bool {
         self.readable.peers.is_empty()
@@ -103,19 +98,14 @@ impl Endpoint {
     fn queue_ready_connections(&mut self) {
         let events = self.poller.list_events().take(CLIENT_BUDGET.turn_bytes / READ_COST_BYTES);
         let connections = events.filter_map(|(id, _)| Some(&**self.connections.get(&id)?));
-        for connection in prefetch_values(connections) {
-            prefetch_value(&*connection.stream.socket);
-        }
+        prefetch_values(connections);
         for (id, event) in self.poller.list_events() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.is_hung_up |= event.is_read_closed() || event.is_error();
             if event.is_readable() || connection.is_hung_up {
                 self.readable.push_connection(id, connection, self.now.monotonic);
             }
-            // The writer thread may have found the socket full. A read queues a flush by itself.
-            if event.is_writable()
-                && (mem::take(&mut connection.is_write_blocked) || !connection.is_queued_for_read)
-            {
+            if event.is_writable() && mem::take(&mut connection.is_write_blocked) {
                 connection.queue_for_write(id, &mut self.writable);
             }
         }
@@ -163,7 +153,7 @@ impl Endpoint {
         if connection.timed_input_bytes > 0 && byte_count > 0 {
             self.readable.push_connection(id, connection, connection.input_arrived_by);
         } else if byte_count == limit_bytes || (connection.is_hung_up && byte_count > 0) {
-            let unread_bytes = rustix::io::ioctl_fionread(&connection.stream.socket.tcp);
+            let unread_bytes = rustix::io::ioctl_fionread(&connection.stream.socket);
             connection.timed_input_bytes = unread_bytes.map_err(io::Error::from)? as usize;
             self.readable.push_connection(id, connection, self.now.monotonic);
         }
@@ -181,15 +171,15 @@ impl Endpoint {
     ) {
         match received {
             Received::TerminalFrame(frame) => {
-                self.events.push_back(Event::TerminalFrame { connection, frame, queue_delay });
+                self.events.push(Event::TerminalFrame { connection, frame, queue_delay });
             }
             Received::AdminFrame(frame) => {
-                self.events.push_back(Event::AdminFrame { connection, frame });
+                self.events.push(Event::AdminFrame { connection, frame });
             }
             Received::PeerFrame(frame) => self.receive_frame(connection, frame),
             Received::TerminalConnected { terminal, lifetime } => {
                 self.set_timeout(connection, lifetime);
-                self.events.push_back(Event::TerminalConnected { connection, terminal });
+                self.events.push(Event::TerminalConnected { connection, terminal });
             }
             Received::AdminConnected => self.set_timeout(connection, None),
             Received::PeerConnected(peer) => self.handle_peer_connected(connection, peer),
@@ -206,6 +196,6 @@ impl Endpoint {
     }
 
     fn deliver_frame(&mut self, PeerFrame { peer, worker, payload, .. }: PeerFrame) {
-        self.events.push_back(Event::PeerFrame { from: peer, worker, frame: payload });
+        self.events.push(Event::PeerFrame { from: peer, worker, frame: payload });
     }
 }

@@ -4,12 +4,12 @@ use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use serde::Serialize;
+use zimra_protocol::api::ServerFrame;
 use zimra_protocol::limits::MAX_FRAME_BYTES;
 use zimra_protocol::{Priority, WorkerAddress};
 
 use super::Endpoint;
 use crate::frame::{append_frame, check_length};
-use crate::satellite::connection::State;
 use crate::satellite::peer::PeerState;
 use crate::satellite::{ConnectionId, PeerFrame};
 use crate::{TransportError, read_clocks};
@@ -34,9 +34,11 @@ pub(super) struct ClientOutput {
 }
 
 impl Endpoint {
-    /// Returns the wire version of the connection `id`, unless it has closed.
-    pub fn get_wire_version(&self, id: ConnectionId) -> Option<u32> {
-        self.connections.get(&id)?.stream.get_wire_version()
+    /// Like [`Self::send_to_client`], but converts `frame` to the terminal's wire version.
+    pub fn send_to_terminal(&mut self, id: ConnectionId, frame: &ServerFrame) {
+        let converted =
+            frame.convert_to_version(|| self.connections.get(&id)?.stream.get_wire_version());
+        self.send_to_client(id, converted.as_ref().unwrap_or(frame));
     }
 
     /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.
@@ -98,7 +100,6 @@ impl Endpoint {
             }
         }
         self.client_output = ClientOutput::default();
-        self.writer.finish_turn();
     }
 
     /// Writes the output of client `id`, and passes its buffer on to client `next_id`.
@@ -110,7 +111,7 @@ impl Endpoint {
         // The connection stays queued for the flush, which meets any error again and handles it.
         let sent_bytes = &mut self.metrics.client_traffic.sent_bytes;
         if !connection.is_write_blocked
-            && connection.stream.flush_or_defer_output(sent_bytes, &mut self.writer).is_ok()
+            && connection.stream.flush_output(sent_bytes).is_ok()
             && next.stream.output.is_empty()
         {
             std::mem::swap(&mut connection.stream.output, &mut next.stream.output);
@@ -135,13 +136,7 @@ impl Endpoint {
             has_more = !peer.queues.is_empty();
         }
         let sent_bytes = &mut self.metrics.get_traffic(connection).sent_bytes;
-        let result = match connection.state {
-            State::Terminal(_) => {
-                connection.stream.flush_or_defer_output(sent_bytes, &mut self.writer)
-            }
-            _ => connection.stream.flush_output(sent_bytes),
-        };
-        match result {
+        match connection.stream.flush_output(sent_bytes) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 connection.is_write_blocked = true
             }

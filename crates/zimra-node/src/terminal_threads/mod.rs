@@ -1,0 +1,202 @@
+//! [`TerminalThreads`]: the threads that serve the terminals of a busy worker.
+//!
+//! A cell cannot use more than one worker, and sockets and TLS cost as much as the core. So a busy
+//! worker moves each connection that it reads to one of these threads, until that connection closes.
+//! A connection's frames stay in order, because it travels through the same mailbox as its replies.
+//!
+//! A thread stops reading until the worker has taken its previous events, so an overloaded worker's
+//! input still waits in the kernel. That also bounds the replies in the thread's mailbox.
+
+mod read_load;
+#[cfg(test)]
+mod tests;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+
+use anyhow::{Context, Result};
+use zimra_protocol::MonotonicTime;
+use zimra_protocol::api::ServerFrame;
+use zimra_transport::{
+    ConnectionId, DetachedTerminal, Endpoint, Event, Service, read_monotonic_clock,
+};
+
+use self::read_load::ReadLoad;
+use crate::event_loop::{EventLoop, Mailbox};
+use crate::satellite::Satellite;
+
+/// One thread would saturate before the worker does.
+const THREAD_COUNT: u64 = 2;
+
+type Replies = Vec<(ConnectionId, ServerFrame)>;
+type Metrics = Vec<(&'static str, u64)>;
+type MetricsConsumer = Box<dyn FnOnce(Metrics) + Send>;
+
+enum Message {
+    Terminal(DetachedTerminal),
+    Replies(Replies),
+    /// The thread appends its own metrics, and passes all to the consumer.
+    Metrics(Metrics, MetricsConsumer),
+}
+
+/// What a thread received in one turn.
+struct EventBatch {
+    events: Vec<Event>,
+    received_at: MonotonicTime,
+}
+
+/// The worker's end of one thread.
+struct Handle {
+    mailbox: Arc<Mailbox<Message>>,
+    batches: Receiver<EventBatch>,
+    /// The worker frees its replies, so that its allocator cache can reuse their memory.
+    sent_replies: Receiver<Replies>,
+    unsent_replies: Replies,
+}
+
+pub(crate) struct TerminalThreads {
+    satellite: Arc<Satellite>,
+    worker_index: u8,
+    /// Empty until the worker is first busy.
+    handles: Vec<Handle>,
+    load: ReadLoad,
+    /// The connections that were read in this turn, by any thread.
+    read_connections: Vec<ConnectionId>,
+    moved_connection_count: u64,
+}
+
+impl TerminalThreads {
+    pub(crate) fn new(satellite: Arc<Satellite>, worker_index: u8) -> Self {
+        Self {
+            satellite,
+            worker_index,
+            handles: Vec::new(),
+            load: ReadLoad::default(),
+            read_connections: Vec::new(),
+            moved_connection_count: 0,
+        }
+    }
+
+    /// Fills the empty `events` from the worker's own `endpoint` and from the threads.
+    pub(crate) fn receive_events(&mut self, endpoint: &mut Endpoint, events: &mut Vec<Event>) {
+        events.extend(endpoint.drain_events());
+        for mut batch in self.handles.iter().filter_map(|handle| handle.batches.try_recv().ok()) {
+            let delay = read_monotonic_clock() - batch.received_at;
+            for event in &mut batch.events {
+                if let Event::TerminalFrame { queue_delay, .. } = event {
+                    *queue_delay += delay;
+                }
+            }
+            events.append(&mut batch.events);
+        }
+        self.move_connections_if_busy(endpoint, events);
+    }
+
+    fn move_connections_if_busy(&mut self, endpoint: &mut Endpoint, events: &[Event]) {
+        self.read_connections.clear();
+        self.read_connections.extend(events.iter().filter_map(|event| match event {
+            Event::TerminalFrame { connection, .. } => Some(*connection),
+            _ => None,
+        }));
+        self.read_connections.dedup();
+        let read_count = self.read_connections.len();
+        if read_count == 0 || !self.load.record_reads(read_count, read_monotonic_clock()) {
+            return;
+        }
+        let start = || start_thread(&self.satellite, self.worker_index);
+        self.handles.resize_with(THREAD_COUNT as usize, start);
+        for &id in &self.read_connections {
+            if let Some(terminal) = endpoint.detach_terminal(id) {
+                self.handles[select_thread(id)].mailbox.send_message(Message::Terminal(terminal));
+                self.moved_connection_count += 1;
+            }
+        }
+    }
+
+    /// Queues `frame` in the worker's own `endpoint`, or for the thread that has the connection `id`.
+    pub(crate) fn send_frame(
+        &mut self,
+        endpoint: &mut Endpoint,
+        id: ConnectionId,
+        frame: ServerFrame,
+    ) {
+        match self.handles.get_mut(select_thread(id)) {
+            Some(handle) if !endpoint.has_connection(id) => handle.unsent_replies.push((id, frame)),
+            _ => endpoint.send_to_terminal(id, &frame),
+        }
+    }
+
+    /// Passes the replies of this turn to the threads.
+    pub(crate) fn flush_replies(&mut self) {
+        for handle in &mut self.handles {
+            if !handle.unsent_replies.is_empty() {
+                let replies = handle.unsent_replies.drain(..).collect();
+                handle.mailbox.send_message(Message::Replies(replies));
+            }
+            handle.sent_replies.try_iter().for_each(drop);
+        }
+    }
+
+    /// Appends the metrics of each thread to `metrics`, and then calls `consumer` on any thread.
+    pub(crate) fn collect_metrics(&self, metrics: Metrics, mut consumer: MetricsConsumer) {
+        for mailbox in self.handles.iter().map(|handle| handle.mailbox.clone()) {
+            consumer = Box::new(move |it| mailbox.send_message(Message::Metrics(it, consumer)));
+        }
+        consumer(metrics);
+    }
+
+    pub(crate) fn count_moved_connections(&self) -> u64 {
+        self.moved_connection_count
+    }
+}
+
+fn select_thread(id: ConnectionId) -> usize {
+    (id.0 % THREAD_COUNT) as usize
+}
+
+fn start_thread(satellite: &Arc<Satellite>, worker_index: u8) -> Handle {
+    let mailbox = Arc::<Mailbox<_>>::default();
+    let (batch_sender, batches) = mpsc::sync_channel(1);
+    let (reply_sender, sent_replies) = mpsc::channel();
+    satellite.threads.spawn_thread(&format!("terminals-{worker_index}"), {
+        let (satellite, mailbox) = (satellite.clone(), mailbox.clone());
+        move || serve_terminals(&satellite, worker_index, mailbox, &batch_sender, &reply_sender)
+    });
+    Handle { mailbox, batches, sent_replies, unsent_replies: Vec::new() }
+}
+
+fn serve_terminals(
+    satellite: &Satellite,
+    worker_index: u8,
+    mailbox: Arc<Mailbox<Message>>,
+    batches: &SyncSender<EventBatch>,
+    sent_replies: &Sender<Replies>,
+) -> Result<Infallible> {
+    let (network, service) = (satellite.network.clone(), Service::Worker(worker_index));
+    let mut event_loop = EventLoop::new(network, service, mailbox, satellite.get_poll_interval())
+        .context("cannot create the event loop")?;
+    let mut messages = Vec::new();
+    loop {
+        event_loop.wait_for_input(None, &mut messages).context("cannot wait for input")?;
+        let endpoint = &mut event_loop.endpoint;
+        let events = Vec::from_iter(endpoint.drain_events());
+        if !events.is_empty() {
+            batches.send(EventBatch { events, received_at: read_monotonic_clock() })?;
+            satellite.wake_worker(worker_index);
+        }
+        for message in messages.drain(..) {
+            match message {
+                Message::Terminal(terminal) => endpoint.attach_terminal(terminal),
+                Message::Replies(replies) => {
+                    replies.iter().for_each(|(id, frame)| endpoint.send_to_terminal(*id, frame));
+                    sent_replies.send(replies)?;
+                }
+                Message::Metrics(metrics, consumer) => {
+                    consumer([metrics, endpoint.list_metrics()].concat())
+                }
+            }
+        }
+        endpoint.flush_output();
+    }
+}
