@@ -18,7 +18,6 @@ use crate::ring::Tail;
 /// What is constant while the process runs.
 #[derive(Serialize)]
 pub(crate) struct Layout {
-    cluster_id: String,
     constellation: Constellation,
     started_at_us: Timestamp,
     /// The orbit time at `started_at_us`.
@@ -48,7 +47,6 @@ pub(crate) async fn get_layout(State(console): State<Arc<Console>>) -> Json<Layo
         longitude: site.location.longitude,
     });
     Json(Layout {
-        cluster_id: config.cluster_id.clone(),
         constellation: config.constellation,
         started_at_us: console.started_at,
         orbit_time_s: schedule.get_orbit_time_s(console.started_at),

@@ -11,7 +11,6 @@ export interface Site extends Position {
 }
 
 export interface Layout {
-  cluster_id: string;
   constellation: {
     plane_count: number;
     slots_per_plane: number;

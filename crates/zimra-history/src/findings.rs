@@ -33,7 +33,7 @@ pub struct Statistics {
     pub operation_count: u64,
     /// The distinct messages and posts that were acknowledged.
     pub acknowledged_write_count: u64,
-    /// Those of them that their writer read after [`Call::StartReadBack`].
+    /// Those of them that their writer read after [`crate::Call::StartReadBack`].
     pub read_back_write_count: u64,
     /// The preloaded messages and posts.
     pub import_count: u64,

@@ -87,7 +87,7 @@ export async function followEvents() {
         since = id;
       }
     } catch (error) {
-      if (error instanceof ApiError && error.code === "cursor_expired") location.reload();
+      if (error instanceof ApiError && error.code === "cursor_expired") return location.reload();
       if (!(error instanceof ApiError && error.isRetryable)) throw error;
     }
     connectivityChanged.emit(false);
