@@ -213,6 +213,16 @@ impl Session {
         self.execute(ConversationRequest::ListConversations { position, limit }).await
     }
 
+    /// Like [`Self::list_conversations`], but also while a send to an unreachable cell is unresolved.
+    /// The numbers of a conversation of the kind `Unresolved` are unknown.
+    pub async fn list_conversations_with_unresolved(
+        &self,
+        position: SyncPosition,
+        limit: u32,
+    ) -> Result<SyncPage<Conversation>, Error> {
+        self.execute(ConversationRequest::ListConversationsWithUnresolved { position, limit }).await
+    }
+
     /// Returns a conversation with its members.
     pub async fn get_conversation(
         &self,

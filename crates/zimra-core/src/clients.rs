@@ -220,7 +220,10 @@ impl Worker {
 fn starts_session(request: &Request) -> bool {
     matches!(
         request.operation,
-        Operation::Conversation(ConversationRequest::ListConversations { .. })
+        Operation::Conversation(
+            ConversationRequest::ListConversations { .. }
+                | ConversationRequest::ListConversationsWithUnresolved { .. }
+        )
     )
 }
 

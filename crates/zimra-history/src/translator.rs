@@ -147,6 +147,7 @@ impl Translator {
                 Call::ChangeMember { conversation: decrypt_id(conversation_id)?, member }
             }
             ConversationRequest::CreateConversation { .. }
+            | ConversationRequest::ListConversationsWithUnresolved { .. }
             | ConversationRequest::SetTitle { .. } => return None,
         })
     }
@@ -171,14 +172,8 @@ impl Translator {
                 Reply::Messages { entries, has_more: *has_more }
             }
             (Call::ListConversations { .. }, Response::Conversations(page)) => {
-                // An unresolved conversation has no numbers, so it counts as being on a later page.
-                let items =
-                    page.items.iter().filter(|it| it.kind != api::ConversationKind::Unresolved);
-                let rows = map_all(&Vec::from_iter(items), |it| self.translate_conversation(it))?;
-                Reply::Conversations {
-                    has_more: page.has_more || rows.len() < page.items.len(),
-                    rows,
-                }
+                let rows = map_all(&page.items, |item| self.translate_conversation(item))?;
+                Reply::Conversations { rows, has_more: page.has_more }
             }
             (Call::ListConversations { .. }, Response::Conversation(conversation)) => {
                 let rows = vec![self.translate_conversation(conversation)?];

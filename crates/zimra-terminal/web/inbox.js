@@ -37,7 +37,8 @@ export function loadInbox() {
 
 /** @returns {Promise<SyncList<Conversation>>} */
 export async function loadNextPage() {
-  const page = await loadResource(`/conversations${nextCursor ? `?cursor=${nextCursor}` : ""}`);
+  const cursorQuery = nextCursor ? `&cursor=${nextCursor}` : "";
+  const page = await loadResource(`/conversations?allow_unresolved=true${cursorQuery}`);
   for (const conversation of page.items) {
     if (conversation.kind === "unresolved") {
       // Its numbers are null. A merge never lowers one, so 0 keeps what is known.

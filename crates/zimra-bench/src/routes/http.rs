@@ -180,6 +180,10 @@ impl From<&ConversationRequest> for HttpRequest {
             ListConversations { position, limit } => {
                 Self::from_position("/conversations", *position, *limit)
             }
+            &ListConversationsWithUnresolved { position, limit } => {
+                let request = Self::from(&ListConversations { position, limit });
+                Self { path: request.path + "&allow_unresolved=true", ..request }
+            }
             GetConversation { conversation_id: id } => Self::new("GET", "/conversations/*", &[id]),
             SetTitle { conversation_id: id, title } => {
                 Self::new("PATCH", "/conversations/*", &[id]).with_body(json!({"title": title}))

@@ -30,6 +30,8 @@ pub enum ConversationRequest {
     AddMember { conversation_id: ConversationId, account_id: AccountId, role: Option<Role> },
     /// Removes a member from a group. Returns `Done`.
     RemoveMember { conversation_id: ConversationId, account_id: AccountId },
+    /// Like `ListConversations`, but returns [`ConversationKind::Unresolved`] where that fails.
+    ListConversationsWithUnresolved { position: SyncPosition, limit: u32 },
 }
 
 impl ConversationRequest {
@@ -38,6 +40,7 @@ impl ConversationRequest {
             self,
             Self::ListMessages { .. }
                 | Self::ListConversations { .. }
+                | Self::ListConversationsWithUnresolved { .. }
                 | Self::GetConversation { .. }
         )
     }

@@ -55,12 +55,8 @@ impl ServerFrame {
         let Self::Response { id, result: Ok(Response::Conversations(page)) } = self else {
             return None;
         };
-        let required_versions = page.items.iter().filter_map(|item| match item.kind {
-            ConversationKind::Direct { .. } | ConversationKind::Group { .. } => None,
-            ConversationKind::Unavailable => Some(2),
-            ConversationKind::Unresolved => Some(3),
-        });
-        (required_versions.max()? > get_version()?)
+        // No earlier version can request `ConversationKind::Unresolved`.
+        (page.items.iter().any(|it| it.kind == ConversationKind::Unavailable) && get_version()? < 2)
             .then(|| Self::Response { id: *id, result: Err(ErrorCode::Unavailable.into()) })
     }
 }
@@ -171,12 +167,8 @@ mod tests {
                 .convert_to_version(|| Some(version))
         };
         let expected = ServerFrame::Response { id: 7, result: Err(ErrorCode::Unavailable.into()) };
-        for (kind, version) in
-            [(ConversationKind::Unavailable, 2), (ConversationKind::Unresolved, 3)]
-        {
-            assert_eq!(convert_list(kind.clone(), version - 1).as_ref(), Some(&expected));
-            assert_eq!(convert_list(kind, version), None);
-        }
+        assert_eq!(convert_list(ConversationKind::Unavailable, 1), Some(expected));
+        assert_eq!(convert_list(ConversationKind::Unavailable, 2), None);
         assert_eq!(convert_list(ConversationKind::Group { title: String::new() }, 1), None);
     }
 }

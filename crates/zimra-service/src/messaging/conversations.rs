@@ -13,10 +13,11 @@ use zimra_social::messaging::{
 
 use super::Membership;
 use super::groups::normalize_title;
-use super::intents::resolve_conversation_sends;
+use super::intents::resolve_own_sends;
 use super::messages::build_message;
 use super::pages::{Page, PageQuery, read_page};
 use crate::Service;
+use crate::accounts::GetSummaries;
 use crate::validation::{create_field_error, require_key};
 
 pub(super) async fn create_conversation(
@@ -79,13 +80,19 @@ fn normalize_members(
 
 pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
-    resolve_conversation_sends(membership).await?;
+    resolve_own_sends(service, caller, Some(conversation)).await?;
     let initial_row = get_row(membership)?;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
     let (accounts, roles): (Vec<_>, Vec<_>) = page.members.take().into_iter().flatten().unzip();
-    let summaries = service.get_summaries(&accounts).await?;
     let peer = conversation.find_peer(caller);
+    let summaries = match peer {
+        // The peer's name is the title, so it is required.
+        Some(_) => {
+            service.call_cells(accounts.iter().map(|it| (it.cell, it.index)), GetSummaries).await?
+        }
+        None => service.get_summaries(&accounts).await?,
+    };
     let peer = accounts.iter().zip(&summaries).find(|(account, _)| Some(**account) == peer);
     let peer = peer.map(|(_, summary)| summary.clone());
     let members = summaries.into_iter().zip(roles).map(|(account, role)| Member { account, role });

@@ -121,22 +121,24 @@ fn close_in_background(service: &Service, cell: CellId, command: CloseIntent) {
     }
 }
 
-/// Makes the caller's row of the conversation reflect each send that was acknowledged before this call.
-pub(super) async fn resolve_conversation_sends(membership: Membership<'_>) -> Result<(), Error> {
-    let Membership { service, caller, conversation } = membership;
-    let intents = list_answered_intents(service, caller, |key| key == conversation).await?;
-    let resolutions =
-        intents.iter().map(|&(id, _)| resolve_intent(service, caller.cell, id, false));
-    try_join_all(resolutions).await.map(drop)
+/// Makes the inbox of `reader` reflect each send to `conversation`, or else to any conversation,
+/// that was acknowledged before this call.
+pub(super) async fn resolve_own_sends(
+    service: &Service,
+    reader: AccountKey,
+    conversation: Option<ConversationKey>,
+) -> Result<(), Error> {
+    let intents = list_answered_intents(service, reader, conversation).await?.into_iter();
+    let resolve = |(id, _)| resolve_intent(service, reader.cell, id, false);
+    try_join_all(intents.map(resolve)).await.map(drop)
 }
 
-/// Does the same for all rows of `reader`, except for the returned conversations, whose cells or
-/// archives do not answer.
+/// Like [`resolve_own_sends`], but returns the conversations whose cells or archives do not answer.
 pub(super) async fn resolve_reachable_sends(
     service: &Service,
     reader: AccountKey,
 ) -> Result<Vec<ConversationKey>, Error> {
-    let intents = list_answered_intents(service, reader, |_| true).await?;
+    let intents = list_answered_intents(service, reader, None).await?;
     let resolutions = intents.into_iter().map(async |(id, conversation)| {
         let resolution = resolve_intent(service, reader.cell, id, false);
         let result = service.skip_if_unreachable(conversation.get_home_cell(), resolution).await?;
@@ -151,13 +153,14 @@ pub(super) async fn resolve_reachable_sends(
 async fn list_answered_intents(
     service: &Service,
     reader: AccountKey,
-    is_selected: impl Fn(ConversationKey) -> bool,
+    conversation: Option<ConversationKey>,
 ) -> Result<Vec<(IntentId, ConversationKey)>, Error> {
     let unanswered_ids = &service.messaging.intents.unanswered_ids;
     let mut intents: Vec<_> = (service.host.read_cell(reader.cell)?.send_intents)
         .list_account_intents(reader.index)
         .map(|(&id, intent)| (id, intent.conversation))
-        .filter(|(id, key)| is_selected(*key) && !unanswered_ids.borrow().contains(id))
+        .filter(|&(_, key)| conversation.is_none_or(|selected| selected == key))
+        .filter(|(id, _)| !unanswered_ids.borrow().contains(id))
         .collect();
     if !intents.is_empty() {
         // Unless the lease has just moved, the commands that close them are queued on this worker.

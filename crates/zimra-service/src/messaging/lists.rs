@@ -12,7 +12,7 @@ use zimra_social::messaging::{Row, RowRange};
 
 use super::Membership;
 use super::conversations::build_conversation;
-use super::intents::resolve_reachable_sends;
+use super::intents::{resolve_own_sends, resolve_reachable_sends};
 use super::pages::{ListedPage, PageQuery, read_pages};
 use super::stream_position::StreamPosition;
 use crate::Service;
@@ -29,13 +29,34 @@ pub(super) async fn list_conversations(
     limit: u32,
 ) -> Result<Response, Error> {
     let limit = check_limit(limit)?;
+    resolve_own_sends(service, caller, None).await?;
+    read_list(service, caller, position, limit, &[]).await
+}
+
+pub(super) async fn list_with_unresolved(
+    service: &Service,
+    caller: AccountKey,
+    position: SyncPosition,
+    limit: u32,
+) -> Result<Response, Error> {
+    let limit = check_limit(limit)?;
     let unresolved = resolve_reachable_sends(service, caller).await?;
     if unresolved.len() > limit {
         // They share one position, so no cursor lies between them.
         return Err(ErrorCode::Unavailable.into());
     }
+    read_list(service, caller, position, limit, &unresolved).await
+}
+
+async fn read_list(
+    service: &Service,
+    caller: AccountKey,
+    position: SyncPosition,
+    limit: usize,
+    unresolved: &[ConversationKey],
+) -> Result<Response, Error> {
     let SyncPage { items: rows, next_cursor, since_cursor, has_more } =
-        select_rows(service, caller, position, limit, &unresolved)?;
+        select_rows(service, caller, position, limit, unresolved)?;
     let queries = Vec::from_iter(rows.iter().map(|(conversation, row)| {
         PageQuery::new(*conversation, MessageRange::Before(row.progress.last_sequence + 1), 1)
     }));

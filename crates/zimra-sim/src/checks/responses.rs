@@ -188,7 +188,9 @@ impl Checks {
                 let conversation = self.cipher.decrypt_conversation(*conversation_id);
                 code == NotFound && matches!(conversation, Some(ConversationKey::Group { .. }))
             }
-            CreateConversation { .. } | ListConversations { .. } => false,
+            CreateConversation { .. }
+            | ListConversations { .. }
+            | ListConversationsWithUnresolved { .. } => false,
         }
     }
 }

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use zimra_client::api::{self, ConversationRequest, SyncPage};
@@ -50,17 +50,29 @@ async fn create_conversation(
     respond_created(request_conversation(caller, request).await?)
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ListOptions {
+    /// Whether the caller accepts the `kind` `unresolved`. Otherwise such a list gets 503.
+    #[param(default = false)]
+    allow_unresolved: Option<bool>,
+}
+
 /// Lists the caller's conversations, most recent first.
 #[utoipa::path(
-    get, path = "/v1/conversations", tag = "conversations", params(SyncQuery),
+    get, path = "/v1/conversations", tag = "conversations", params(SyncQuery, ListOptions),
     responses((status = OK, description = "A page of conversations.", body = SyncList<Conversation>))
 )]
 async fn list_conversations(
     caller: Caller,
     Query(query): Query<SyncQuery>,
+    Query(options): Query<ListOptions>,
 ) -> Result<Json<SyncList<Conversation>>> {
     let (position, limit) = (query.get_position()?, query.get_limit());
-    let request = ConversationRequest::ListConversations { position, limit };
+    let request = match options.allow_unresolved {
+        Some(true) => ConversationRequest::ListConversationsWithUnresolved { position, limit },
+        _ => ConversationRequest::ListConversations { position, limit },
+    };
     let page: SyncPage<api::Conversation> = caller.execute(request).await?;
     Ok(Json(page.into()))
 }

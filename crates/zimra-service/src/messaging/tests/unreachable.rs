@@ -144,7 +144,10 @@ fn list_omits_only_the_numbers_that_an_unresolved_send_may_have_raised() {
     let list_rows = |mut position, limit| {
         let mut rows = Vec::new();
         loop {
-            let page = reader.list_conversations(position, limit);
+            let request = ConversationRequest::ListConversationsWithUnresolved { position, limit };
+            let Ok(Response::Conversations(page)) = reader.execute(request) else {
+                panic!("expected a page")
+            };
             assert!(page.items.len() <= limit as usize);
             rows.extend(page.items.iter().map(|row| {
                 let is_resolved = row.kind != ConversationKind::Unresolved;
@@ -164,6 +167,9 @@ fn list_omits_only_the_numbers_that_an_unresolved_send_may_have_raised() {
         assert_eq!(list_rows(SyncPosition::Newest, limit), expected);
         assert_eq!(list_rows(SyncPosition::Since(start), limit), expected[..1]);
     }
+    let request =
+        ConversationRequest::ListConversations { position: SyncPosition::Newest, limit: 1 };
+    assert!(reader.execute(request).unwrap_err().is_retryable());
     assert!(reader.get_conversation(expected[0].0).unwrap_err().is_retryable());
     fixture.send_messages([2]);
     expected[1].1 = Some(sequence + 1);
