@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     /// Counting heartbeats, rather than time, keeps a pause of this process from causing suspicion.
     unanswered_count: u32,
     unanswered_since: Option<MonotonicTime>,
+    /// Whether a heartbeat was skipped since the last response. It counts toward the timeout too.
+    has_skipped_heartbeat: bool,
     is_unreachable: bool,
     unused_since: Option<MonotonicTime>,
     notices: BTreeMap<GroupId, PendingNotice>,
@@ -138,6 +140,7 @@ impl Peer {
         );
         self.unanswered_count = 0;
         self.unanswered_since = None;
+        self.has_skipped_heartbeat = false;
         self.is_unreachable = false;
         self.notices
             .retain(|_, pending| pending.sent_since.is_none_or(|since| since > response.sent_at));
@@ -241,8 +244,10 @@ impl Peers {
         grace_period: Duration,
     ) -> Vec<SatelliteId> {
         let has_timed_out = |peer: &Peer| {
+            let interval_count =
+                peer.unanswered_count.saturating_add(peer.has_skipped_heartbeat.into());
             peer.is_reachable()
-                && peer.unanswered_count * config.heartbeat_interval
+                && interval_count * config.heartbeat_interval
                     >= config.election_timeout + grace_period
         };
         let timed_out = self.by_satellite.iter().filter(|(_, peer)| has_timed_out(peer));
@@ -259,6 +264,8 @@ impl Peers {
         for (&satellite, peer) in &mut self.by_satellite {
             if !peer.may_skip_heartbeat(config, now) || outbox.has_frame_for(satellite) {
                 outbox.send(satellite, &peer.build_heartbeat(now));
+            } else {
+                peer.has_skipped_heartbeat = true;
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use zimra_protocol::SatelliteId;
 
-use crate::log::{Log, Term};
+use crate::log::{Log, Position, Term};
 use crate::membership::{Member, Membership};
 use crate::message::VoteResponse;
 use crate::tombstones::History;
@@ -40,6 +40,11 @@ impl Ballot {
     /// Returns the lowest term in which every responder can vote.
     pub(super) fn get_min_term(&self) -> Term {
         self.responses.iter().map(|(_, response)| response.min_term).max().unwrap_or(0)
+    }
+
+    /// Returns each responder with the last entry that it knew to be committed.
+    pub(super) fn list_commit_positions(&self) -> Vec<(SatelliteId, Position)> {
+        Vec::from_iter(self.responses.iter().map(|(from, it)| (*from, it.history.get_position())))
     }
 
     pub(super) fn count_votes(&self, log: &Log, candidate: Member) -> Option<ElectionResult> {

@@ -302,8 +302,23 @@ impl<M: StateMachine> Replica<M> {
                 Some(ElectionResult::Quorum) => Payload::Empty,
                 Some(ElectionResult::Recovery(membership)) => Payload::Membership(membership),
             };
+            let commit_positions = votes.list_commit_positions();
             self.acquire_lease(context, false);
+            for (satellite, position) in commit_positions {
+                self.replicate_after(satellite, position);
+            }
             self.append_entry(payload);
+        }
+    }
+
+    /// Makes a new leader send `satellite` the entries after `position`. A voter outside the chosen
+    /// quorum usually lacks some, and its rejection would add a round trip to the failover.
+    fn replicate_after(&mut self, satellite: SatelliteId, position: Position) {
+        if let RoleState::Leader(leader) = &mut self.role
+            && let Some(progress) = leader.find_progress_mut(satellite)
+            && self.log.contains(position)
+        {
+            progress.sent_index = position.index;
         }
     }
 
