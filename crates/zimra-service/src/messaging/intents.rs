@@ -28,7 +28,8 @@ use super::Membership;
 use crate::Service;
 use crate::records::KeyLookup;
 
-const INTENT_VALIDITY: Duration = Duration::from_secs(1);
+/// Outlasts a failover of the conversation's cell, whose stall a further commit would prolong.
+const INTENT_VALIDITY: Duration = Duration::from_millis(1400);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]

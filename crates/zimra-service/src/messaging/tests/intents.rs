@@ -89,7 +89,7 @@ fn send_that_outlasts_its_intent_commits_the_row_before_its_acknowledgement() {
     cluster.set_reachable(satellite, false);
     let request = far.build_send(conversation_id, "hello");
     let mut send = pin!(cluster.send_request(&request));
-    poll_unanswered(&cluster, &mut send, Duration::from_millis(1100));
+    poll_unanswered(&cluster, &mut send, Duration::from_millis(1500));
     // A read does not wait for the cell of an unanswered send.
     assert_eq!(far.list_conversations(SyncPosition::Since(cursor), 1).items, []);
     cluster.set_reachable(satellite, true);
