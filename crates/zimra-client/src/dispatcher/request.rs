@@ -150,10 +150,15 @@ impl PendingRequest {
     }
 
     /// Unless the satellite was probed, postpones the hedge and returns the arguments of a probe.
-    pub(super) fn start_probe(&mut self, now: MonotonicTime) -> Option<(SatelliteId, Token)> {
+    /// Only the `primary` is probed: a hedge from another satellite to it needs no handshake.
+    pub(super) fn start_probe(
+        &mut self,
+        now: MonotonicTime,
+        primary: SatelliteId,
+    ) -> Option<(SatelliteId, Token)> {
         let ClientFrame::Request { request, .. } = &self.frame else { return None };
         let token = request.token.filter(|_| !self.is_probed)?;
-        let satellite = self.list_active_satellites().last()?;
+        let satellite = self.list_active_satellites().find(|satellite| *satellite == primary)?;
         (self.is_probed, self.next_attempt_at) = (true, now + PROBE_TIMEOUT);
         Some((satellite, token))
     }

@@ -117,7 +117,8 @@ impl Requests {
                     continue;
                 }
                 if attempt_count == 1
-                    && let Some((satellite, token)) = request.start_probe(now)
+                    && let Some((satellite, token)) =
+                        request.start_probe(now, context.router.get_primary())
                 {
                     context.probe_stalled_satellite(satellite, token);
                     continue;
