@@ -8,6 +8,7 @@ mod merge;
 mod metrics;
 mod plot;
 mod resources;
+mod route_outages;
 mod stalls;
 mod summary;
 #[cfg(test)]

@@ -14,14 +14,40 @@ use zimra_protocol::{CellId, Timestamp};
 use super::Observations;
 use super::merge::Merge;
 use super::metrics::{Distribution, Metrics};
+use super::route_outages::is_route_interrupted;
 use super::timeline::{CellFault, Role, Timeline, is_overlap};
 use crate::samples::{Sample, SampleKind};
 
-const ROLE_NAMES: [(Role, &str); 3] =
-    [(Role::Owner, "owner"), (Role::Successor, "successor"), (Role::Follower, "follower")];
-
 /// A longer stall is more than an election explains, so its circumstances are printed.
 const MAX_EXPECTED_STALL: Duration = Duration::from_millis(1100);
+/// The same for a follower's stall and a route outage.
+const MAX_EXPECTED_FOLLOWER_STALL: Duration = Duration::from_millis(400);
+
+/// The writes of which one distribution has the longest per fault.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Class {
+    /// All writes to the cells in which the fault's satellite had this role.
+    Role(Role),
+    /// A part of those of [`Role::Follower`].
+    Follower { is_route_interrupted: bool },
+}
+
+impl Class {
+    const NAMES: [(Self, &str); 5] = [
+        (Self::Role(Role::Owner), "owner_stall"),
+        (Self::Role(Role::Successor), "successor_stall"),
+        (Self::Role(Role::Follower), "follower_stall"),
+        (Self::Follower { is_route_interrupted: false }, "follower_stall.intact_route"),
+        (Self::Follower { is_route_interrupted: true }, "follower_stall.lost_route"),
+    ];
+
+    fn is_unexpected(self, stall: &Stall) -> bool {
+        match self {
+            Self::Role(_) => stall.latency > MAX_EXPECTED_STALL,
+            Self::Follower { .. } => stall.latency > MAX_EXPECTED_FOLLOWER_STALL,
+        }
+    }
+}
 
 /// One write. The greater one has waited longer.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,8 +68,8 @@ impl Merge for Stall {
 pub(super) struct StallAnalysis<'a> {
     observations: &'a Observations<'a>,
     timeline: &'a Timeline<'a>,
-    /// By the fault's index and its satellite's role.
-    stalls: BTreeMap<(usize, Role), Stall>,
+    /// By the fault's index.
+    stalls: BTreeMap<(usize, Class), Stall>,
     /// Writes started while their cell's holder was running but about to be deposed by a fault.
     stale_owner_write_count: u64,
     /// Writes that ended with a retry signal, whose latency therefore understates their stall.
@@ -72,11 +98,21 @@ impl<'a> StallAnalysis<'a> {
             .filter(|cell_fault| is_overlap(&faults[cell_fault.index].get_impact(), &interval));
         // A write that waited for one cell's holder says nothing about another cell's follower.
         let role = cell_faults.clone().map(|cell_fault| cell_fault.role).max();
+        let route_class = (role == Some(Role::Follower)).then(|| Class::Follower {
+            is_route_interrupted: is_route_interrupted(
+                self.observations,
+                self.timeline,
+                cells,
+                &interval,
+            ),
+        });
         let mut is_stale_owner_write = false;
         for cell_fault in cell_faults.filter(|it| Some(it.role) == role) {
-            let stall = self.stalls.entry((cell_fault.index, cell_fault.role)).or_default();
-            if latency > stall.latency {
-                *stall = Stall { latency, scheduled_at, cells: cells.into() };
+            for class in route_class.into_iter().chain([Class::Role(cell_fault.role)]) {
+                let stall = self.stalls.entry((cell_fault.index, class)).or_default();
+                if latency > stall.latency {
+                    *stall = Stall { latency, scheduled_at, cells: cells.into() };
+                }
             }
             let fault = &faults[cell_fault.index];
             is_stale_owner_write |= cell_fault.role == Role::Owner
@@ -116,8 +152,10 @@ impl<'a> StallAnalysis<'a> {
         metrics.set_value("faults.total", faults.len() as f64);
         metrics.set_value("faults.stale_owner_writes", self.stale_owner_write_count as f64);
         metrics.set_value("faults.failed_writes", self.failed_write_count as f64);
-        let long_stalls = self.stalls.values().filter(|stall| stall.latency > MAX_EXPECTED_STALL);
-        BTreeSet::from_iter(long_stalls).into_iter().for_each(|stall| self.print_stall(stall));
+        let long_stalls = self.stalls.iter().filter(|((_, class), it)| class.is_unexpected(it));
+        for stall in BTreeSet::from_iter(long_stalls.map(|(_, stall)| stall)) {
+            self.print_stall(stall);
+        }
     }
 
     /// Prints the faults and lease changes of each cell, with times relative to the write's start.
@@ -146,21 +184,21 @@ impl<'a> StallAnalysis<'a> {
         }
     }
 
-    /// Writes one distribution per role, of the faults whose index `is_selected`.
+    /// Writes one distribution per class, of the faults whose index `is_selected`.
     fn write_stalls(
         &self,
         prefix: &str,
         is_selected: impl Fn(usize) -> bool,
         metrics: &mut Metrics,
     ) {
-        for (role, role_name) in ROLE_NAMES {
+        for (class, name) in Class::NAMES {
             let mut distribution = Distribution::default();
-            for (&(index, stall_role), stall) in &self.stalls {
-                if stall_role == role && is_selected(index) {
+            for (&(index, stall_class), stall) in &self.stalls {
+                if stall_class == class && is_selected(index) {
                     distribution.add_sample(stall.latency);
                 }
             }
-            metrics.set_distribution(&format!("{prefix}.{role_name}_stall"), &distribution);
+            metrics.set_distribution(&format!("{prefix}.{name}"), &distribution);
         }
     }
 }

@@ -19,6 +19,8 @@ use crate::samples::TerminalMove;
 const HANDOFF_WINDOW: Duration = Duration::from_secs(1);
 /// A failed satellite or link drops other cells' traffic until routes detour and senders retry.
 const REROUTING_TIME: Duration = Duration::from_secs(1);
+/// How long after a handoff the requests of clients still wait on the previous holder.
+const CLIENT_DEPARTURE_TIME: Duration = Duration::from_millis(100);
 /// A disturbance does not excuse an operation that had already waited this long.
 const MAX_EXCUSED_AGE: Duration = Duration::from_secs(1);
 
@@ -37,7 +39,7 @@ pub(super) enum Role {
     Follower,
     /// A follower that was the scheduled owner at some time during the fault.
     Successor,
-    /// The holder of the lease.
+    /// The holder of the lease, or its holder until just before, which still had the clients' requests.
     Owner,
 }
 
@@ -46,7 +48,7 @@ pub(super) struct CellFault {
     /// The index into [`Observations::faults`].
     pub(super) index: usize,
     pub(super) role: Role,
-    /// When another satellite next acquired the lease.
+    /// When another satellite acquired the lease, if this one held it.
     pub(super) takeover: Option<Timestamp>,
 }
 
@@ -158,15 +160,21 @@ impl<'a> CellTimeline<'a> {
         self.tenures[self.tenures.partition_point(|tenure| tenure.end <= time)].owner
     }
 
+    /// Returns the satellite that had last acquired the lease at `time`.
+    pub(super) fn find_holder(&self, time: Timestamp) -> Option<SatelliteId> {
+        let earlier = &self.leases[..self.leases.partition_point(|lease| lease.0 <= time)];
+        earlier.last().map(|(_, holder)| *holder)
+    }
+
     /// Returns whether `time` is just after the end of a disturbance and its recovery.
     pub(super) fn is_after_disturbance(&self, time: Timestamp) -> bool {
         self.disturbances.iter().any(|it| (it.end..it.end + RECOVERY_TIME).contains(&time))
     }
 
     fn add_fault(&mut self, index: usize, fault: &PlannedFault, tenure_length: Duration) {
-        let split_index = self.leases.partition_point(|(time, _)| *time <= fault.start);
-        let (earlier, later) = self.leases.split_at(split_index);
-        let is_owner = earlier.last().is_some_and(|(_, holder)| *holder == fault.satellite);
+        let is_holder = self.find_holder(fault.start) == Some(fault.satellite);
+        let was_holder =
+            self.find_holder(fault.start - CLIENT_DEPARTURE_TIME) == Some(fault.satellite);
         // A satellite is a voter for the two tenures before its own, and until it is replaced.
         let is_voter = self.tenures.iter().any(|tenure| {
             let membership = tenure.start - 2 * tenure_length..tenure.end + RECOVERY_TIME;
@@ -176,13 +184,14 @@ impl<'a> CellTimeline<'a> {
             tenure.owner == fault.satellite
                 && is_overlap(&(tenure.start..tenure.end), &(fault.start..fault.end))
         });
-        let role = match (is_owner, is_successor, is_voter) {
+        let role = match (is_holder || was_holder, is_successor, is_voter) {
             (true, ..) => Role::Owner,
             (_, true, _) => Role::Successor,
             (.., true) => Role::Follower,
             _ => return,
         };
-        let takeover = later.iter().find(|(_, holder)| *holder != fault.satellite);
+        let takeover = (self.leases.iter())
+            .find(|(time, holder)| is_holder && *time > fault.start && *holder != fault.satellite);
         self.faults.push(CellFault { index, role, takeover: takeover.map(|it| it.0) });
         self.disturbances.push(fault.get_impact());
     }
