@@ -10,6 +10,9 @@ pub(crate) enum Condition {
     Stopped,
     /// No worker runs, and frames that were produced but have not arrived wait too.
     Paused,
+    CpuShortage {
+        run_queue_delay: Duration,
+    },
     SlowDisk {
         sync_delay: Duration,
     },
@@ -53,6 +56,14 @@ impl Conditions {
     pub(super) fn get_sync_delay(&self, now: Timestamp) -> Duration {
         let delays = self.0.iter().filter_map(|&(condition, end)| match condition {
             Condition::SlowDisk { sync_delay } => Some(sync_delay.min(end - now)),
+            _ => None,
+        });
+        delays.max().unwrap_or_default()
+    }
+
+    pub(super) fn get_run_queue_delay(&self) -> Duration {
+        let delays = self.0.iter().filter_map(|(condition, _)| match *condition {
+            Condition::CpuShortage { run_queue_delay } => Some(run_queue_delay),
             _ => None,
         });
         delays.max().unwrap_or_default()

@@ -19,9 +19,10 @@ pub(super) struct Process {
 pub(super) struct Worker {
     pub(super) core: NodeCore,
     pub(super) next_turn: Option<EventKey>,
-    /// The last values of [`Input::Draining`] and [`Input::DiskFull`].
+    /// The last values of [`Input::Draining`], [`Input::DiskFull`] and [`Input::RunQueueDelay`].
     pub(super) is_draining: bool,
     pub(super) is_disk_full: bool,
+    pub(super) run_queue_delay: Duration,
 }
 
 impl Satellite {
@@ -141,7 +142,13 @@ impl Cluster {
                 replication,
             };
             let core = NodeCore::new(config, records, now);
-            let worker = Worker { core, next_turn: None, is_draining: false, is_disk_full: false };
+            let worker = Worker {
+                core,
+                next_turn: None,
+                is_draining: false,
+                is_disk_full: false,
+                run_queue_delay: Duration::ZERO,
+            };
             process.workers.insert(address.worker, worker);
             self.schedule_turn(address, self.queue.now);
         }

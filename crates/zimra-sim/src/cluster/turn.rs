@@ -59,6 +59,7 @@ impl Cluster {
     pub(super) fn schedule_turn(&mut self, address: WorkerAddress, time: Timestamp) {
         let time = time + self.draw_delay(self.hardware.max_turn_delay_us);
         if let Some(satellite) = self.satellites.get_mut(&address.satellite)
+            && let time = time + satellite.conditions.get_run_queue_delay()
             && let Some(process) = &mut satellite.process
             && let Some(worker) = process.workers.get_mut(&address.worker)
             && worker.next_turn.is_none_or(|turn| time < turn.time)
@@ -119,6 +120,10 @@ impl Cluster {
         }
         if mem::replace(&mut worker.is_disk_full, is_disk_full) != is_disk_full {
             worker.core.handle_input(Input::DiskFull(is_disk_full));
+        }
+        let run_queue_delay = satellite.conditions.get_run_queue_delay();
+        if mem::replace(&mut worker.run_queue_delay, run_queue_delay) != run_queue_delay {
+            worker.core.handle_input(Input::RunQueueDelay(run_queue_delay));
         }
         worker.core.advance(now, outputs);
         worker.core.poll_timeout().map(|deadline| process.clock.to_true_time(deadline))

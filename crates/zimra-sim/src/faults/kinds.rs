@@ -17,6 +17,8 @@ pub enum FaultKind {
     PowerLoss,
     /// The process is suspended, with replies that it has computed and not sent.
     Pause,
+    /// Each turn waits up to 40 ms for a core, which postpones the detection of failures.
+    CpuShortage,
     /// The process restarts without its log and archive.
     EmptyDisk,
     /// The process restarts with earlier copies of its log and archive.
@@ -60,7 +62,14 @@ impl FaultKind {
     /// Returns whether other satellites must take over while the fault lasts. A satellite that is
     /// slow, has a wrong clock or lacks one link may instead impair its cells until the fault ends.
     pub(super) fn is_masked(self) -> bool {
-        !matches!(self, Self::SlowDisk | Self::LinkThrottle | Self::LinkCut | Self::ClockStep)
+        !matches!(
+            self,
+            Self::CpuShortage
+                | Self::SlowDisk
+                | Self::LinkThrottle
+                | Self::LinkCut
+                | Self::ClockStep
+        )
     }
 
     /// Starts the fault on `satellite`, and returns its duration, which only a cluster stop
@@ -95,6 +104,9 @@ impl FaultKind {
             }
             Self::PowerLoss | Self::EmptyDisk | Self::OldDisk | Self::BitFlip => Condition::Stopped,
             Self::Pause => Condition::Paused,
+            Self::CpuShortage => {
+                Condition::CpuShortage { run_queue_delay: random.draw_duration(3..40) }
+            }
             Self::SlowDisk => Condition::SlowDisk { sync_delay: random.draw_duration(20..400) },
             Self::HungDisk => Condition::SlowDisk { sync_delay: duration },
             Self::FullDisk => Condition::FullDisk,

@@ -9,7 +9,7 @@ mod steps;
 use std::time::Duration;
 
 use strum::VariantArray;
-use zimra_protocol::SatelliteId;
+use zimra_protocol::{SatelliteId, Timestamp};
 
 pub use self::kinds::FaultKind;
 pub use self::steps::Step;
@@ -20,6 +20,10 @@ use crate::simulation::Simulation;
 
 /// The time after a single fault from which a request to any other satellite must succeed.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest time by which congestion postpones an election.
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(4);
+/// A link's queue drains within 2 s. The postponement then shrinks by half a second each second.
+const CONGESTION_DECAY_TIME: Duration = Duration::from_secs(10);
 
 /// The role of the satellite at which a fault is aimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
@@ -54,6 +58,8 @@ pub(crate) struct Faults {
     pub(crate) steps: StepDetector,
     pub(crate) injections: Vec<Injection>,
     last_damaged_satellite: Option<SatelliteId>,
+    /// The time from which no earlier fault postpones an election.
+    congested_until: Timestamp,
     is_stopped: bool,
 }
 
@@ -102,14 +108,28 @@ async fn inject_fault(simulation: &Simulation, step: Step) -> Option<()> {
     let duration =
         kind.start_fault(&mut simulation.cluster.borrow_mut(), random, satellite, peer, duration);
     if simulation.parameters.fault_mode == FaultMode::Single {
-        let outage = if kind.is_masked() { Duration::ZERO } else { duration };
-        let mut checks = simulation.checks.borrow_mut();
-        checks.available_since =
-            Some(simulation.get_time() + outage + FAILOVER_TIMEOUT).max(checks.available_since);
-        checks.fault_ends.insert(satellite, simulation.get_time() + duration + FAILOVER_TIMEOUT);
+        permit_retry_signals(simulation, kind, satellite, duration);
     }
     simulation.sleep_for(duration).await;
     Some(())
+}
+
+/// Tells the checks until when a single fault, which starts now, may make requests fail.
+fn permit_retry_signals(
+    simulation: &Simulation,
+    kind: FaultKind,
+    satellite: SatelliteId,
+    duration: Duration,
+) {
+    let (now, mut faults) = (simulation.get_time(), simulation.faults.borrow_mut());
+    let postponement = ((faults.congested_until - now) / 2).min(MAX_POSTPONEMENT);
+    let outage = if kind.is_masked() { postponement } else { duration };
+    let mut checks = simulation.checks.borrow_mut();
+    checks.available_since = Some(now + outage + FAILOVER_TIMEOUT).max(checks.available_since);
+    checks.fault_ends.insert(satellite, now + duration + FAILOVER_TIMEOUT);
+    if matches!(kind, FaultKind::CpuShortage) {
+        faults.congested_until = now + duration + CONGESTION_DECAY_TIME;
+    }
 }
 
 async fn wait_for_step(simulation: &Simulation, step: Step) -> Option<Participants> {

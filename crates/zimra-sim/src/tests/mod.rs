@@ -1,6 +1,7 @@
 //! Directed simulations. A seed's run changes with any change of the product, so a test names no
 //! seed, and instead sets the parameters under which its situation arises within a few seeds.
 
+mod congestion;
 // Builds without debug assertions cannot enable a defect.
 #[cfg(debug_assertions)]
 mod defects;
@@ -21,4 +22,11 @@ fn simulate_seeds(
             apply_overrides(parameters);
         })
     })
+}
+
+/// Returns the number of injected faults.
+fn assert_seeds_pass(seed_count: u64, apply_overrides: impl Fn(&mut Parameters)) -> usize {
+    let reports = simulate_seeds(seed_count, apply_overrides);
+    let reports = reports.inspect(|report| assert!(report.violations.is_empty(), "{report}"));
+    reports.map(|report| report.injections.len()).sum()
 }

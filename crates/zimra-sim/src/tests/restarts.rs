@@ -2,16 +2,8 @@
 
 use std::time::Duration;
 
-use super::simulate_seeds;
-use crate::parameters::Parameters;
+use super::assert_seeds_pass;
 use crate::{FaultKind, Step, Target};
-
-/// Returns the number of injected faults.
-fn assert_seeds_pass(seed_count: u64, apply_overrides: impl Fn(&mut Parameters)) -> usize {
-    let reports = simulate_seeds(seed_count, apply_overrides);
-    let reports = reports.inspect(|report| assert!(report.violations.is_empty(), "{report}"));
-    reports.map(|report| report.injections.len()).sum()
-}
 
 #[test]
 fn r28_cell_exists_once_after_its_creator_dies_at_each_step() {

@@ -1,0 +1,64 @@
+//! Congestion postpones an election by a bounded time, and breaks no promise.
+
+use std::time::Duration;
+
+use zimra_config::ClusterConfig;
+use zimra_protocol::{GroupId, SatelliteId};
+use zimra_replication::Role;
+
+use super::assert_seeds_pass;
+use crate::FaultKind;
+use crate::cluster::{Cluster, Condition, Hardware, NetworkQuality};
+use crate::random::Random;
+
+const FAULT_DURATION: Duration = Duration::from_secs(10);
+
+fn run_for(cluster: &mut Cluster, duration: Duration) {
+    let mut timer = cluster.start_timer(duration);
+    while timer.try_recv() == Ok(None) {
+        cluster.handle_next_event();
+    }
+}
+
+fn find_directory_holder(cluster: &Cluster) -> Option<SatelliteId> {
+    cluster.list_cores().find_map(|(address, core)| {
+        let status = core.get_group_status(GroupId::Directory(0))?;
+        (status.role == Role::Holder).then_some(address.satellite)
+    })
+}
+
+#[test]
+fn cpu_shortage_postpones_an_election_by_at_most_four_seconds() {
+    for (delay_ms, expected_postponement_ms) in [(4, 0), (15, 2000), (40, 4000)] {
+        let hardware =
+            Hardware { max_turn_delay_us: 50, max_sync_delay_us: 200, max_clock_drift_ppm: 0 };
+        let config = ClusterConfig::load_dev().into();
+        let cluster =
+            &mut Cluster::new(config, hardware, NetworkQuality::default(), Random::new(0));
+        run_for(cluster, Duration::from_secs(2));
+        let run_queue_delay = Duration::from_millis(delay_ms);
+        for voter in cluster.schedule.get_directory_satellites(0) {
+            cluster.add_condition(
+                voter,
+                Condition::CpuShortage { run_queue_delay },
+                FAULT_DURATION,
+            );
+        }
+        let holder = find_directory_holder(cluster).unwrap();
+        cluster.add_condition(holder, Condition::Stopped, FAULT_DURATION);
+
+        run_for(cluster, Duration::from_millis(expected_postponement_ms + 500));
+        assert_eq!(find_directory_holder(cluster), None, "delay_ms = {delay_ms}");
+        run_for(cluster, Duration::from_millis(600));
+        assert!(find_directory_holder(cluster).is_some(), "delay_ms = {delay_ms}");
+    }
+}
+
+#[test]
+fn failovers_under_congestion_break_no_promise() {
+    use FaultKind::{CpuShortage, Cutoff, Kill, LinkThrottle, Pause};
+    let fault_count = assert_seeds_pass(12, |parameters| {
+        parameters.fault_kinds = vec![CpuShortage, CpuShortage, LinkThrottle, Kill, Pause, Cutoff];
+    });
+    assert!(fault_count > 50);
+}
