@@ -28,6 +28,9 @@ use crate::satellite::Satellite;
 
 /// One thread would saturate before the worker does.
 const THREAD_COUNT: u64 = 2;
+/// A handshake costs about as much as this many reads. So the connections that a large cell opens
+/// ahead of its handoff move before their requests arrive.
+const READS_PER_HANDSHAKE: usize = 40;
 
 type Replies = Vec<(ConnectionId, ServerFrame)>;
 type Metrics = Vec<(&'static str, u64)>;
@@ -95,12 +98,18 @@ impl TerminalThreads {
 
     fn move_connections_if_busy(&mut self, endpoint: &mut Endpoint, events: &[Event]) {
         self.read_connections.clear();
-        self.read_connections.extend(events.iter().filter_map(|event| match event {
-            Event::TerminalFrame { connection, .. } => Some(*connection),
-            _ => None,
-        }));
-        self.read_connections.dedup();
-        let read_count = self.read_connections.len();
+        let mut read_count = 0;
+        for event in events {
+            let (id, weight) = match *event {
+                Event::TerminalFrame { connection, .. } => (connection, 1),
+                Event::TerminalConnected { connection, .. } => (connection, READS_PER_HANDSHAKE),
+                _ => continue,
+            };
+            if self.read_connections.last() != Some(&id) {
+                self.read_connections.push(id);
+                read_count += weight;
+            }
+        }
         if read_count == 0 || !self.load.record_reads(read_count, read_monotonic_clock()) {
             return;
         }

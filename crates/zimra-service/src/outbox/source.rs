@@ -24,6 +24,9 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_UNSETTLED_ENTRIES: u64 = 1024;
 /// The least time between two settlements that accompany other proposals.
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
+/// So many delivered entries do not wait for that interval. A new holder sends all unsettled entries
+/// again in its first turn, when the requests of the handoff's pause are waiting too.
+const EARLY_SETTLE_ENTRIES: u64 = 64;
 
 /// The occasion on which a source may settle.
 #[derive(Clone, Copy)]
@@ -163,7 +166,8 @@ impl Source {
                     || !self.redelivered.is_empty()
             }
             SettleTrigger::Proposal => {
-                delivered_count > 0 && now.monotonic >= self.settled_at + SETTLE_INTERVAL
+                delivered_count >= EARLY_SETTLE_ENTRIES
+                    || (delivered_count > 0 && now.monotonic >= self.settled_at + SETTLE_INTERVAL)
             }
             SettleTrigger::Handoff => delivered_count > 0,
         };
