@@ -24,7 +24,7 @@ impl Worker {
         frame: &Bytes,
     ) -> Result<(), DecodeError> {
         let now = self.get_time().monotonic;
-        self.router.borrow_mut().record_frame(now, from);
+        self.router.borrow_mut().peers.record_frame(now, from);
         let mut remainder = &frame[..];
         while !remainder.is_empty() {
             match codec::decode_next(&mut remainder)? {
@@ -46,7 +46,7 @@ impl Worker {
                     });
                 }
                 PeerMessage::Reply { call_id, answer } => {
-                    self.router.borrow_mut().record_reply(now, from);
+                    self.router.borrow_mut().peers.record_reply(now, from);
                     self.pending_calls.borrow_mut().deliver_answer(call_id, from, answer);
                 }
                 PeerMessage::Elected(target, holder) => self.handle_election(target, holder),
@@ -150,9 +150,8 @@ impl Worker {
                     );
                 }
                 Resolution::Remote(_) | Resolution::Absent => {
-                    let (attempt_count, result) =
-                        (route.attempt_count, Err(ErrorCode::NotHolder.into()));
-                    let answer = Answer { lease_number: None, attempt_count, result };
+                    let refusal = Answer::from(Err(ErrorCode::NotHolder.into()));
+                    let answer = Answer { attempt_count: route.attempt_count, ..refusal };
                     return self.send_reply(caller, answer);
                 }
                 // The caller has started its next attempt, which a refusal would cut short.

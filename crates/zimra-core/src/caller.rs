@@ -139,8 +139,9 @@ impl HolderSearch {
                 lease_number,
             }),
             is_guess: reported.is_none(),
-            is_holder_silent: followed
-                .is_some_and(|it| router.is_silent(now.monotonic, it.satellite, ATTEMPT_MARGIN)),
+            is_holder_silent: followed.is_some_and(|it| {
+                router.peers.is_silent(now.monotonic, it.satellite, ATTEMPT_MARGIN)
+            }),
             backoff: backoff + worker.get_grace_period(),
             may_have_run: self.may_have_run,
         })

@@ -28,6 +28,7 @@ mod leases;
 mod metrics;
 mod node;
 mod outgoing;
+mod peers;
 mod pending_calls;
 mod placement;
 mod proposals;

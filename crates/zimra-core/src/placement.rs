@@ -200,7 +200,8 @@ impl Worker {
         let now = self.get_time();
         let handoff_at = now.monotonic + (handoff_time - now.wall);
         self.get_service().prepare_handoff(cell, successor, handoff_at);
-        if let Some(peers) = self.router.borrow_mut().list_peers_for(now.monotonic, successor) {
+        if let Some(peers) = self.router.borrow_mut().peers.list_peers_for(now.monotonic, successor)
+        {
             self.send_message(
                 self.get_peer_address(successor),
                 Priority::Bulk,

@@ -167,7 +167,7 @@ impl<'a> RemoteCall<'a> {
             && self.handler_time.is_zero()
         {
             let delay = now - (first_sent_at + worker.estimate_round_trip(satellite));
-            router.record_answer_delay(now, satellite, delay);
+            router.peers.record_answer_delay(now, satellite, delay);
         }
         Some(answer.result)
     }
@@ -175,7 +175,7 @@ impl<'a> RemoteCall<'a> {
     fn compute_timeout(&self, satellite: SatelliteId) -> Duration {
         let worker = self.pending.worker;
         let now = worker.get_time().monotonic;
-        let answer_delay = worker.router.borrow().get_answer_delay(now, satellite);
+        let answer_delay = worker.router.borrow().peers.get_answer_delay(now, satellite);
         let margin = DELAY_MARGIN_FACTOR * answer_delay.max(worker.get_queue_delay());
         worker.estimate_round_trip(satellite)
             + self.handler_time

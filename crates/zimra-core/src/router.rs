@@ -12,29 +12,23 @@ use smallvec::SmallVec;
 use zimra_orbit::Schedule;
 use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, Timestamp};
 
+use crate::peers::Peers;
 use crate::wire::{Holder, Target};
 
 /// The cache is emptied at this size.
 const MAX_ENTRY_COUNT: usize = 128 * 1024;
-/// How long a satellite that did not answer is tried last, unless it sends a reply. Other frames
-/// also come from one that receives nothing.
-const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
 /// How long before a target's handoff the connection to its next owner is opened.
 const CONNECTION_LEAD: Duration = Duration::from_secs(3);
-/// A satellite that sent a frame within this time is a recent peer.
-const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
 /// A satellite that has sent no frame for this long may have failed and been replaced.
 const SILENCE_DURATION: Duration = Duration::from_millis(1500);
 /// Indexes into [`Entry::candidates`]. After one pass the likely cause is a failover, so the call
 /// waits at the two voters that elect the next holder, for as long as an election takes.
 const GUESS_ORDER: [usize; 8] = [0, 1, 2, 3, 1, 2, 1, 2];
-/// How long the delay of a satellite's answers is remembered without a new one.
-const ANSWER_DELAY_LIFETIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Router {
     schedule: Arc<Schedule>,
     entries: FxHashMap<Target, Entry>,
-    peers: FxHashMap<SatelliteId, Peer>,
+    pub(crate) peers: Peers,
     /// The next owners of targets in use, to which connections should be opened.
     pub(crate) expected_peers: Vec<SatelliteId>,
 }
@@ -47,18 +41,6 @@ struct Entry {
     /// The newest holder that has answered a call, or was reported as elected.
     last_holder: Option<Holder>,
     is_successor_expected: bool,
-}
-
-#[derive(Default)]
-struct Peer {
-    last_frame_at: Option<MonotonicTime>,
-    last_reply_at: Option<MonotonicTime>,
-    unresponsive_until: MonotonicTime,
-    /// When this peer may next be sent the list of recent peers.
-    next_peer_list_at: MonotonicTime,
-    /// The time that its answers take beyond the round trip.
-    answer_delay: Duration,
-    answer_delay_expires_at: MonotonicTime,
 }
 
 impl Entry {
@@ -109,7 +91,7 @@ impl Router {
         Self {
             schedule,
             entries: FxHashMap::default(),
-            peers: FxHashMap::default(),
+            peers: Peers::default(),
             expected_peers: Vec::new(),
         }
     }
@@ -140,22 +122,9 @@ impl Router {
             return entry.candidates[index % entry.candidates.len()];
         }
         let last_holder = entry.last_holder.map(|holder| holder.satellite);
-        let is_responsive = |satellite: &SatelliteId| {
-            self.peers.get(satellite).is_none_or(|peer| peer.unresponsive_until <= now.monotonic)
-        };
+        let is_responsive = |it: &SatelliteId| self.peers.is_responsive(now.monotonic, *it);
         let mut guesses = last_holder.into_iter().chain(entry.candidates.iter().copied());
         guesses.find(is_responsive).unwrap_or(entry.candidates[0])
-    }
-
-    /// Returns whether `satellite` has sent no frame for `duration`.
-    pub(crate) fn is_silent(
-        &self,
-        now: MonotonicTime,
-        satellite: SatelliteId,
-        duration: Duration,
-    ) -> bool {
-        let last_frame_at = self.peers.get(&satellite).and_then(|peer| peer.last_frame_at);
-        last_frame_at.is_none_or(|time| now - time >= duration)
     }
 
     /// Returns another candidate for `target` if `destination` is silent.
@@ -165,7 +134,7 @@ impl Router {
         target: Target,
         destination: SatelliteId,
     ) -> Option<SatelliteId> {
-        if !self.is_silent(now, destination, SILENCE_DURATION) {
+        if !self.peers.is_silent(now, destination, SILENCE_DURATION) {
             return None;
         }
         self.entries.get(&target)?.candidates.iter().copied().find(|other| *other != destination)
@@ -181,65 +150,6 @@ impl Router {
         if let Some(entry) = self.entries.get_mut(&target) {
             entry.last_holder = entry.last_holder.max(Some(holder));
         }
-    }
-
-    pub(crate) fn get_answer_delay(&self, now: MonotonicTime, satellite: SatelliteId) -> Duration {
-        let peer = self.peers.get(&satellite).filter(|peer| now < peer.answer_delay_expires_at);
-        peer.map_or(Duration::ZERO, |peer| peer.answer_delay)
-    }
-
-    /// A queue delays every answer, whereas an outage or a wait for another cell delays only some. So
-    /// the estimate rises gradually, and falls at once.
-    pub(crate) fn record_answer_delay(
-        &mut self,
-        now: MonotonicTime,
-        from: SatelliteId,
-        delay: Duration,
-    ) {
-        let average = (3 * self.get_answer_delay(now, from) + delay) / 4;
-        let peer = self.peers.entry(from).or_default();
-        (peer.answer_delay, peer.answer_delay_expires_at) =
-            (average.min(delay), now + ANSWER_DELAY_LIFETIME);
-    }
-
-    pub(crate) fn record_frame(&mut self, now: MonotonicTime, from: SatelliteId) {
-        self.peers.entry(from).or_default().last_frame_at = Some(now);
-    }
-
-    pub(crate) fn record_reply(&mut self, now: MonotonicTime, from: SatelliteId) {
-        let peer = self.peers.entry(from).or_default();
-        peer.last_reply_at = Some(now);
-        peer.unresponsive_until = MonotonicTime::default();
-    }
-
-    /// Records that a call sent to `satellite` at `sent_at` was not answered in time.
-    pub(crate) fn record_timeout(
-        &mut self,
-        now: MonotonicTime,
-        satellite: SatelliteId,
-        sent_at: MonotonicTime,
-    ) {
-        let peer = self.peers.entry(satellite).or_default();
-        if peer.last_reply_at <= Some(sent_at) {
-            peer.unresponsive_until = now + UNRESPONSIVE_DURATION;
-        }
-    }
-
-    /// Returns the recent peers, unless they were recently listed for `successor`.
-    pub(crate) fn list_peers_for(
-        &mut self,
-        now: MonotonicTime,
-        successor: SatelliteId,
-    ) -> Option<Vec<SatelliteId>> {
-        let next_peer_list_at = &mut self.peers.entry(successor).or_default().next_peer_list_at;
-        if now < *next_peer_list_at {
-            return None;
-        }
-        *next_peer_list_at = now + RECENT_PEER_DURATION;
-        let recent_peers = self.peers.iter().filter(|(satellite, peer)| {
-            **satellite != successor && peer.last_frame_at >= Some(now - RECENT_PEER_DURATION)
-        });
-        Some(recent_peers.map(|(satellite, _)| *satellite).collect())
     }
 }
 
@@ -275,11 +185,21 @@ mod tests {
     fn unresponsive_owner_is_skipped_until_it_sends_a_reply() {
         let (mut router, target, tenures) = create_router();
         let now = create_time(tenures[0].start);
-        router.record_timeout(now.monotonic, tenures[0].owner, MonotonicTime(0));
-        router.record_frame(now.monotonic, tenures[0].owner);
+        router.peers.record_timeout(now.monotonic, tenures[0].owner, MonotonicTime(0));
+        router.peers.record_frame(now.monotonic, tenures[0].owner);
         assert_eq!(router.guess_holder(now, target, 0), tenures[1].owner);
-        router.record_reply(now.monotonic, tenures[0].owner);
+        router.peers.record_reply(now.monotonic, tenures[0].owner);
         assert_eq!(router.guess_holder(now, target, 0), tenures[0].owner);
+    }
+
+    #[test]
+    fn second_guess_differs_from_a_first_that_skipped_the_owner() {
+        let (mut router, target, tenures) = create_router();
+        let (now, mut guesses) = (create_time(tenures[0].start), Guesses::default());
+        router.peers.record_timeout(now.monotonic, tenures[0].owner, MonotonicTime(0));
+        for tenure in &tenures[1..] {
+            assert_eq!(guesses.guess_next(&mut router, now, target), tenure.owner);
+        }
     }
 
     #[test]
@@ -287,7 +207,7 @@ mod tests {
         let (mut router, target, tenures) = create_router();
         let now = create_time(tenures[0].start);
         let owner = router.guess_holder(now, target, 0);
-        router.record_frame(now.monotonic, owner);
+        router.peers.record_frame(now.monotonic, owner);
         assert_eq!(router.find_backup(now.monotonic, target, owner), None);
         let later = now.monotonic + SILENCE_DURATION;
         assert_eq!(router.find_backup(later, target, owner), Some(tenures[1].owner));

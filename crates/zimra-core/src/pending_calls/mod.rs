@@ -140,7 +140,11 @@ impl<'a> PendingCall<'a> {
         let reply = self.wait_until(|state| state.has_answer_or_election() || state.is_misrouted);
         let is_in_time = timers.run_until(sent_at + timeout, reply).await.is_some();
         if !is_in_time {
-            router.borrow_mut().record_timeout(timers.get_time().monotonic, satellite, sent_at);
+            router.borrow_mut().peers.record_timeout(
+                timers.get_time().monotonic,
+                satellite,
+                sent_at,
+            );
         }
         is_in_time
     }
