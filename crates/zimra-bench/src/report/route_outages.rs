@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use zimra_admin::FaultKind;
-use zimra_orbit::Outages;
+use zimra_orbit::{Outages, Schedule};
 use zimra_protocol::{CellId, SatelliteId, Timestamp};
 
 use super::Observations;
@@ -32,12 +32,19 @@ pub(super) fn is_route_interrupted(
         });
         let voters = cells.map(|cell| schedule.select_voters(cell, fault.start, |_| true));
         let destinations = [&holders, voters.as_flattened()].concat();
-        holders.into_iter().any(|holder| {
-            let routes = schedule.compute_routes(holder, fault.start, &Outages::default());
-            let mut hops = destinations.iter().flat_map(|satellite| routes.list_hops(*satellite));
-            hops.any(|hop| drops_frames(fault, hop))
-        })
+        holders.into_iter().any(|holder| is_on_route(fault, schedule, holder, &destinations))
     })
+}
+
+fn is_on_route(
+    fault: &PlannedFault,
+    schedule: &Schedule,
+    source: SatelliteId,
+    destinations: &[SatelliteId],
+) -> bool {
+    let routes = schedule.compute_routes(source, fault.start, &Outages::default());
+    let mut hops = destinations.iter().flat_map(|satellite| routes.list_hops(*satellite));
+    hops.any(|hop| drops_frames(fault, hop))
 }
 
 /// A cut of any link of a satellite counts for all four.
@@ -46,5 +53,23 @@ fn drops_frames(fault: &PlannedFault, (sender, receiver): (SatelliteId, Satellit
         FaultKind::LinkCut { .. } => [sender, receiver].contains(&fault.satellite),
         FaultKind::Cutoff { .. } => sender == fault.satellite,
         _ => fault.is_restart() && sender == fault.satellite,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_router_of_the_middle_voter_interrupts_replication() {
+        let schedule = Schedule::new(Default::default()).unwrap();
+        let voters = [0, 1, 2].map(SatelliteId);
+        for (kind, index, expected) in
+            [(FaultKind::Kill, 1, true), (FaultKind::Pause, 1, false), (FaultKind::Kill, 2, false)]
+        {
+            let (name, start, end) = Default::default();
+            let fault = PlannedFault { name, kind, satellite: voters[index], start, end };
+            assert_eq!(is_on_route(&fault, &schedule, voters[0], &voters), expected, "{fault:?}");
+        }
     }
 }

@@ -37,7 +37,7 @@ fn holder_that_sends_but_does_not_receive_resigns() {
         cluster.cut_links.extend([(1, 0), (2, 0)]);
         let cut_at = cluster.now;
         // The last proposals make the holder's log the longest.
-        while cluster.get_role(0) == Some(Role::Holder) && cluster.now - cut_at < from_ms(950) {
+        while cluster.get_role(0) == Some(Role::Holder) && cluster.now - cut_at < from_ms(750) {
             cluster.propose_everywhere(0);
             cluster.run_for(from_ms(10));
         }
@@ -54,6 +54,17 @@ fn follower_with_the_longer_log_wins_without_a_retry() {
         cluster.crash(0);
         cluster.wait_until(from_ms(750), |cluster| cluster.is_readable(3 - lagging));
     }
+}
+
+#[test]
+fn elected_holder_serves_after_one_round_trip_to_a_lagging_voter() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.insert((0, 2));
+    cluster.write(0, 0);
+    cluster.crash(0);
+    cluster.latency = from_ms(20);
+    cluster.wait_until(from_ms(900), |cluster| cluster.get_role(1) == Some(Role::Holder));
+    cluster.wait_until(from_ms(50), has_failed_over);
 }
 
 #[test]

@@ -1,9 +1,10 @@
-//! Congestion postpones an election by a bounded time, and breaks no promise.
+//! The timing of a failover, with and without congestion.
 
 use std::time::Duration;
 
 use zimra_config::ClusterConfig;
-use zimra_protocol::{GroupId, SatelliteId};
+use zimra_protocol::api::{AccountRequest, ClientFrame, Password, Request, ServerFrame};
+use zimra_protocol::{GroupId, SatelliteId, WorkerAddress};
 use zimra_replication::Role;
 
 use super::assert_seeds_pass;
@@ -12,6 +13,17 @@ use crate::cluster::{Cluster, Condition, Hardware, NetworkQuality};
 use crate::random::Random;
 
 const FAULT_DURATION: Duration = Duration::from_secs(10);
+
+/// Returns a cluster without cells, whose directory has a holder.
+fn start_cluster() -> Cluster {
+    let hardware =
+        Hardware { max_turn_delay_us: 50, max_sync_delay_us: 200, max_clock_drift_ppm: 0 };
+    let config = ClusterConfig { directory_shard_count: 1, ..ClusterConfig::load_dev() };
+    let mut cluster =
+        Cluster::new(config.into(), hardware, NetworkQuality::default(), Random::new(0));
+    run_for(&mut cluster, Duration::from_secs(2));
+    cluster
+}
 
 fn run_for(cluster: &mut Cluster, duration: Duration) {
     let mut timer = cluster.start_timer(duration);
@@ -28,14 +40,36 @@ fn find_directory_holder(cluster: &Cluster) -> Option<SatelliteId> {
 }
 
 #[test]
+fn call_from_a_satellite_without_a_replica_is_answered_just_after_the_election() {
+    for start_ms in (0..500).step_by(20) {
+        let cluster = &mut start_cluster();
+        let holder = find_directory_holder(cluster).unwrap();
+        cluster.add_condition(holder, Condition::Stopped, FAULT_DURATION);
+        run_for(cluster, Duration::from_millis(start_ms));
+        let sign_in = AccountRequest::SignIn {
+            handle: "unknown".into(),
+            password: Password("password".into()),
+        };
+        let request = Request { token: None, idempotency_key: None, operation: sign_in.into() };
+        let address = WorkerAddress { satellite: SatelliteId(2), worker: 0 };
+        let (_, mut frames) = cluster
+            .open_connection(address, ClientFrame::Request { id: 0, request, elapsed_ms: 0 });
+        while find_directory_holder(cluster).is_none() {
+            cluster.handle_next_event();
+        }
+
+        run_for(cluster, Duration::from_millis(90));
+        let Ok(ServerFrame::Response { result: Err(error), .. }) = frames.try_recv() else {
+            panic!("the sign-in at start_ms = {start_ms} was not refused");
+        };
+        assert!(!error.code.is_retryable(), "{error}");
+    }
+}
+
+#[test]
 fn cpu_shortage_postpones_an_election_by_at_most_four_seconds() {
     for (delay_ms, expected_postponement_ms) in [(4, 0), (15, 2000), (40, 4000)] {
-        let hardware =
-            Hardware { max_turn_delay_us: 50, max_sync_delay_us: 200, max_clock_drift_ppm: 0 };
-        let config = ClusterConfig::load_dev().into();
-        let cluster =
-            &mut Cluster::new(config, hardware, NetworkQuality::default(), Random::new(0));
-        run_for(cluster, Duration::from_secs(2));
+        let cluster = &mut start_cluster();
         let run_queue_delay = Duration::from_millis(delay_ms);
         for voter in cluster.schedule.get_directory_satellites(0) {
             cluster.add_condition(

@@ -1,10 +1,10 @@
 //! Directed simulations. A seed's run changes with any change of the product, so a test names no
 //! seed, and instead sets the parameters under which its situation arises within a few seeds.
 
-mod congestion;
 // Builds without debug assertions cannot enable a defect.
 #[cfg(debug_assertions)]
 mod defects;
+mod failover;
 mod restarts;
 
 use crate::Report;
