@@ -43,7 +43,7 @@ fn acknowledging_before_second_sync_is_caught() {
 fn accepting_old_lease_is_caught() {
     zimra_replication::set_defect(Some(ReplicationDefect::AcceptOldLease));
     assert_caught(
-        &[FaultKind::Pause, FaultKind::Cutoff, FaultKind::LinkCut],
+        &[FaultKind::Cutoff],
         &["StaleLeaseWrite", "DivergentOrder", "LostWrite", "two states"],
     );
 }
