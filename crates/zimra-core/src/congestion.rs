@@ -143,17 +143,24 @@ impl Worker {
     pub(crate) fn get_queue_delay(&self) -> Duration {
         let (now, mut congestion) = (self.get_time().monotonic, self.congestion.borrow_mut());
         if now >= congestion.queue_delay_expires_at {
-            let engine = self.engine.borrow();
-            let delays = engine.list_round_trips(now).map(|(satellite, round_trip)| {
-                round_trip.saturating_sub(self.estimate_round_trip(satellite))
-            });
-            congestion.queue_delay = delays
-                .min()
-                .unwrap_or_default()
+            congestion.queue_delay = self
+                .reduce_queue_delays(Duration::min)
                 .max(ROUND_TRIP_WORK_MS * congestion.run_queue_delay);
             congestion.queue_delay_expires_at = now + QUEUE_DELAY_LIFETIME;
         }
         congestion.queue_delay
+    }
+
+    /// Combines the queue delays of all responsive followers with `select`.
+    pub(crate) fn reduce_queue_delays(
+        &self,
+        select: fn(Duration, Duration) -> Duration,
+    ) -> Duration {
+        let (now, engine) = (self.get_time().monotonic, self.engine.borrow());
+        let delays = engine.list_round_trips(now).map(|(satellite, round_trip)| {
+            round_trip.saturating_sub(self.estimate_round_trip(satellite))
+        });
+        delays.reduce(select).unwrap_or_default()
     }
 
     /// Returns an upper bound on the round trip to `satellite` without queueing or outages.

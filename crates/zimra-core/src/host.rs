@@ -127,6 +127,10 @@ impl Host for WorkerHost {
         self.0.get_queue_delay()
     }
 
+    fn get_longest_queue_delay(&self) -> Duration {
+        self.0.reduce_queue_delays(Duration::max)
+    }
+
     fn create_cell(&self, cell: CellId) -> HostFuture<()> {
         let worker = self.0.clone();
         Box::pin(async move { worker.create_cell(cell).await })

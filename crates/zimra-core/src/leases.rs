@@ -133,6 +133,12 @@ impl Worker {
 
     fn acquire_lease(self: &Rc<Self>, group: GroupId, number: LeaseNumber, by_transfer: bool) {
         if by_transfer { &self.counters.handoffs } else { &self.counters.elections }.increment();
+        if let GroupId::Cell { cell, .. } = group
+            && self.is_active(group)
+            && !(by_transfer && self.is_handoff_due(cell))
+        {
+            self.get_service().handle_cold_lease();
+        }
         let worker = self.clone();
         let task = self.spawn_cancellable_task(async move {
             match group {

@@ -140,6 +140,13 @@ impl Worker {
         }
     }
 
+    /// Returns whether a transfer of `cell` now would be on schedule. Otherwise it is late, or it
+    /// leaves a draining satellite, or it returns the cell to an owner that had failed.
+    pub(crate) fn is_handoff_due(&self, cell: CellId) -> bool {
+        let now = self.get_time().wall;
+        self.schedule.get_tenure(cell, now + LATE_HANDOFF_DELAY).start + LATE_HANDOFF_DELAY >= now
+    }
+
     /// Returns the last instant of this satellite's tenure if that has ended, but the lease should
     /// stay until the successor's cache is warm. It stays only while the clients can stay too.
     fn postpone_handoff(&self, cell: CellId, time: Timestamp) -> Option<Timestamp> {

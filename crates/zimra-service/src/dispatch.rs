@@ -185,6 +185,11 @@ impl Service {
         archive::handle_lease_acquired(self, cell);
     }
 
+    /// Reports a lease that no planned handoff has prepared, so that the cell's readers will miss.
+    pub fn handle_cold_lease(&self) {
+        publishing::start_fetch_pacing(self);
+    }
+
     /// Drops the volatile state of `cell`. For `drain_duration`, the core expects to go on calling
     /// [`Self::handle_follower_effects`] for it.
     pub fn handle_lease_released(&self, cell: CellId, drain_duration: Duration) {

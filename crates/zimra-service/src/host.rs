@@ -74,6 +74,9 @@ pub trait Host {
     /// Returns the time that queues on this machine and its links currently add to a round trip.
     fn get_queue_delay(&self) -> Duration;
 
+    /// Returns the longest time that queues add to the round trip to any responsive follower.
+    fn get_longest_queue_delay(&self) -> Duration;
+
     /// Creates `cell` unless it exists, and resolves once it is active.
     fn create_cell(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
 

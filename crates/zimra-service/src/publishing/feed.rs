@@ -10,6 +10,7 @@ use zimra_social::CellState;
 use zimra_social::publishing::{FeedPage, FeedRange};
 
 use super::fetch::{FetchedPost, commit_heads, fetch_versions, list_heads};
+use super::fetch_pacer::postpone_prefetch;
 use super::readers::ACTIVITY_S;
 use super::{add_count, warming};
 use crate::Service;
@@ -66,6 +67,7 @@ fn record_load(service: &Service, reader: AccountKey) -> bool {
 /// Caches the first page of an active reader in the background, here and on the successor.
 pub(super) fn prefetch_first_page(service: &Service, reader: AccountKey) {
     service.spawn_task(async move |service| {
+        postpone_prefetch(&service).await;
         let result = load_page(&service, reader, SyncPosition::Newest, DEFAULT_PAGE_ITEMS).await;
         let versions = result.into_iter().flat_map(|loaded| loaded.page.items);
         warming::forward_posts(&service, reader.cell, Some(reader), versions);
@@ -94,7 +96,16 @@ async fn load_page(
         let cache = &service.publishing.cache;
         let cached: Vec<_> =
             page.items.iter().map(|&version| cache.borrow_mut().get_post(version)).collect();
-        has_missed |= cached.contains(&None);
+        let miss_count = cached.iter().filter(|body| body.is_none()).count();
+        if miss_count > 0 && !std::mem::replace(&mut has_missed, true) {
+            let release = service.publishing.fetch_pacer.borrow_mut().queue_fetch(miss_count)?;
+            if let Some(release) = release {
+                // Other loads fetch some of the posts meanwhile.
+                drop(cached);
+                _ = release.await;
+                continue;
+            }
+        }
         let fetched = match fetch_missing_posts(service, position, &page, &cached).await? {
             PageRead::Complete(posts) => posts,
             PageRead::Truncated(item_count) => {

@@ -144,6 +144,10 @@ impl Host for TestHost {
         Duration::ZERO
     }
 
+    fn get_longest_queue_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn create_cell(&self, cell: CellId) -> Pending<()> {
         let world = self.world.clone();
         self.world
