@@ -19,10 +19,13 @@ use crate::worker::Worker;
 pub(crate) const MAX_BACKLOG: Duration = Duration::from_millis(100);
 /// The limit until then. A client suspects a satellite that is silent for much longer.
 pub(crate) const MAX_TRANSIENT_BACKLOG: Duration = Duration::from_millis(300);
+/// The limit for `FAILOVER_DURATION` after this worker wins an election. The requests that the failure
+/// held up then arrive together, and refusing them would only prolong their stall.
+const MAX_FAILOVER_BACKLOG: Duration = Duration::from_millis(1200);
+/// Exceeds the time that a worker takes to absorb a failover.
+const FAILOVER_DURATION: Duration = Duration::from_secs(2);
 /// A backlog is persistent after this time above `MAX_BACKLOG`.
 const BACKLOG_PERSISTENCE: Duration = Duration::from_millis(500);
-/// The same for a queue delay. It exceeds the time that a worker takes to absorb a failover.
-const QUEUE_DELAY_PERSISTENCE: Duration = Duration::from_secs(2);
 /// An episode ends after this time below its limit.
 const EPISODE_GAP: Duration = Duration::from_millis(500);
 /// The grace period is `GRACE_FACTOR` times the run queue delay beyond this.
@@ -60,6 +63,7 @@ impl Episode {
 pub(crate) struct Congestion {
     backlog_episode: Episode,
     queue_delay_episode: Episode,
+    failover_ends_at: MonotonicTime,
     queue_delay: Duration,
     queue_delay_expires_at: MonotonicTime,
     run_queue_delay: Duration,
@@ -82,9 +86,16 @@ impl Congestion {
         (self.network_grace_ends_at - now) / NETWORK_GRACE_DECAY_FACTOR
     }
 
+    pub(crate) fn record_election(&mut self, now: MonotonicTime) {
+        self.failover_ends_at = now + FAILOVER_DURATION;
+    }
+
     /// Returns whether a request that has waited for `backlog` must be refused. The input that
     /// accumulates during one long turn is served.
     pub(crate) fn is_backlog_excessive(&mut self, now: MonotonicTime, backlog: Duration) -> bool {
+        if now < self.failover_ends_at {
+            return backlog > MAX_FAILOVER_BACKLOG;
+        }
         backlog > MAX_BACKLOG
             && (self.backlog_episode.record_excess(now) >= BACKLOG_PERSISTENCE
                 || backlog > MAX_TRANSIENT_BACKLOG)
@@ -102,7 +113,7 @@ impl Congestion {
         if queue_delay <= start {
             return 0.0;
         }
-        let is_transient = self.queue_delay_episode.record_excess(now) < QUEUE_DELAY_PERSISTENCE
+        let is_transient = self.queue_delay_episode.record_excess(now) < FAILOVER_DURATION
             && queue_delay <= MAX_TRANSIENT_BACKLOG;
         if is_write && is_transient {
             0.0
@@ -193,6 +204,14 @@ mod tests {
         assert_eq!(find_refusal_ms(congestion, 1900..2000, 200), Some(1900));
         assert_eq!(find_refusal_ms(congestion, 3000..3400, 200), None);
         assert_eq!(find_refusal_ms(congestion, 5000..5400, 400), Some(5000));
+    }
+
+    #[test]
+    fn backlog_after_an_election_is_served_up_to_a_higher_limit() {
+        let congestion = &mut Congestion::default();
+        congestion.record_election(MonotonicTime(1_000_000));
+        assert_eq!(find_refusal_ms(congestion, 1000..1100, 1300), Some(1000));
+        assert_eq!(find_refusal_ms(congestion, 1000..9000, 700), Some(3000));
     }
 
     #[test]

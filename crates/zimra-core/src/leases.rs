@@ -132,7 +132,12 @@ impl Worker {
     }
 
     fn acquire_lease(self: &Rc<Self>, group: GroupId, number: LeaseNumber, by_transfer: bool) {
-        if by_transfer { &self.counters.handoffs } else { &self.counters.elections }.increment();
+        if by_transfer {
+            self.counters.handoffs.increment();
+        } else {
+            self.counters.elections.increment();
+            self.congestion.borrow_mut().record_election(self.get_time().monotonic);
+        }
         if let GroupId::Cell { cell, .. } = group
             && self.is_active(group)
             && !(by_transfer && self.is_handoff_due(cell))
