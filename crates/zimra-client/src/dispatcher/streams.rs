@@ -17,8 +17,6 @@ use super::{BatchSender, Context, EventBatch, MIN_SCAN_INTERVAL, NEVER, Network,
 
 /// The time within which a satellite should send the first frame of a subscription.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// The streams of a failed satellite move within this time.
-const FAILOVER_SPREAD: Duration = Duration::from_millis(200);
 /// The interval at which a paused stream checks whether its reader has caught up.
 const READER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -136,7 +134,8 @@ impl Stream {
     fn follow_route<N>(&mut self, context: &mut Context<N>) {
         let Some(Subscription { satellite, state, .. }) = self.subscription else { return };
         if context.router.is_suspected(satellite) {
-            self.schedule_move(FAILOVER_SPREAD, context);
+            // The subscriptions then share their packets with the requests that move.
+            self.schedule_move(Duration::ZERO, context);
         } else if state == SubscriptionState::Confirmed && satellite != context.router.get_primary()
         {
             self.schedule_move(context.router.get_drain_time(), context);
@@ -276,7 +275,7 @@ impl Streams {
         for stream in self.streams.values_mut() {
             if stream.get_satellite() == Some(satellite) {
                 stream.take_subscription(&mut self.keys);
-                stream.schedule_move(FAILOVER_SPREAD, context);
+                stream.schedule_move(Duration::ZERO, context);
             }
         }
         self.scan_at = context.now.monotonic;
