@@ -7,6 +7,7 @@
 //! | `listener` | accepts sockets, and passes each to the thread that it names |
 //! | `worker-N` | drives one `NodeCore` and its own connections |
 //! | `terminals-N` | two threads that take over the terminals' connections of a busy `worker-N` |
+//! | `handshakes-N` | completes the TLS handshakes of `worker-N`, from its first burst of connections |
 //! | `wal` | commits the log batches of all workers together |
 //! | `wal-deletion` | deletes log segments, and then ends |
 //! | `admin` | serves operators |
@@ -26,18 +27,18 @@ mod pacer;
 mod process;
 mod run_queue;
 mod satellite;
+mod sockets;
 mod terminal_threads;
 mod threads;
 mod worker;
 
 use std::convert::Infallible;
 use std::io::ErrorKind;
-use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use zimra_config::DataDirectory;
 use zimra_protocol::SatelliteId;
-use zimra_transport::{Listener, Service};
+use zimra_transport::Listener;
 
 use crate::satellite::Satellite;
 use crate::threads::Threads;
@@ -61,7 +62,7 @@ pub fn run(
     let listener = bind_listener(&satellite)?;
     satellite.threads.spawn_thread("listener", {
         let satellite = satellite.clone();
-        move || dispatch_sockets(&satellite, listener)
+        move || sockets::dispatch_sockets(&satellite, listener)
     });
     on_ready();
     Err(failures.recv()?)
@@ -76,19 +77,4 @@ fn bind_listener(satellite: &Satellite) -> Result<Listener> {
         ),
         _ => anyhow!("cannot listen on port {port} of {host}: {error}"),
     })
-}
-
-fn dispatch_sockets(satellite: &Arc<Satellite>, mut listener: Listener) -> Result<Infallible> {
-    loop {
-        for (service, socket) in listener.accept_sockets().context("cannot wait for sockets")? {
-            match service {
-                Service::Worker(index) => {
-                    satellite.offer_to_worker(index, worker::Message::Socket(socket))
-                }
-                Service::Admin => {
-                    satellite.start_admin().offer_message(admin::Message::Socket(socket))
-                }
-            }
-        }
-    }
 }

@@ -23,7 +23,7 @@ pub use ground::{AdminConnection, Connection, Connector, TerminalConnection};
 pub use handshake::{Refusal, Service};
 pub use mio::Waker;
 pub use satellite::{
-    AcceptedSocket, ConnectionId, DetachedTerminal, Endpoint, Event, Listener, Network,
+    AcceptedSocket, ConnectionId, DetachedTerminal, Endpoint, Event, Handshaker, Listener, Network,
 };
 
 /// The number of variants of `zimra_protocol::Priority`.

@@ -6,11 +6,12 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 
 use super::network::{Network, create_socket};
 use super::resolver::resolve_host;
+use super::stream::Stream;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Preamble, Service};
 
 const LISTENER_TOKEN: Token = Token(0);
@@ -21,10 +22,9 @@ const MAX_SOCKETS_PER_CALL: usize = 64;
 const MAX_DESCRIPTOR_USAGE_PERCENT: u64 = 90;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A socket whose preamble has been read, and whose TLS handshake has not begun.
-#[derive(Debug)]
+/// A socket whose preamble has been read, and that no endpoint serves yet.
 pub struct AcceptedSocket {
-    pub(super) socket: TcpStream,
+    pub(super) stream: Box<Stream>,
     pub(super) remote_address: IpAddr,
 }
 
@@ -131,8 +131,9 @@ impl Listener {
         }
         self.last_token.0 += 1;
         self.poll.registry().register(&mut socket, self.last_token, Interest::READABLE)?;
+        let stream = Stream::accept(socket, &self.network.tls).map_err(io::Error::other)?.into();
         let pending = PendingSocket {
-            accepted: AcceptedSocket { socket, remote_address: remote_address.ip() },
+            accepted: AcceptedSocket { stream, remote_address: remote_address.ip() },
             preamble: Preamble::default(),
             read_bytes: 0,
             deadline: now + HANDSHAKE_TIMEOUT,
@@ -145,7 +146,7 @@ impl Listener {
     fn read_preamble(&mut self, token: Token) -> Option<(Service, AcceptedSocket)> {
         let mut pending = self.pending.remove(&token)?;
         while pending.read_bytes < pending.preamble.len() {
-            match pending.accepted.socket.read(&mut pending.preamble[pending.read_bytes..]) {
+            match pending.accepted.stream.socket.read(&mut pending.preamble[pending.read_bytes..]) {
                 Ok(byte_count @ 1..) => pending.read_bytes += byte_count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.pending.insert(token, pending);
@@ -155,7 +156,7 @@ impl Listener {
             }
         }
         let service = Service::from_preamble(pending.preamble, self.network.cluster.worker_count)?;
-        self.poll.registry().deregister(&mut pending.accepted.socket).ok()?;
+        self.poll.registry().deregister(&mut pending.accepted.stream.socket).ok()?;
         Some((service, pending.accepted))
     }
 }

@@ -66,6 +66,10 @@ impl Stream {
         (1..=zimra_protocol::WIRE_VERSION).rfind(|&version| format_protocol(version) == protocol)
     }
 
+    pub(super) fn is_handshaking(&self) -> bool {
+        self.tls.is_handshaking()
+    }
+
     pub(super) fn count_unsent_bytes(&self) -> usize {
         self.output.len() - self.encrypted_bytes
     }

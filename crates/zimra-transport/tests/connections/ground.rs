@@ -7,10 +7,10 @@ use zimra_orbit::Location;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{Error, ErrorCode, Timestamp};
 use zimra_transport::{
-    ConnectionId, Endpoint, Event, Network, Refusal, Role, Service, TransportError,
+    ConnectionId, Endpoint, Event, Handshaker, Network, Refusal, Role, Service, TransportError,
 };
 
-use crate::harness::{FIRST, TestCluster};
+use crate::harness::{FIRST, TestCluster, repeat_until};
 
 /// Returns a frame with `id` whose size is about `id` bytes.
 fn create_reply(id: u64) -> ServerFrame {
@@ -130,6 +130,24 @@ fn client_that_does_not_read_is_disconnected() {
     satellite.serve_client(client, answer_frame);
     assert_eq!(satellite.get_metric("slow_client_disconnects_total"), 1);
     assert_eq!(satellite.get_metric("terminal_connections"), 0);
+}
+
+#[test]
+fn handshaker_passes_on_a_terminal_and_the_failure_of_another_clusters_terminal() {
+    let mut cluster = TestCluster::without_emulation();
+    let handshaker = cluster.handshaker.insert(Handshaker::new().unwrap()).clone();
+    std::thread::spawn(move || handshaker.run_handshakes());
+    let mut satellite = cluster.start_worker(FIRST);
+    satellite.serve_client(create_client(&cluster, vec![1, 2]), answer_frame);
+
+    cluster.credentials = TestCluster::without_emulation().credentials;
+    let connector = cluster.create_connector(Role::Terminal);
+    let client = async move { connector.connect_terminal(FIRST, Location::LAGOS).await.is_err() };
+    assert!(satellite.serve_client(client, |_, _| panic!("the terminal was admitted")));
+    repeat_until(|| {
+        assert!(satellite.run_turn().is_empty());
+        satellite.get_metric("failed_handshakes_total") == 1
+    });
 }
 
 #[test]

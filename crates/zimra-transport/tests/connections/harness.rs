@@ -10,8 +10,8 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::{Location, Schedule};
 use zimra_protocol::{SatelliteId, Timestamp, WorkerAddress};
 use zimra_transport::{
-    AcceptedSocket, Connector, Credential, Endpoint, Event, Listener, Network, Role, Service,
-    generate_credentials, read_clocks,
+    AcceptedSocket, Connector, Credential, Endpoint, Event, Handshaker, Listener, Network, Role,
+    Service, generate_credentials, read_clocks,
 };
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,6 +25,7 @@ pub(crate) struct TestCluster {
     pub(crate) schedule: Arc<Schedule>,
     /// Keeps other tests off each satellite's port until the satellite starts.
     pub(crate) reservations: [Option<TcpListener>; 2],
+    pub(crate) handshaker: Option<Handshaker>,
 }
 
 impl TestCluster {
@@ -43,7 +44,7 @@ impl TestCluster {
         };
         configure(&mut config);
         let schedule = Arc::new(config.build_schedule().unwrap());
-        Self { credentials, config: Arc::new(config), schedule, reservations }
+        Self { credentials, config: Arc::new(config), schedule, reservations, handshaker: None }
     }
 
     pub(crate) fn without_emulation() -> Self {
@@ -78,13 +79,18 @@ impl TestCluster {
         self.reservations[usize::from(id.0)] = None;
         let mut listener = Listener::bind(network.clone()).unwrap();
         let (sender, sockets) = mpsc::channel();
+        let handshaker = self.handshaker.clone();
         thread::spawn(move || {
-            while listener
-                .accept_sockets()
-                .unwrap()
-                .into_iter()
-                .all(|(_, socket)| sender.send(socket).is_ok())
-            {}
+            for (_, socket) in
+                std::iter::repeat_with(|| listener.accept_sockets().unwrap()).flatten()
+            {
+                let sender = sender.clone();
+                let send_socket = move |socket| drop(sender.send(socket));
+                match &handshaker {
+                    Some(handshaker) => handshaker.start_handshake(socket, send_socket),
+                    None => send_socket(socket),
+                }
+            }
         });
         let (endpoint, _) = Endpoint::new(network.clone(), service).unwrap();
         TestSatellite { network, endpoint, sockets }

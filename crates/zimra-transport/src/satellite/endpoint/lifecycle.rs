@@ -8,13 +8,13 @@ use std::time::Duration;
 use zimra_protocol::SatelliteId;
 
 use super::{Endpoint, Event};
-use crate::TransportError;
 use crate::frame::append_frame;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES, Origin};
 use crate::satellite::connection::{Connection, State};
 use crate::satellite::peer::PeerState;
 use crate::satellite::stream::Stream;
 use crate::satellite::{AcceptedSocket, ConnectionId};
+use crate::{TransportError, read_monotonic_clock};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(30);
 /// A connection to a peer is finished at the end of this many intervals since its last use.
@@ -27,11 +27,9 @@ pub(super) enum Timer {
 }
 
 impl Endpoint {
-    /// Starts the handshake of a socket that the listener accepted for this endpoint's service.
-    pub fn adopt_socket(&mut self, AcceptedSocket { socket, remote_address }: AcceptedSocket) {
-        let result = Stream::accept(socket, &self.network.tls)
-            .and_then(|stream| self.add_connection(stream, State::Accepting(remote_address)));
-        if let Err(error) = result {
+    /// Serves a socket that the listener accepted for this endpoint's service.
+    pub fn adopt_socket(&mut self, AcceptedSocket { stream, remote_address }: AcceptedSocket) {
+        if let Err(error) = self.add_connection(*stream, State::Accepting(remote_address)) {
             tracing::warn!(%remote_address, %error, "cannot serve a connection");
         }
     }
@@ -99,6 +97,10 @@ impl Endpoint {
         let mut connection = Box::new(Connection::new(stream, state));
         self.poller.register_socket(&connection.stream.socket, id)?;
         connection.queue_for_write(id, &mut self.writable);
+        // A handshaker may have read the hello.
+        if !connection.stream.input.is_empty() {
+            self.readable.push_connection(id, &mut connection, read_monotonic_clock());
+        }
         self.connections.insert(id, connection);
         self.set_timeout(id, Some(HANDSHAKE_TIMEOUT));
         Ok(id)

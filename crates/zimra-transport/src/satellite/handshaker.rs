@@ -1,0 +1,65 @@
+//! [`Handshaker`]: completes the TLS handshakes of accepted sockets on a thread of its own.
+//!
+//! It decides nothing. The endpoint that adopts a socket checks its certificate and its hello, and
+//! closes it if the handshake has failed.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+
+use super::AcceptedSocket;
+use super::stream::Stream;
+use crate::TransportError;
+use crate::handshake::HANDSHAKE_TIMEOUT;
+
+/// Exceeds either flight of a client's handshake.
+const READ_BYTES: usize = 4096;
+
+/// Clones share one thread.
+#[derive(Clone)]
+pub struct Handshaker(Arc<Runtime>);
+
+impl Handshaker {
+    /// Creates a handshaker, which works once a thread calls [`Self::run_handshakes`].
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(Builder::new_current_thread().enable_all().build()?.into()))
+    }
+
+    /// Runs all handshakes on the calling thread.
+    pub fn run_handshakes(&self) -> Infallible {
+        self.0.block_on(std::future::pending())
+    }
+
+    /// Passes `socket` to `on_end` when its handshake succeeds or fails. A timeout closes it instead.
+    pub fn start_handshake(
+        &self,
+        mut socket: AcceptedSocket,
+        on_end: impl FnOnce(AcceptedSocket) + Send + 'static,
+    ) {
+        self.0.spawn(async move {
+            let handshake = complete_handshake(&mut socket.stream);
+            if tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.is_ok() {
+                on_end(socket);
+            }
+        });
+    }
+}
+
+async fn complete_handshake(stream: &mut Stream) -> Result<(), TransportError> {
+    // Tokio must own the descriptor that it polls.
+    let readiness = TcpStream::from_std(stream.socket.as_fd().try_clone_to_owned()?.into())?;
+    while stream.is_handshaking() {
+        let read_input = || match stream.read_input(&mut [0; READ_BYTES]) {
+            Ok(0) => Err(ErrorKind::WouldBlock.into()),
+            result => Ok(result),
+        };
+        readiness.async_io(Interest::READABLE, read_input).await??;
+        readiness.async_io(Interest::WRITABLE, || stream.flush_output(&mut 0)).await?;
+    }
+    Ok(())
+}
