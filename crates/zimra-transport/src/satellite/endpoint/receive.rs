@@ -33,6 +33,10 @@ const HANDSHAKE_BUDGET: ReadBudget =
 /// What a read is charged beside its bytes, for its system call or its public-key operations.
 const READ_COST_BYTES: usize = 256;
 const HANDSHAKE_READ_COST_BYTES: usize = 4096;
+/// Client input that has waited this long counts for a quarter. It is normally refused, which is cheap,
+/// and its senders would otherwise time out and repeat it through other satellites.
+const OVERDUE_INPUT_DELAY: Duration = Duration::from_millis(300);
+const OVERDUE_COST_DIVISOR: usize = 4;
 
 #[derive(Default)]
 pub(super) struct ReadQueues {
@@ -132,12 +136,15 @@ impl Endpoint {
         spent_bytes: &mut usize,
     ) -> Result<(), TransportError> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
-        *spent_bytes += match connection.state {
-            State::Accepting(_) | State::Connecting(_) => HANDSHAKE_READ_COST_BYTES,
-            _ => READ_COST_BYTES,
-        };
         let byte_count = connection.stream.read_input(&mut self.read_buffer[..limit_bytes])?;
-        *spent_bytes += byte_count;
+        let queue_delay = self.now.monotonic - connection.input_arrived_by;
+        *spent_bytes += match connection.state {
+            State::Accepting(_) | State::Connecting(_) => HANDSHAKE_READ_COST_BYTES + byte_count,
+            State::Terminal(_) if queue_delay > OVERDUE_INPUT_DELAY => {
+                (READ_COST_BYTES + byte_count) / OVERDUE_COST_DIVISOR
+            }
+            _ => READ_COST_BYTES + byte_count,
+        };
         self.metrics.get_traffic(connection).received_bytes += byte_count as u64;
         connection.idle_interval_count = 0;
         // TLS or the hello may need an answer. Flushing nothing makes no system call.
@@ -148,7 +155,6 @@ impl Endpoint {
         let result =
             connection.decode_input(&self.network, self.service, self.now.wall, &mut received);
         connection.is_queued_for_read = false;
-        let queue_delay = self.now.monotonic - connection.input_arrived_by;
         connection.timed_input_bytes = connection.timed_input_bytes.saturating_sub(byte_count);
         if connection.timed_input_bytes > 0 && byte_count > 0 {
             self.readable.push_connection(id, connection, connection.input_arrived_by);
