@@ -33,7 +33,11 @@ const GRACE_THRESHOLD: Duration = Duration::from_millis(5);
 const GRACE_FACTOR: u32 = 200;
 /// The multiple of the excess queue delay by which failure detection is postponed.
 const NETWORK_GRACE_FACTOR: u32 = 25;
-/// That period takes this multiple of itself to shrink to zero.
+/// Until a queue delay has lasted for `NETWORK_GRACE_PERSISTENCE`, only its excess over this counts.
+/// The terminals of a failed satellite cause a brief one on the satellite that must be elected.
+const TRANSIENT_GRACE_THRESHOLD: Duration = Duration::from_millis(120);
+const NETWORK_GRACE_PERSISTENCE: Duration = Duration::from_secs(1);
+/// A network grace period takes this multiple of itself to shrink to zero.
 const NETWORK_GRACE_DECAY_FACTOR: u32 = 2;
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(4);
 const GRACE_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -79,7 +83,11 @@ impl Congestion {
         now: MonotonicTime,
         queue_delay: Duration,
     ) -> Duration {
-        let excess = queue_delay.saturating_sub(SHEDDING_DELAYS.start);
+        let is_persistent = queue_delay > SHEDDING_DELAYS.start
+            && self.queue_delay_episode.record_excess(now) >= NETWORK_GRACE_PERSISTENCE;
+        let threshold =
+            if is_persistent { SHEDDING_DELAYS.start } else { TRANSIENT_GRACE_THRESHOLD };
+        let excess = queue_delay.saturating_sub(threshold);
         let period = (NETWORK_GRACE_FACTOR * excess).min(MAX_GRACE_PERIOD);
         self.network_grace_ends_at =
             self.network_grace_ends_at.max(now + NETWORK_GRACE_DECAY_FACTOR * period);
@@ -218,11 +226,20 @@ mod tests {
     fn network_grace_period_outlasts_the_queue_delay_and_ends() {
         let mut congestion = Congestion::default();
         for (time_ms, delay_ms, expected_ms) in
-            [(0, 40, 0), (1000, 120, 2000), (3000, 0, 1000), (5000, 0, 0), (6000, 900, 4000)]
+            [(0, 40, 0), (1000, 200, 2000), (3000, 0, 1000), (5000, 0, 0), (6000, 900, 4000)]
         {
             let (now, delay) = (MonotonicTime(time_ms * 1000), Duration::from_millis(delay_ms));
             assert_eq!(congestion.update_network_grace_period(now, delay).as_millis(), expected_ms);
         }
+    }
+
+    #[test]
+    fn moderate_queue_delay_postpones_elections_only_once_it_is_persistent() {
+        let (mut congestion, delay) = (Congestion::default(), Duration::from_millis(100));
+        let periods_ms = [1000, 1250, 1500, 1750, 2000].map(|time_ms| {
+            congestion.update_network_grace_period(MonotonicTime(time_ms * 1000), delay).as_millis()
+        });
+        assert_eq!(periods_ms, [0, 0, 0, 0, 1500]);
     }
 
     #[test]
