@@ -25,7 +25,8 @@ closed the intent, the old holder would then acknowledge a send that no read ref
 
 My first design acknowledged early only under the lease that had opened the intent. That puts the second commit
 back exactly where the handoff penalty is measured. Now a read leaves an intent open if the message is absent. A
-collector closes it after 2 s, and a send relies on its intent for only 1 s. This assumes what read leases do:
+collector closes it after 2 s, and a send relies on its intent for only 1.4 s (1 s at first, which a failover could
+exceed). This assumes what read leases do:
 that monotonic clocks run at similar rates.
 
 Right after a send, the closing command is still queued. The read then commits an empty command behind it, which
