@@ -1,5 +1,6 @@
 //! [`Service`]: the state that handlers share, and typed wrappers of the [`Host`] methods.
 
+use std::cell::Cell;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,13 +13,16 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, Priority, WorkerAddress,
+    AccountKey, CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, MonotonicTime,
+    Priority, WorkerAddress,
 };
 use zimra_social::{Command, KeyedWrite, Outcome, TypedRequest};
 
 use crate::reachability::UnreachableCells;
 use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
 use crate::{accounts, archive, messaging, outbox, publishing};
+
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
 
 /// The state that all workers of one satellite share.
 #[derive(Clone)]
@@ -45,6 +49,7 @@ pub struct ServiceState {
     pub(crate) cluster: Arc<ClusterConfig>,
     pub(crate) schedule: Arc<Schedule>,
     pub(crate) shared: SharedState,
+    next_expiry_time: Cell<MonotonicTime>,
     pub(crate) unreachable_cells: UnreachableCells,
     pub(crate) accounts: accounts::WorkerState,
     pub(crate) messaging: messaging::WorkerState,
@@ -77,6 +82,7 @@ impl Service {
             cluster,
             schedule,
             shared,
+            next_expiry_time: Cell::default(),
             unreachable_cells: UnreachableCells::default(),
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),
@@ -175,6 +181,15 @@ impl Service {
 
     pub(crate) fn sleep_for(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
         self.host.sleep_until(self.host.get_time().monotonic + duration)
+    }
+
+    /// Resolves at the next tick of the timer that all caches share, so that they wake the worker once.
+    pub(crate) fn wait_for_expiry_tick(&self) -> LocalBoxFuture<'static, ()> {
+        let now = self.host.get_time().monotonic;
+        if self.next_expiry_time.get() <= now {
+            self.next_expiry_time.set(now + EXPIRY_INTERVAL);
+        }
+        self.host.sleep_until(self.next_expiry_time.get())
     }
 
     /// Runs `task` in the background with a clone of this service.

@@ -4,7 +4,6 @@
 //! an account whose inbox has no higher count, so a deletion needs no invalidation message.
 
 use std::mem;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zimra_protocol::{ConversationKey, codec};
@@ -14,8 +13,6 @@ use crate::Service;
 
 /// The cache holds one to two generations. A record is needed for about one commit.
 const GENERATION_BYTES: usize = 384 * 1024;
-/// A generation ends at least this often, so an idle worker keeps nothing.
-const GENERATION_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Records are encoded in one buffer, so that discarding them frees nothing one by one.
 #[derive(Default)]
@@ -30,7 +27,7 @@ struct Generation {
 pub(super) struct RecordCache {
     current: Generation,
     previous: Generation,
-    /// Whether a generation has filled in this `GENERATION_INTERVAL`.
+    /// Whether a generation has filled since the last expiry tick.
     has_filled: bool,
 }
 
@@ -85,9 +82,10 @@ pub(super) fn cache_record(
     cache.insert_record(conversation, sequence, record, deletion_count);
 }
 
+/// Ends at least one generation in each tick, so an idle worker keeps nothing.
 async fn expire_generations(service: &Service) {
     while !service.messaging.record_cache.borrow().is_empty() {
-        service.sleep_for(GENERATION_INTERVAL).await;
+        service.wait_for_expiry_tick().await;
         let mut cache = service.messaging.record_cache.borrow_mut();
         if !mem::take(&mut cache.has_filled) {
             cache.previous = mem::take(&mut cache.current);

@@ -53,9 +53,6 @@ pub(crate) use warming::{is_warming_successor, prepare_handoff};
 use crate::Service;
 use crate::accounts::admit_request;
 
-/// One tick of the cache's clock. An unread post stays cached for one to three minutes.
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
-
 pub(crate) struct WorkerState {
     cache: RefCell<PostCache>,
     readers: RefCell<ActiveReaders>,
@@ -235,11 +232,12 @@ fn cache_posts<'a>(service: &Service, posts: impl IntoIterator<Item = (PostVersi
     }
 }
 
-/// Expires cached posts and readers until none is left, so that an idle worker has no timer.
+/// Expires cached posts and readers until none is left, so that an idle worker has no timer. An
+/// unread post stays cached for one to three minutes.
 async fn expire_entries(service: Service) {
     let WorkerState { cache, readers, is_expiry_running, .. } = &service.publishing;
     while cache.borrow().get_size_bytes() > 0 || !readers.borrow().is_empty() {
-        service.sleep_for(EXPIRY_INTERVAL).await;
+        service.wait_for_expiry_tick().await;
         readers.borrow_mut().remove_inactive_cells(service.host.get_time().monotonic);
         cache.borrow_mut().advance_clock();
         while cache.borrow_mut().evict_expired_segment() {
