@@ -79,7 +79,7 @@ Left as limits:
 | An interrupted sign-up leaves an unreachable account | Nobody can observe it, and sign-ups are throttled. | security.md |
 | Deleted text stays in files until compaction | Secure erasure is not promised. | security.md, archive.md |
 | Response times suggest how far away a home cell is | Hiding that means padding every request to the longest route. | security.md |
-| Finding 4's fix covers messages and replies, not follows or group changes | Those can be undone, and a delivered message cannot. | here |
+| Finding 4's fix covers messages and replies, not follows or group changes | Those can be undone, and a delivered message cannot. | [fixed later](#the-findings-that-were-only-documented) |
 
 ## Mistakes of the audit itself
 
@@ -199,9 +199,9 @@ Left as limits:
 
 | Limit | Why | Documented in |
 |---|---|---|
-| A deletion's event can repeat: 18 of 12,337 did in run 2. | Notices are deduplicated against the change log, of which now as few as 16 entries stay in the cell. The event is idempotent. | api.md |
-| If a holder fails during a send to a cell that stays unreachable, the sender's lists give 503 until it returns. Found by reading. | The send may have been acknowledged, so any list could break P3. | api.md |
-| A recovery that loses the second eviction of an old reply list can leave that list empty. The replies remain as posts. Found by reading. | The index keeps one entry for a key, and the surviving replica must be minutes old. | here |
+| A deletion's event can repeat: 18 of 12,337 did in run 2. | Notices are deduplicated against the change log, of which now as few as 16 entries stay in the cell. The event is idempotent. | [fixed later](#the-findings-that-were-only-documented) |
+| If a holder fails during a send to a cell that stays unreachable, the sender's lists give 503 until it returns. Found by reading. | The send may have been acknowledged, so any list could break P3. | fixed later |
+| A recovery that loses the second eviction of an old reply list can leave that list empty. The replies remain as posts. Found by reading. | The index keeps one entry for a key, and the surviving replica must be minutes old. | fixed later |
 | `zimra up` of 0.1.0 rewrites `satellites/fixed-keys.json` before its satellites refuse an upgraded directory. | It is released. No other file changed, and the new version started afterwards. | here |
 
 ### Runs
@@ -242,3 +242,51 @@ No run lasted the 10 minutes after which cursors used to expire; only the servic
 At commit 41c7415, ten minutes of each of the five targets found no crash, with between 25,408 and 18,651,935 inputs
 each. Schemathesis passed 4,398 cases on all 32 operations. It warned that three operations rejected most of its data,
 and that one mostly returned 404.
+
+A later Schemathesis run found that a request body of only whitespace was accepted. Since 8ac8cbb it gets 400.
+
+## The findings that were only documented
+
+A model that is not an auditor wrote these fixes, and left `tests/audit` unchanged. It wrote 13 tests first, and saw
+each fail with the finding's symptom. The fixes add log commands and notices, so the directory and wire versions are 3.
+
+| Finding | Fix | Options |
+|---|---|---|
+| A deletion's event can repeat. | Deletions are numbered, and a member's cell keeps a watermark for each conversation. | [inbox-and-events.md](inbox-and-events.md#each-deletion-once) |
+| A sender's lists give 503 while an unfinished send's cell is unreachable. | On request, only that row loses its numbers. An event stream always starts. | [unreachable-cells.md](unreachable-cells.md) |
+| A forced recovery can empty a reply list, and its positions repeat. | A scan finds the surviving header, and the list's cursors expire. | [forced-recovery.md](forced-recovery.md#reply-lists) |
+| A refused follow or group change is not remembered. | The cell stores the refusal. | below |
+| Feeds and account lists give 503 for one unreachable cell. | Pages end early, and accounts lose only their names. | [unreachable-cells.md](unreachable-cells.md) |
+
+The other limits above give no wrong result: throttled sign-ins, unreachable accounts of interrupted sign-ups, deleted
+text before compaction, response times, the size of the outbox backlog, and the file that 0.1.0 rewrites.
+
+### Refusals
+
+"Those can be undone" was wrong. A follow is refused as blocked; after the unblock the user follows and unfollows; then a
+late copy of the first request follows again, which breaks R25. A late copy of a refused addition lets someone read a
+group. The tests showed two more: a refused deletion of message 1 deleted the next message, and a refused read position
+marked it read. The model test had hidden all this by waiting a second after each refusal. It no longer waits.
+
+| Option | Judgement, by reasoning |
+|---|---|
+| Store the error beside each fingerprint | It changes three stored types, and a stranger's refusals would evict a group's real changes. |
+| A second version of each of seven commands | Old logs must replay unchanged, so all seven old versions would stay. |
+| One wrapper, `KeyedWrite`, that uses the table of refused appends | Chosen. It adds no table, and has that table's bounds of 10 minutes and 1,024 entries. |
+
+A refused password change is still not stored. Its late copy succeeds only if the wrong password has meanwhile become
+the right one, and storing it would add a second way to test guesses.
+
+### Runs
+
+| Run | Result |
+|---|---|
+| `--duration 40`, with unresolved rows by default | The checker crashed on a null number, which is why those rows now need a parameter. None of 2,355 deletion events repeated. |
+| The same as an upgrade, by mistake with that outdated binary | The same crash. |
+| `--duration 40 --old-binary` of 0.2.0, at d4491a1 | 33,536 requests, 14 faults, no violation in the record, and 1,068 equal reads across the upgrade. None of the 2,666 events of deletions after the upgrade repeated. It exits 1, because `compare_old_terminal` expects the 503 of a 0.1.0 terminal, and 0.2.0 can decode that list. |
+| 1,500 simulator seeds at 83ecdf3 | Seed 1242 failed: the 20 s and 30 s timers of two caches woke an idle worker about every 10 s. They now share one timer. |
+| 3,000 seeds at d4491a1 | All passed. With duplicated frames, refused follows, memberships, read positions and deletions now count as final. |
+
+None of the 1,870 events of deletions before the upgrade repeated either, so runs this short say little about that
+fix. Its evidence is the regression test. No fix's CPU cost was measured. Sends and cached feed loads run no new
+code, and a message's notice has one more branch.

@@ -40,10 +40,22 @@ archived again lost **all three copies**. The holders still had the manifests of
 had overwritten some of their records, and each holder's audit took that for damage. A holder now empties those
 manifests when a batch builds on an older version than its own.
 
+## Reply lists
+
+Reply lists skip no numbers, because every post can have a list, and each gap would stay in the cell for good. A
+position appears only in a page cursor, so the cursor now has the cell's recovery count, and expires like a feed's.
+
+An old list's header is archived, and found through the key index, which keeps one entry for a key. If the recovery lost
+the list's second eviction, that entry named a lost record, and the list came back empty. Keeping every entry would
+turn each lookup into a scan and change the archive's format. Instead the lookup now tells "lost" from "absent", and
+only "lost" scans the author's headers, newest first.
+
+Reasoning about that lookup found another defect, which a test confirmed. A cell that archives its surviving records
+again replaces their chunk with a shorter one. The index entry of a lost record then names nothing, so the holders took
+it for damage, and the retry of that message got `unavailable`. The call now says which numbers the cell has not archived.
+
 ## Assumptions
 
 - The ranges are fixed: a million sign-ups, 64 million positions, 16 million posts of one author.
 - A recovery from a replica that predates an earlier recovery skips to the same numbers as that one.
-- Positions in a reply list are reused. They appear only in its page cursors, so a device that is paging through
-  one during the recovery can miss new replies until it loads the list again.
 - Restoring a backup rolls back every cell together, and `restore_generation` already changes the public ids.

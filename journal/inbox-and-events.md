@@ -123,11 +123,24 @@ undelivered message there.
 - The first read waits 1.5 s, the length of a failover, so an ordinary failover shows nothing. The worker then
   skips the cell at once while one task probes it.
 
+## Each deletion once
+
+A repeated deletion notice was recognized by searching the log. Once only 16 entries stayed in the cell, the audit saw
+18 of 12,337 deletion events repeat. An idle cell settles its outbox late, so its next holder repeats old notices.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Keep deletions in the log for longer | A stopped cell repeats its notices at any age. |
+| Keep every deleted sequence number | It grows with history. |
+| Compare with the row's deletion count | Reads and later notices raise that count before the notice arrives. |
+| Number the deletions, and keep ranges of numbers | A cell never gets those that its members could not read, so the holes stay. |
+| Numbers, and in each notice the lowest one that the outbox still holds for that cell | Chosen. Lower numbers are final, so the holes close. |
+
+A cell keeps one watermark for each far conversation that has had a deletion, and the numbers that overtook a pending
+one. Notices that 0.2.0 published have no number, and are still compared with the log.
+
 ## Known limits
 
-- A refusal is not remembered. A delayed copy of a refused write can succeed if the sender is added
-  or unblocked before it arrives.
 - A stream that is catching up on a far conversation fetches again whenever a deletion overtakes the
   fetch, so continuous deletions there delay it.
-- A deletion notice that is repeated after its log entry expired gives a second event.
 - Group changes are deduplicated among the group's last 1,024, and an account joins a group at most 256 times (see audit.md).

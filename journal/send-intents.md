@@ -35,7 +35,7 @@ costs the send no waiter and no task. Only intents that are open after that need
 
 One mistake reached main. A send that was cancelled by its timeout left its intent to the collector, which cannot
 close it while the other cell is unreachable. That account's lists would have failed for the whole outage. I found
-it by rereading.
+it by rereading. A failover can still leave such an intent; see [unreachable-cells.md](unreachable-cells.md).
 
 ## Measurements
 
