@@ -41,7 +41,7 @@ use crate::accounts::{RateLimiter, admit_request};
 use crate::validation::require_key;
 use deletions::DeleteMessage;
 use event_batch::EventBatch;
-use events::PollEvents;
+use events::{PollEvents, PollSchedule};
 use intents::FindMessage;
 use messages::{StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
@@ -57,6 +57,7 @@ pub(crate) struct WorkerState {
     intent_lookup_count: Cell<u64>,
     event_count: Cell<u64>,
     event_fetch_count: Cell<u64>,
+    poll_schedule: PollSchedule,
     remote_poll_count: Cell<u64>,
 }
 
