@@ -1,5 +1,6 @@
 //! [`Satellite`]: what the threads of one satellite share, and the start of each thread.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once};
@@ -11,10 +12,10 @@ use zimra_core::{Input, NodeCore, SharedState};
 use zimra_orbit::Schedule;
 use zimra_protocol::{IdCipher, LogRecord, SatelliteId, WorkerAddress};
 use zimra_storage::{ArchiveStore, SatelliteDirectory, Wal, WalEvent};
-use zimra_transport::{Credential, Network, Role};
+use zimra_transport::{Credential, Network, Role, Service};
 
 use crate::clock::Clock;
-use crate::event_loop::Mailbox;
+use crate::event_loop::{EventLoop, Mailbox};
 use crate::jobs::JobPools;
 use crate::lease_events::LeaseEvents;
 use crate::threads::Threads;
@@ -156,13 +157,14 @@ impl Satellite {
         }
     }
 
-    /// Makes the running worker `index` run a turn.
-    pub(crate) fn wake_worker(&self, index: u8) {
-        self.workers[usize::from(index)].mailbox.request_turn();
-    }
-
-    pub(crate) fn get_poll_interval(&self) -> Duration {
-        Duration::from_millis(self.cluster.poll_interval_ms.into())
+    /// Creates the event loop of the worker `index`, or of one of its terminal threads.
+    pub(crate) fn create_event_loop<M>(
+        &self,
+        index: u8,
+        mailbox: Arc<Mailbox<M>>,
+    ) -> io::Result<EventLoop<M>> {
+        let poll_interval = Duration::from_millis(self.cluster.poll_interval_ms.into());
+        EventLoop::new(self.network.clone(), Service::Worker(index), mailbox, poll_interval)
     }
 
     pub(crate) fn list_running_workers(&self) -> Vec<u8> {

@@ -16,7 +16,7 @@ use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{
     Error, LogOperation, LogRecord, MonotonicTime, Priority, SatelliteId, WorkerAddress,
 };
-use zimra_transport::{AcceptedSocket, Event, Service};
+use zimra_transport::{AcceptedSocket, Event};
 
 use crate::admin;
 use crate::event_loop::{EventLoop, Mailbox};
@@ -47,10 +47,9 @@ pub(crate) fn run_worker(
     mailbox: Arc<Mailbox<Message>>,
     records: Vec<LogRecord>,
 ) -> Result<Infallible> {
-    let poll_interval = satellite.get_poll_interval();
-    let event_loop =
-        EventLoop::new(satellite.network.clone(), Service::Worker(index), mailbox, poll_interval)
-            .context("cannot create the event loop")?;
+    let event_loop = satellite
+        .create_event_loop(index, mailbox.clone())
+        .context("cannot create the event loop")?;
     let config = CoreConfig {
         address: WorkerAddress { satellite: satellite.id, worker: index },
         cluster: satellite.cluster.clone(),
@@ -59,7 +58,7 @@ pub(crate) fn run_worker(
         seed: rand::random(),
         replication: Default::default(),
     };
-    let terminal_threads = TerminalThreads::new(satellite.clone(), index);
+    let terminal_threads = TerminalThreads::new(satellite.clone(), index, mailbox);
     let mut worker = Worker {
         core: NodeCore::new(config, records, satellite.clock.read_time()),
         io: WorkerIo { satellite, index, event_loop, terminal_threads, log_batch: None },

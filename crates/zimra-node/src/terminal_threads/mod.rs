@@ -12,15 +12,14 @@ mod read_load;
 mod tests;
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 
 use anyhow::{Context, Result};
 use zimra_protocol::MonotonicTime;
 use zimra_protocol::api::ServerFrame;
-use zimra_transport::{
-    ConnectionId, DetachedTerminal, Endpoint, Event, Service, read_monotonic_clock,
-};
+use zimra_transport::{ConnectionId, DetachedTerminal, Endpoint, Event, read_monotonic_clock};
 
 use self::read_load::ReadLoad;
 use crate::event_loop::{EventLoop, Mailbox};
@@ -32,6 +31,7 @@ const THREAD_COUNT: u64 = 2;
 /// ahead of its handoff move before their requests arrive.
 const READS_PER_HANDSHAKE: usize = 40;
 
+type WorkerMailbox = Mailbox<crate::worker::Message>;
 type Replies = Vec<(ConnectionId, ServerFrame)>;
 type Metrics = Vec<(&'static str, u64)>;
 type MetricsConsumer = Box<dyn FnOnce(Metrics) + Send>;
@@ -61,6 +61,7 @@ struct Handle {
 pub(crate) struct TerminalThreads {
     satellite: Arc<Satellite>,
     worker_index: u8,
+    worker_mailbox: Arc<WorkerMailbox>,
     /// Empty until the worker is first busy.
     handles: Vec<Handle>,
     load: ReadLoad,
@@ -70,10 +71,15 @@ pub(crate) struct TerminalThreads {
 }
 
 impl TerminalThreads {
-    pub(crate) fn new(satellite: Arc<Satellite>, worker_index: u8) -> Self {
+    pub(crate) fn new(
+        satellite: Arc<Satellite>,
+        worker_index: u8,
+        worker_mailbox: Arc<WorkerMailbox>,
+    ) -> Self {
         Self {
             satellite,
             worker_index,
+            worker_mailbox,
             handles: Vec::new(),
             load: ReadLoad::default(),
             read_connections: Vec::new(),
@@ -113,14 +119,38 @@ impl TerminalThreads {
         if read_count == 0 || !self.load.record_reads(read_count, read_monotonic_clock()) {
             return;
         }
-        let start = || start_thread(&self.satellite, self.worker_index);
-        self.handles.resize_with(THREAD_COUNT as usize, start);
+        if self.handles.is_empty() && self.start_threads().is_err() {
+            // The process is out of file descriptors, so the worker keeps its connections.
+            return;
+        }
         for &id in &self.read_connections {
             if let Some(terminal) = endpoint.detach_terminal(id) {
                 self.handles[select_thread(id)].mailbox.send_message(Message::Terminal(terminal));
                 self.moved_connection_count += 1;
             }
         }
+    }
+
+    /// Starts all threads or none.
+    fn start_threads(&mut self) -> io::Result<()> {
+        let create_event_loop =
+            |_| self.satellite.create_event_loop(self.worker_index, Arc::default());
+        let event_loops =
+            (0..THREAD_COUNT).map(create_event_loop).collect::<io::Result<Vec<_>>>()?;
+        for event_loop in event_loops {
+            let (batch_sender, batches) = mpsc::sync_channel(1);
+            let (reply_sender, sent_replies) = mpsc::channel();
+            let (mailbox, worker) = (event_loop.mailbox.clone(), self.worker_mailbox.clone());
+            let body = move || serve_terminals(event_loop, &worker, &batch_sender, &reply_sender);
+            self.satellite.threads.spawn_thread(&format!("terminals-{}", self.worker_index), body);
+            self.handles.push(Handle {
+                mailbox,
+                batches,
+                sent_replies,
+                unsent_replies: Vec::new(),
+            });
+        }
+        Ok(())
     }
 
     /// Queues `frame` in the worker's own `endpoint`, or for the thread that has the connection `id`.
@@ -164,27 +194,12 @@ fn select_thread(id: ConnectionId) -> usize {
     (id.0 % THREAD_COUNT) as usize
 }
 
-fn start_thread(satellite: &Arc<Satellite>, worker_index: u8) -> Handle {
-    let mailbox = Arc::<Mailbox<_>>::default();
-    let (batch_sender, batches) = mpsc::sync_channel(1);
-    let (reply_sender, sent_replies) = mpsc::channel();
-    satellite.threads.spawn_thread(&format!("terminals-{worker_index}"), {
-        let (satellite, mailbox) = (satellite.clone(), mailbox.clone());
-        move || serve_terminals(&satellite, worker_index, mailbox, &batch_sender, &reply_sender)
-    });
-    Handle { mailbox, batches, sent_replies, unsent_replies: Vec::new() }
-}
-
 fn serve_terminals(
-    satellite: &Satellite,
-    worker_index: u8,
-    mailbox: Arc<Mailbox<Message>>,
+    mut event_loop: EventLoop<Message>,
+    worker_mailbox: &WorkerMailbox,
     batches: &SyncSender<EventBatch>,
     sent_replies: &Sender<Replies>,
 ) -> Result<Infallible> {
-    let (network, service) = (satellite.network.clone(), Service::Worker(worker_index));
-    let mut event_loop = EventLoop::new(network, service, mailbox, satellite.get_poll_interval())
-        .context("cannot create the event loop")?;
     let mut messages = Vec::new();
     loop {
         event_loop.wait_for_input(None, &mut messages).context("cannot wait for input")?;
@@ -192,7 +207,7 @@ fn serve_terminals(
         let events = Vec::from_iter(endpoint.drain_events());
         if !events.is_empty() {
             batches.send(EventBatch { events, received_at: read_monotonic_clock() })?;
-            satellite.wake_worker(worker_index);
+            worker_mailbox.request_turn();
         }
         for message in messages.drain(..) {
             match message {

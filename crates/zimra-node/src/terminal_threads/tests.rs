@@ -7,13 +7,13 @@ use zimra_orbit::Location;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{ErrorCode, SatelliteId, WorkerAddress};
 use zimra_transport::{
-    AcceptedSocket, Connector, Credential, Endpoint, Event, Listener, Role, Service,
-    generate_credentials, read_monotonic_clock,
+    Connector, Credential, Event, Listener, Role, generate_credentials, read_monotonic_clock,
 };
 
-use super::TerminalThreads;
+use super::{TerminalThreads, WorkerMailbox};
 use crate::satellite::Satellite;
 use crate::threads::Threads;
+use crate::worker::Message;
 
 const ADDRESS: WorkerAddress = WorkerAddress { satellite: SatelliteId(0), worker: 0 };
 const TERMINAL_COUNT: u64 = 4;
@@ -30,13 +30,13 @@ fn start_satellite(directory: &DataDirectory) -> Arc<Satellite> {
     Satellite::open(directory, cluster, ADDRESS.satellite, Threads::new().0).unwrap().0
 }
 
-fn accept_sockets(satellite: &Satellite) -> mpsc::Receiver<(Service, AcceptedSocket)> {
+fn start_listener(satellite: &Satellite, mailbox: Arc<WorkerMailbox>) {
     let mut listener = Listener::bind(satellite.network.clone()).unwrap();
-    let (sender, sockets) = mpsc::channel();
     thread::spawn(move || {
-        while listener.accept_sockets().unwrap().into_iter().all(|it| sender.send(it).is_ok()) {}
+        while let Ok(sockets) = listener.accept_sockets() {
+            sockets.into_iter().for_each(|(_, it)| mailbox.send_message(Message::Socket(it)));
+        }
     });
-    sockets
 }
 
 fn create_reply(id: u64) -> ServerFrame {
@@ -59,26 +59,29 @@ fn moved_connections_keep_their_order_and_report_their_closure_and_traffic() {
     let root = tempfile::tempdir().unwrap();
     let directory = DataDirectory::new(root.path());
     let satellite = start_satellite(&directory);
-    let sockets = accept_sockets(&satellite);
+    let mut event_loop = satellite.create_event_loop(0, Arc::default()).unwrap();
+    start_listener(&satellite, event_loop.mailbox.clone());
     let credential = Credential::load(&directory.get_credentials_directory(), Role::Terminal);
     let connector =
         Connector::new(credential.unwrap(), satellite.cluster.clone(), satellite.schedule.clone());
     let terminals = thread::spawn(|| run_terminals(connector));
 
-    let mut endpoint = Endpoint::new(satellite.network.clone(), Service::Worker(0)).unwrap().0;
-    let mut threads = TerminalThreads::new(satellite, 0);
+    let mut threads = TerminalThreads::new(satellite, 0, event_loop.mailbox.clone());
     let deadline = read_monotonic_clock() + TIMEOUT;
     assert!(threads.load.record_reads(usize::MAX / 2, deadline), "busy until the deadline");
-    let (mut events, mut closed_count) = (Vec::new(), 0);
+    let (mut messages, mut events, mut closed_count) = (Vec::new(), Vec::new(), 0);
     while closed_count < TERMINAL_COUNT && read_monotonic_clock() < deadline {
-        sockets.try_iter().for_each(|(_, socket)| endpoint.adopt_socket(socket));
-        endpoint.receive_events(Some(read_monotonic_clock() + Duration::from_millis(1))).unwrap();
-        threads.receive_events(&mut endpoint, &mut events);
+        event_loop.wait_for_input(Some(deadline), &mut messages).unwrap();
+        let endpoint = &mut event_loop.endpoint;
+        while let Some(Message::Socket(socket)) = messages.pop() {
+            endpoint.adopt_socket(socket);
+        }
+        threads.receive_events(endpoint, &mut events);
         for event in events.drain(..) {
             match event {
                 Event::TerminalFrame {
                     connection, frame: ClientFrame::Unsubscribe { id }, ..
-                } => threads.send_frame(&mut endpoint, connection, create_reply(id)),
+                } => threads.send_frame(endpoint, connection, create_reply(id)),
                 Event::TerminalClosed { .. } => closed_count += 1,
                 _ => {}
             }

@@ -68,16 +68,18 @@ fn connection_keeps_its_partial_input_and_blocked_output_when_it_moves() {
     let mut cluster = TestCluster::without_emulation();
     let client = create_client(&cluster, list_mixed_ids());
     let mut satellite = cluster.start_worker(FIRST);
-    let network = satellite.network.clone();
+    let (network, mut move_count) = (satellite.network.clone(), 0);
     satellite.serve_client(client, |endpoint, event| {
         if let Event::TerminalFrame {
             connection, frame: ClientFrame::Unsubscribe { id: 1 }, ..
         } = event
         {
             replace_endpoint(endpoint, &network, connection);
+            move_count += 1;
         }
         answer_frame(endpoint, event);
     });
+    assert_eq!(move_count, 51);
 }
 
 #[test]
