@@ -199,7 +199,11 @@ impl Worker {
                 .map_err(|error| convert_to_retry_signal(error, request.operation.is_write()));
         };
         let forwarding_permit = self.admit_forwarding(cell, request.operation.is_write())?;
-        if timeout < MIN_REMAINING_TIME && forwarding_permit.is_none() {
+        // In a failover, an earlier attempt has used the time, so the outcome is unknown already.
+        if timeout < MIN_REMAINING_TIME
+            && forwarding_permit.is_none()
+            && !self.congestion.borrow().is_failover_period(self.get_time().monotonic)
+        {
             return Err(self.refuse_work());
         }
         let call = HolderCall::Client { request, terminal };

@@ -19,13 +19,16 @@ use crate::worker::Worker;
 pub(crate) const MAX_BACKLOG: Duration = Duration::from_millis(100);
 /// The limit until then. A client suspects a satellite that is silent for much longer.
 pub(crate) const MAX_TRANSIENT_BACKLOG: Duration = Duration::from_millis(300);
-/// The limit for `FAILOVER_DURATION` after this worker wins an election. The requests that the failure
-/// held up then arrive together, and refusing them would only prolong their stall.
+/// The limit in a failover period. The requests that the failure held up then arrive together, and
+/// refusing them would only prolong their stall.
 const MAX_FAILOVER_BACKLOG: Duration = Duration::from_millis(1200);
-/// Exceeds the time that a worker takes to absorb a failover.
-const FAILOVER_DURATION: Duration = Duration::from_secs(2);
+/// A failover period starts when a peer becomes suspected, and covers the filling of a cold cache.
+/// As long again passes before the next one, so that the false suspicions of an overload end no shedding.
+const FAILOVER_DURATION: Duration = Duration::from_secs(10);
 /// A backlog is persistent after this time above `MAX_BACKLOG`.
 const BACKLOG_PERSISTENCE: Duration = Duration::from_millis(500);
+/// The same for a queue delay.
+const QUEUE_DELAY_PERSISTENCE: Duration = Duration::from_secs(2);
 /// An episode ends after this time below its limit.
 const EPISODE_GAP: Duration = Duration::from_millis(500);
 /// The grace period is `GRACE_FACTOR` times the run queue delay beyond this.
@@ -67,7 +70,7 @@ impl Episode {
 pub(crate) struct Congestion {
     backlog_episode: Episode,
     queue_delay_episode: Episode,
-    failover_ends_at: MonotonicTime,
+    failover_started_at: Option<MonotonicTime>,
     queue_delay: Duration,
     queue_delay_expires_at: MonotonicTime,
     run_queue_delay: Duration,
@@ -94,14 +97,20 @@ impl Congestion {
         (self.network_grace_ends_at - now) / NETWORK_GRACE_DECAY_FACTOR
     }
 
-    pub(crate) fn record_election(&mut self, now: MonotonicTime) {
-        self.failover_ends_at = now + FAILOVER_DURATION;
+    pub(crate) fn record_suspicion(&mut self, now: MonotonicTime) {
+        if self.failover_started_at.is_none_or(|start| now - start >= 2 * FAILOVER_DURATION) {
+            self.failover_started_at = Some(now);
+        }
+    }
+
+    pub(crate) fn is_failover_period(&self, now: MonotonicTime) -> bool {
+        self.failover_started_at.is_some_and(|start| now - start < FAILOVER_DURATION)
     }
 
     /// Returns whether a request that has waited for `backlog` must be refused. The input that
     /// accumulates during one long turn is served.
     pub(crate) fn is_backlog_excessive(&mut self, now: MonotonicTime, backlog: Duration) -> bool {
-        if now < self.failover_ends_at {
+        if self.is_failover_period(now) {
             return backlog > MAX_FAILOVER_BACKLOG;
         }
         backlog > MAX_BACKLOG
@@ -121,9 +130,9 @@ impl Congestion {
         if queue_delay <= start {
             return 0.0;
         }
-        let is_transient = self.queue_delay_episode.record_excess(now) < FAILOVER_DURATION
-            && queue_delay <= MAX_TRANSIENT_BACKLOG;
-        if is_write && is_transient {
+        let is_transient = self.queue_delay_episode.record_excess(now) < QUEUE_DELAY_PERSISTENCE
+            || self.is_failover_period(now);
+        if is_write && is_transient && queue_delay <= MAX_TRANSIENT_BACKLOG {
             0.0
         } else {
             (queue_delay.min(end) - start).div_duration_f64(end - start)
@@ -215,11 +224,15 @@ mod tests {
     }
 
     #[test]
-    fn backlog_after_an_election_is_served_up_to_a_higher_limit() {
+    fn suspicion_raises_the_backlog_limit_for_one_period_at_a_time() {
         let congestion = &mut Congestion::default();
-        congestion.record_election(MonotonicTime(1_000_000));
+        congestion.record_suspicion(MonotonicTime(1_000_000));
         assert_eq!(find_refusal_ms(congestion, 1000..1100, 1300), Some(1000));
-        assert_eq!(find_refusal_ms(congestion, 1000..9000, 700), Some(3000));
+        assert_eq!(find_refusal_ms(congestion, 1000..20_000, 700), Some(11_000));
+        for (time_ms, expected_ms) in [(20_000, 20_000), (21_000, 31_000)] {
+            congestion.record_suspicion(MonotonicTime(time_ms * 1000));
+            assert_eq!(find_refusal_ms(congestion, time_ms..40_000, 700), Some(expected_ms));
+        }
     }
 
     #[test]

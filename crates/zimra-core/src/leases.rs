@@ -59,7 +59,12 @@ impl Worker {
             Event::HolderChanged { group }
             | Event::MembershipChanged { group }
             | Event::ReplicaInstalled { group, .. } => self.track_replica(group),
-            Event::SuspicionChanged { .. } => _ = self.placement_outdated.notify(usize::MAX),
+            Event::SuspicionChanged { satellite } => {
+                if self.engine.borrow().is_suspected(satellite) {
+                    self.congestion.borrow_mut().record_suspicion(self.get_time().monotonic);
+                }
+                self.placement_outdated.notify(usize::MAX);
+            }
             Event::ReplicaRemoved { group, state } => {
                 self.track_replica(group);
                 // If the pool is full, the state is dropped here instead.
@@ -132,12 +137,7 @@ impl Worker {
     }
 
     fn acquire_lease(self: &Rc<Self>, group: GroupId, number: LeaseNumber, by_transfer: bool) {
-        if by_transfer {
-            self.counters.handoffs.increment();
-        } else {
-            self.counters.elections.increment();
-            self.congestion.borrow_mut().record_election(self.get_time().monotonic);
-        }
+        if by_transfer { &self.counters.handoffs } else { &self.counters.elections }.increment();
         if let GroupId::Cell { cell, .. } = group
             && self.is_active(group)
             && !(by_transfer && self.is_handoff_due(cell))
