@@ -99,9 +99,12 @@ impl Worker {
             drain_end: self.get_time().wall + self.get_drain_duration(cell),
         };
         // Satellites whose clocks disagree by a whole tenure would otherwise pass the lease to and
-        // fro without serving.
-        let minimum_lease_duration =
-            (self.schedule.get_tenure_length() / 8).min(Duration::from_secs(1));
+        // fro without serving. An elected holder does not wait, because its clients are elsewhere.
+        let minimum_lease_duration = if by_transfer {
+            (self.schedule.get_tenure_length() / 8).min(Duration::from_secs(1))
+        } else {
+            Duration::ZERO
+        };
         let earliest_transfer = self.get_time().monotonic + minimum_lease_duration;
         let mut prepared_successor = None;
         let mut late_at = None;
