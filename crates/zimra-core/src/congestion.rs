@@ -25,6 +25,10 @@ const MAX_FAILOVER_BACKLOG: Duration = Duration::from_millis(1200);
 /// A failover period starts when a peer becomes suspected, and covers the filling of a cold cache.
 /// As long again passes before the next one, so that the false suspicions of an overload end no shedding.
 const FAILOVER_DURATION: Duration = Duration::from_secs(10);
+/// At the start of a failover period, checkpoints wait while any follower has a longer queue delay.
+const MAX_STAGING_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// Limits the time for which that leaves cells with two copies.
+const MAX_STAGING_POSTPONEMENT: Duration = Duration::from_secs(4);
 /// A backlog is persistent after this time above `MAX_BACKLOG`.
 const BACKLOG_PERSISTENCE: Duration = Duration::from_millis(500);
 /// The same for a queue delay.
@@ -43,7 +47,7 @@ const NETWORK_GRACE_PERSISTENCE: Duration = Duration::from_secs(1);
 /// A network grace period takes this multiple of itself to shrink to zero.
 const NETWORK_GRACE_DECAY_FACTOR: u32 = 2;
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(4);
-const GRACE_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+const ENGINE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// Over this range of queue delays, the share of refused requests rises from none to all. A single
 /// threshold would make all workers of a machine stop and start together.
 const SHEDDING_DELAYS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(160);
@@ -75,7 +79,7 @@ pub(crate) struct Congestion {
     queue_delay_expires_at: MonotonicTime,
     run_queue_delay: Duration,
     network_grace_ends_at: MonotonicTime,
-    next_grace_update_at: MonotonicTime,
+    next_engine_report_at: MonotonicTime,
 }
 
 impl Congestion {
@@ -105,6 +109,11 @@ impl Congestion {
 
     pub(crate) fn is_failover_period(&self, now: MonotonicTime) -> bool {
         self.failover_started_at.is_some_and(|start| now - start < FAILOVER_DURATION)
+    }
+
+    fn must_postpone_staging(&self, now: MonotonicTime, longest_queue_delay: Duration) -> bool {
+        longest_queue_delay > MAX_STAGING_QUEUE_DELAY
+            && self.failover_started_at.is_some_and(|start| now - start < MAX_STAGING_POSTPONEMENT)
     }
 
     /// Returns whether a request that has waited for `backlog` must be refused. The input that
@@ -145,13 +154,17 @@ impl Worker {
         self.congestion.borrow_mut().run_queue_delay = delay;
     }
 
-    /// Tells the engine how long to postpone failure detection. Every turn calls this.
-    pub(crate) fn update_engine_grace_period(&self) {
+    /// Tells the engine how long to postpone failure detection and staging. Every turn calls this.
+    pub(crate) fn report_congestion_to_engine(&self) {
         let now = self.get_time().monotonic;
-        if now < self.congestion.borrow().next_grace_update_at {
+        if now < self.congestion.borrow().next_engine_report_at {
             return;
         }
-        self.congestion.borrow_mut().next_grace_update_at = now + GRACE_UPDATE_INTERVAL;
+        self.congestion.borrow_mut().next_engine_report_at = now + ENGINE_REPORT_INTERVAL;
+        let longest_delay = self.reduce_queue_delays(Duration::max);
+        if self.congestion.borrow().must_postpone_staging(now, longest_delay) {
+            self.engine.borrow_mut().postpone_staging(now + 2 * ENGINE_REPORT_INTERVAL);
+        }
         let queue_delay = self.get_queue_delay();
         let network_grace_period =
             self.congestion.borrow_mut().update_network_grace_period(now, queue_delay);
@@ -232,6 +245,18 @@ mod tests {
         for (time_ms, expected_ms) in [(20_000, 20_000), (21_000, 31_000)] {
             congestion.record_suspicion(MonotonicTime(time_ms * 1000));
             assert_eq!(find_refusal_ms(congestion, time_ms..40_000, 700), Some(expected_ms));
+        }
+    }
+
+    #[test]
+    fn staging_waits_only_for_congestion_at_the_start_of_a_failover() {
+        let mut congestion = Congestion::default();
+        assert!(!congestion.must_postpone_staging(MonotonicTime(0), Duration::from_secs(1)));
+        congestion.record_suspicion(MonotonicTime(0));
+        for (time_ms, delay_ms, expected) in [(0, 60, false), (3999, 61, true), (4000, 900, false)]
+        {
+            let (now, delay) = (MonotonicTime(time_ms * 1000), Duration::from_millis(delay_ms));
+            assert_eq!(congestion.must_postpone_staging(now, delay), expected);
         }
     }
 

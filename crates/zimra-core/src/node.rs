@@ -101,7 +101,7 @@ impl NodeCore {
         let mut inputs = std::mem::take(&mut self.inputs);
         inputs.drain(..).for_each(|input| self.apply_input(input));
         self.inputs = inputs;
-        self.worker.update_engine_grace_period();
+        self.worker.report_congestion_to_engine();
         // The service learns of every applied command before a request reads the state.
         self.worker.handle_engine_events(outputs);
         self.clients.handle_frames(self.client_frames.drain(..), outputs);

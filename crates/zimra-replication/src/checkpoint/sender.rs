@@ -184,6 +184,10 @@ impl CheckpointSender {
         });
     }
 
+    pub(crate) fn postpone_parts(&mut self, until: MonotonicTime) {
+        self.pacer.postpone(until);
+    }
+
     pub(crate) fn has_stream(&self, group: GroupId, to: SatelliteId) -> bool {
         self.streams.iter().any(|stream| stream.group == group && stream.receiver.satellite == to)
     }

@@ -191,6 +191,11 @@ impl<M: StateMachine> Engine<M> {
         self.update_replica(group, |replica, context| replica.force_recovery(context));
     }
 
+    /// Sends no part of a checkpoint before `until`. The streams stay open.
+    pub fn postpone_staging(&mut self, until: MonotonicTime) {
+        self.context.checkpoint_sender.postpone_parts(until);
+    }
+
     /// Postpones the detection of failures by `grace_period`. That is safe at any time: promises are
     /// kept for longer, and read leases end as before.
     pub fn set_grace_period(&mut self, grace_period: Duration) {
