@@ -16,6 +16,8 @@ use crate::Service;
 
 /// Pacing lasts for this time after a cold lease, and then until no load waits.
 const PACING_DURATION: Duration = Duration::from_secs(8);
+/// Pacing then ends even if loads wait, so that one slow follower cannot prolong it.
+const MAX_PACING_DURATION: Duration = Duration::from_secs(30);
 const BATCH_INTERVAL: Duration = Duration::from_millis(40);
 const MIN_BATCH_POST_COUNT: usize = 48;
 const MAX_BATCH_POST_COUNT: usize = 1024;
@@ -82,12 +84,14 @@ pub(crate) fn start_fetch_pacing(service: &Service) {
 }
 
 async fn release_batches(service: Service) {
+    let latest_end = service.host.get_time().monotonic + MAX_PACING_DURATION;
     loop {
         service.sleep_for(BATCH_INTERVAL).await;
         let mut pacer = service.publishing.fetch_pacer.borrow_mut();
         pacer.release_batch(service.host.get_longest_queue_delay());
-        if pacer.waiters.is_empty() && pacer.earliest_end <= Some(service.host.get_time().monotonic)
-        {
+        let now = service.host.get_time().monotonic;
+        if now >= latest_end || (pacer.waiters.is_empty() && pacer.earliest_end <= Some(now)) {
+            // Dropping a waiter's sender also releases it.
             *pacer = FetchPacer::default();
             return;
         }

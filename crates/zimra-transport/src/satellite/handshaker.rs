@@ -5,11 +5,11 @@
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use tokio::io::Interest;
-use tokio::net::TcpStream;
+use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Runtime};
 
 use super::AcceptedSocket;
@@ -51,15 +51,16 @@ impl Handshaker {
 }
 
 async fn complete_handshake(stream: &mut Stream) -> Result<(), TransportError> {
-    // Tokio must own the descriptor that it polls.
-    let readiness = TcpStream::from_std(stream.socket.as_fd().try_clone_to_owned()?.into())?;
+    #[expect(unsafe_code, reason = "`stream` keeps its socket open until `readiness` is dropped")]
+    let readiness =
+        unsafe { AsyncFd::register(stream.socket.as_raw_fd()) }.map_err(io::Error::from)?;
     while stream.is_handshaking() {
-        let read_input = || match stream.read_input(&mut [0; READ_BYTES]) {
+        let read_input = |_: &_| match stream.read_input(&mut [0; READ_BYTES]) {
             Ok(0) => Err(ErrorKind::WouldBlock.into()),
             result => Ok(result),
         };
         readiness.async_io(Interest::READABLE, read_input).await??;
-        readiness.async_io(Interest::WRITABLE, || stream.flush_output(&mut 0)).await?;
+        readiness.async_io(Interest::WRITABLE, |_| stream.flush_output(&mut 0)).await?;
     }
     Ok(())
 }
