@@ -158,6 +158,23 @@ class CheckTest(unittest.TestCase):
         row["kind"] = "direct"
         self.assert_violation(conversations.check_rows, "inconsistent row")
 
+    def test_unresolved_row_that_is_unrequested_or_has_numbers(self) -> None:
+        row = dict.fromkeys(build_row(3, 3)) | CHAT | {"kind": "unresolved"}
+        call = self.add_call("ada", "list_conversations", build_page(row))
+        self.assert_violation(conversations.check_unresolved_rows, "unresolved row")
+        call.arguments["allow_unresolved"] = "true"
+        self.test_correct_history_passes_every_check()
+        row["last_sequence"] = 0
+        self.assert_violation(conversations.check_unresolved_rows, "unresolved row")
+
+    def test_deletion_event_that_repeats_or_reaches_a_stranger(self) -> None:
+        self.add_call("ada", "delete_message", {}, "delete", sequence=2, **CHAT)
+        notice: Json = {**CHAT, "deleted_sequence": 2}
+        for reader in "bo", "bo", "eve":
+            self.history.events.append(Event(reader, reader, self.time_s, "conversation", notice))
+        self.assert_violation(conversations.check_deletion_events, "chat#2 2 times")
+        self.assert_violation(conversations.check_deletion_events, "cannot read")
+
     def test_deleted_text_in_a_later_stream(self) -> None:
         call = self.add_call("ada", "delete_message", {}, "delete", sequence=2, **CHAT)
         event = Event("ada", "ada", call.end_s + 2, "message", build_message(2), call.end_s + 1)
@@ -202,6 +219,23 @@ class CheckTest(unittest.TestCase):
         self.posts[1].arguments["reply_to"] = "p1"
         self.add_call("ada", "list_replies", build_page(), post_id="p1")
         self.assert_violation(feeds.check_reply_lists, "p2 0 times")
+
+    def test_reply_that_vanishes_or_never_appears(self) -> None:
+        self.posts[1].arguments["reply_to"] = self.posts[2].arguments["reply_to"] = "p1"
+        self.add_call("bo", "list_replies", build_page(build_post(2)), post_id="p1")
+        self.assertEqual(list(feeds.check_reply_lists(self.history)), [])
+        page = self.add_call("bo", "list_replies", build_page(), post_id="p1")
+        self.assert_violation(feeds.check_reply_lists, "p2 0 times")
+        page.is_final = True
+        self.assert_violation(feeds.check_reply_lists, "p3 0 times")
+
+    def test_account_lists_that_omit_a_follow_and_invent_a_block(self) -> None:
+        self.add_call("bo", "list_following", build_page({"account_id": "ada"}))
+        self.assertEqual(list(registers.check_account_lists(self.history)), [])
+        self.add_call("bo", "list_following", build_page())
+        self.add_call("bo", "list_blocks", build_page({"account_id": "eve"}))
+        self.assert_violation(registers.check_account_lists, "ada 0 times")
+        self.assert_violation(registers.check_account_lists, "eve 1 times")
 
     def test_late_duplicate_that_undoes_a_profile_change(self) -> None:
         for bio in "old", "new", "old":

@@ -8,6 +8,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from .history import History
 from .limits import probe_limits
 from .outage import OUTAGE_PROFILE, probe_outage
 from .recorder import Device
+from .refusals import probe_refusals
 from .upgrade import probe_upgrade
 from .workload import Workload
 
@@ -31,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=60, help="seconds of faults (60)")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="the zimra command")
     parser.add_argument("--old-binary", type=Path, help="an earlier release to upgrade from")
-    parser.add_argument("--base-port", type=int, default=15000, help="first of 104 ports (15000)")
+    parser.add_argument("--base-port", type=int, default=15000, help="first of 136 ports (15000)")
     parser.add_argument("--history", type=Path, help="check this file, and start no cluster")
     return parser.parse_args()
 
@@ -44,7 +46,13 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
     if arguments.old_binary:
         workload.run_users(lambda: time.sleep(arguments.duration))
         violations += probe_upgrade(cluster, workload, arguments.binary)
-    workload.run_users(lambda: inject_faults(cluster, history, workload.users, arguments.duration))
+    cluster.start_idle_terminals()
+    workload.stop_event.clear()
+    with ThreadPoolExecutor(1) as executor:
+        probe = executor.submit(probe_refusals, cluster.terminal_ports, workload.stop_event)
+        users, duration_s = workload.users, arguments.duration
+        workload.run_users(lambda: inject_faults(cluster, history, users, duration_s))
+    violations += probe.result()
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:
         raise RuntimeError("no read reached the archive; raise --duration")
@@ -98,11 +106,12 @@ def main() -> int:
             history.log = cluster.read_log()
             history.write_file(output_directory / "history.json")
     exit_code = check_history(history)
+    if report_violations("safety probes", probe_violations):
+        exit_code = 1
     cluster = Cluster(arguments.binary, output_directory / "outage", base_port, OUTAGE_PROFILE)
     with closing(cluster):
-        probe_violations += probe_outage(cluster, arguments.old_binary)
-    if report_violations("safety probes", probe_violations):
-        return 1
+        if report_violations("safety probe_outage", probe_outage(cluster, arguments.old_binary)):
+            exit_code = 1
     if exit_code == 0:
         shutil.rmtree(output_directory)
     return exit_code

@@ -18,12 +18,19 @@ LOCATIONS = {
 # The `dev` profile, except that history reaches the archive within a short run.
 PROFILE = "archive_tail_age_s = 3\n"
 HEALTH_TIMEOUT_S = 90
+IDLE_TERMINAL_COUNT = 32
 
 
 def format_target(name: str) -> str:
     """Returns the option that selects the cell of the location `name`."""
     latitude, longitude = LOCATIONS[name]
     return f"--at={latitude},{longitude}"
+
+
+def list_terminal_arguments(location_name: str, port: int) -> list[str]:
+    latitude, longitude = LOCATIONS[location_name]
+    location_options = f"--latitude={latitude}", f"--longitude={longitude}"
+    return ["terminal", *location_options, f"--http=127.0.0.1:{port}"]
 
 
 class Cluster:
@@ -55,10 +62,15 @@ class Cluster:
         """Starts or replaces the terminal at the location `name`, and returns its port."""
         if name in self.processes:
             self.kill_process(name)
-        (latitude, longitude), port = LOCATIONS[name], self.terminal_ports[[*LOCATIONS].index(name)]
-        options = f"--latitude={latitude}", f"--longitude={longitude}", f"--http=127.0.0.1:{port}"
-        self.start_process(name, binary, "terminal", *options)
+        port = self.terminal_ports[[*LOCATIONS].index(name)]
+        self.start_process(name, binary, *list_terminal_arguments(name, port))
         return port
+
+    def start_idle_terminals(self) -> None:
+        """They reconnect together, so Lagos's next holder starts its threads for terminals."""
+        for index in range(IDLE_TERMINAL_COUNT):
+            arguments = list_terminal_arguments("Lagos", self.terminal_ports[-1] + 1 + index)
+            self.start_process(f"idle terminal {index}", self.binary, *arguments)
 
     def start_process(self, name: str, binary: Path, *arguments: str) -> None:
         process = self.spawn_process(name, binary, *arguments)

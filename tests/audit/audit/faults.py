@@ -34,7 +34,7 @@ HANDOFF_OFFSETS_MS = [-500, -100, -20, 0, 5, 20, 100]
 DURATIONS_MS = [300, 1000, 2500]
 KILLS_AFTER_SENDS_COUNT = 3
 # These show which rare paths a run has reached. A satellite's restart resets its share.
-PRINTED_METRICS = "late_handoffs_total", "send_intent_lookups_total"
+PRINTED_METRICS = "late_handoffs_total", "send_intent_lookups_total", "moved_connections_total"
 
 
 def inject_faults(cluster: Cluster, history: History, users: list[User], duration_s: float) -> None:
@@ -49,17 +49,22 @@ def inject_faults(cluster: Cluster, history: History, users: list[User], duratio
         for user in random.sample(users, KILLS_AFTER_SENDS_COUNT):
             kill_holder_after_send(cluster, history, user)
         inject_fault(cluster, history, WARMING_FAULT)
-        metrics = cluster.get_status()["metrics"]
-        print({name: metrics.get(name) for name in PRINTED_METRICS}, flush=True)
+        print_metrics(cluster)
         end_s = time.monotonic() + duration_s / 2
         while time.monotonic() < end_s:
             inject_fault(cluster, history, next(faults))
+        print_metrics(cluster)
         kill_time_s = time.monotonic()
         cluster.kill_satellites()
         time.sleep(random.uniform(1, 12))
         cluster.start_satellites()
         history.outages.append((kill_time_s, time.monotonic()))
         cluster.wait_until_healthy()
+
+
+def print_metrics(cluster: Cluster) -> None:
+    metrics = cluster.get_status()["metrics"]
+    print({name: metrics.get(name) for name in PRINTED_METRICS}, flush=True)
 
 
 def kill_holder_after_send(cluster: Cluster, history: History, user: User) -> None:

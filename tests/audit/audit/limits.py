@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from .cluster import LOCATIONS
 from .history import Json
+from .probes import sign_up
 from .recorder import Device
 from .workload import PASSWORD
 
@@ -16,11 +16,8 @@ Case = tuple[Device, str, Json, int]
 
 def probe_limits(anonymous: Device) -> Iterator[str]:
     """Yields a description of each unexpected reply. Later cases depend on earlier ones."""
-    latitude, longitude = LOCATIONS["Lima"]
     first = anonymous.open_session("sign_up", handle="first", password=PASSWORD)
-    second = anonymous.open_session(
-        "sign_up", handle="second", password=PASSWORD, latitude=latitude, longitude=longitude
-    )
+    second = sign_up(anonymous, "second", "Lima")
     for cases in (
         list_account_cases(anonymous, first),
         list_post_cases(first, second),

@@ -5,14 +5,17 @@ The writer's cell in Dhaka fails. The reader's cell in Lima keeps what it has le
 
 import re
 import shutil
+import subprocess
 from collections.abc import Iterator
 from contextlib import closing
 from http.client import HTTPConnection
 from pathlib import Path
 
-from .cluster import LOCATIONS, Cluster, format_target
+from .cluster import Cluster, format_target
 from .history import History
 from .limits import Case
+from .outage_lists import OutageLists
+from .probes import Comparison, create_group, list_mismatches, send_message, sign_up
 from .recorder import SOCKET_TIMEOUT_S, Device, EventStream, wait_until
 from .workload import PASSWORD
 
@@ -20,21 +23,17 @@ from .workload import PASSWORD
 OUTAGE_PROFILE = "time_scale = 0.001\n"
 FIRST_RECOVERED_SEQUENCE = 1_000_000_001
 
-Comparison = tuple[str, object, object]
-"""A description, the actual value and the expected value."""
-
 
 def probe_outage(cluster: Cluster, old_binary: Path | None) -> Iterator[str]:
     """Yields violations. With `old_binary`, it also tries a terminal of that release."""
     cluster.start_satellites()
     outage = Outage(cluster)
-    steps = [outage.compare_unreachable_cell(), outage.compare_recovered_cell()]
+    yield from list_mismatches(outage.compare_unreachable_cell())
+    yield from list_mismatches(outage.lists.compare_unreachable_cell())
     if old_binary:
-        steps.insert(1, outage.compare_old_terminal(cluster.start_terminal("Lagos", old_binary)))
-    for step in steps:
-        for description, actual, expected in step:
-            if actual != expected:
-                yield f"{description}: got {actual}, expected {expected}"
+        yield from list_mismatches(outage.compare_old_terminal(old_binary))
+    yield from list_mismatches(outage.compare_recovered_cell())
+    yield from list_mismatches(outage.lists.compare_recovered_cell())
 
 
 class Outage:
@@ -42,7 +41,10 @@ class Outage:
         """Leaves the cell with one running replica, which lacks everything named `lost_*`."""
         self.cluster, self.history = cluster, History()
         self.anonymous = Device(self.history, [cluster.start_terminal("Lima", cluster.binary)])
-        self.reader, self.writer = self.sign_up("reader", "Lima"), self.sign_up("writer", "Dhaka")
+        self.reader = sign_up(self.anonymous, "reader", "Lima")
+        self.writer = sign_up(self.anonymous, "writer", "Dhaka")
+        follower = sign_up(self.anonymous, "follower", "Lima")
+        self.lists = OutageLists(follower, self.writer, self.reader)
         self.far_id = create_group(self.writer, self.reader)
         self.cursor = self.reader.require_result("list_conversations")["since_cursor"]
         send_message(self.writer, self.far_id)
@@ -50,7 +52,7 @@ class Outage:
         survivor = cluster.get_status(format_target("Dhaka"))["owner"]
         copy = shutil.copytree(survivor["data_dir"], cluster.data_directory.with_name("copy"))
 
-        self.lost_account = self.sign_up("lost", "Dhaka")
+        self.lost_account = sign_up(self.anonymous, "lost", "Dhaka")
         self.near_id = create_group(self.reader, self.lost_account)
         self.lost_group_id = create_group(self.writer, self.reader)
         self.lost_post_id = self.writer.require_result("create_post", text="lost")["post_id"]
@@ -58,21 +60,22 @@ class Outage:
         for conversation_id in self.far_id, self.lost_group_id:
             send_message(self.writer, conversation_id)
             self.reader.require_result("get_conversation", conversation_id=conversation_id)
+        self.lists.write_lost_data(self.lost_account)
 
         cell = cluster.get_status(format_target("Dhaka"))
         replica_ids = {it["id"] for it in [cell["owner"], *cell["replicas"], *cell["learners"]]}
         other_ids = {it["id"] for it in cluster.get_status()["satellites"]} - replica_ids
-        cluster.kill_satellites()
+        for replica_id in replica_ids:
+            cluster.kill_satellite(replica_id)
+        self.lists.interrupt_sends(cluster.kill_satellites)
         shutil.rmtree(survivor["data_dir"])
         shutil.move(copy, survivor["data_dir"])
         for number in other_ids | {survivor["id"]}:
             cluster.spawn_process(f"node {number}", cluster.binary, "node", f"--satellite={number}")
 
-    def sign_up(self, handle: str, location_name: str) -> Device:
-        latitude, longitude = LOCATIONS[location_name]
-        return self.anonymous.open_session(
-            "sign_up", handle=handle, password=PASSWORD, latitude=latitude, longitude=longitude
-        )
+    def list_member_handles(self) -> list[str]:
+        group = self.reader.require_result("get_conversation", conversation_id=self.near_id)
+        return [member["handle"] for member in group["members"]]
 
     def list_rows(self) -> list[tuple[str, str, int, int]]:
         """Returns the reader's conversations, each with its kind and numbers."""
@@ -103,20 +106,25 @@ class Outage:
         ]
         yield "list during the outage", self.list_rows(), expected
         yield "events during the outage", self.wait_for_messages(1), [(self.near_id, 1)]
+        yield "members during the outage", self.list_member_handles(), ["", "reader"]
         self.stream.close_connection()
 
-    def compare_old_terminal(self, port: int) -> Iterator[Comparison]:
-        """It has no `unavailable` kind, so its lists fail. They must not end its connections."""
+    def compare_old_terminal(self, old_binary: Path) -> Iterator[Comparison]:
+        """The lists of 0.1.0 fail, as it has no `unavailable` kind. No connection may end."""
+        version = subprocess.check_output([old_binary, "--version"], text=True).split()[-1]
+        expected_code = "unavailable" if version == "0.1.0" else None
+        port = self.cluster.start_terminal("Lagos", old_binary)
         device = Device(History(), [port], self.reader.credentials)
         device.require_result("get_feed")
         failover_count = count_failovers(port)
         call = device.send_request("list_conversations")
-        yield "list at an old terminal", call.body.get("code"), "unavailable"
+        yield "list at an old terminal", call.body.get("code"), expected_code
         yield "failovers of an old terminal", count_failovers(port), failover_count
 
     def compare_recovered_cell(self) -> Iterator[Comparison]:
         self.cluster.require_success("recover", format_target("Dhaka"), "--accept-data-loss")
-        reader, writer, newcomer = self.reader, self.writer, self.sign_up("newcomer", "Dhaka")
+        reader, writer = self.reader, self.writer
+        newcomer = sign_up(self.anonymous, "newcomer", "Dhaka")
         writer.require_result("create_post", text="new")
         sequence = send_message(writer, self.far_id)
         yield "first sequence number", sequence, FIRST_RECOVERED_SEQUENCE
@@ -138,19 +146,8 @@ class Outage:
         yield "list after the recovery", self.list_rows(), expected_rows
         messages = reader.read_items("list_messages", conversation_id=self.far_id)
         yield "history", [message["sequence"] for message in messages], [1, sequence]
-        members = reader.require_result("get_conversation", conversation_id=self.near_id)["members"]
-        yield "handles of members", [member["handle"] for member in members], ["", "reader"]
+        yield "members after the recovery", self.list_member_handles(), ["", "reader"]
         self.stream.stop_stream()
-
-
-def create_group(creator: Device, member: Device) -> str:
-    group = creator.require_result("create_conversation", title="t", member_ids=[member.account_id])
-    return str(group["conversation_id"])
-
-
-def send_message(sender: Device, conversation_id: str) -> int:
-    message = sender.require_result("send_message", conversation_id=conversation_id, text="text")
-    return int(message["sequence"])
 
 
 def count_failovers(port: int) -> int:

@@ -44,6 +44,7 @@ ROUTES = {
     "create_conversation": "POST /conversations",
     "list_conversations": "GET /conversations",
     "get_conversation": "GET /conversations/{conversation_id}",
+    "set_title": "PATCH /conversations/{conversation_id}",
     "send_message": "POST /conversations/{conversation_id}/messages",
     "list_messages": "GET /conversations/{conversation_id}/messages",
     "delete_message": "DELETE /conversations/{conversation_id}/messages/{sequence}",

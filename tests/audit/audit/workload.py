@@ -208,7 +208,8 @@ class Actor:
         # The acknowledgement can precede the commit of the sender's conversation list.
         device, choice = random.choice(self.user.devices), random.random()
         if choice < 0.2:
-            device.send_request("list_conversations")
+            allow_unresolved = random.choice(["true", "false"])
+            device.send_request("list_conversations", allow_unresolved=allow_unresolved)
         elif choice < 0.3:
             device.send_request("get_conversation", conversation_id=conversation_id)
 
@@ -275,6 +276,7 @@ class Actor:
         account_ids = [arguments["account_id"] for _, arguments in self.user.toggles]
         account_id = random.choice([self.user.account_id, *account_ids])
         self.device.send_request("get_profile", account_id=account_id)
+        self.device.send_request(random.choice(["list_following", "list_blocks"]))
 
     def reconnect_stream(self) -> None:
         random.choice(self.user.streams).close_connection()

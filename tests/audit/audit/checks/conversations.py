@@ -1,10 +1,12 @@
 """Checks of conversations, against each one's records as they were read back at the end."""
 
+from collections import Counter
 from collections.abc import Hashable, Iterator
 
 from ..history import Call, History, Json
 from .observations import (
     RunningMaximum,
+    get_deletion_times,
     get_final_records,
     get_record_id,
     group_values,
@@ -117,6 +119,10 @@ def list_rows(history: History) -> Iterator[tuple[Call, Json]]:
         yield from ((call, row) for row in call.body.get("items", [call.body]))
 
 
+def list_resolved_rows(history: History) -> Iterator[tuple[Call, Json]]:
+    return ((call, row) for call, row in list_rows(history) if row["kind"] != "unresolved")
+
+
 def list_position_samples(history: History) -> Iterator[tuple[Hashable, float, int]]:
     """Lists every `last_sequence` and `read_sequence` that a member has learnt."""
     samples = [
@@ -124,7 +130,7 @@ def list_position_samples(history: History) -> Iterator[tuple[Hashable, float, i
         for account_id, _, end_s, record in list_observations(history)
         if "sequence" in record
     ]
-    for call, row in list_rows(history):
+    for call, row in list_resolved_rows(history):
         for name in "last_sequence", "read_sequence":
             samples.append((call.account_id, row, call.end_s, name, row[name]))
     for call in history.list_successes("send_message", "mark_read"):
@@ -141,7 +147,7 @@ def list_position_samples(history: History) -> Iterator[tuple[Hashable, float, i
 def check_monotonic_positions(history: History) -> Iterator[str]:
     """P3: on any device, a list omits no known conversation and lowers none of its numbers."""
     positions = RunningMaximum(list_position_samples(history))
-    for call, row in list_rows(history):
+    for call, row in list_resolved_rows(history):
         member = call.account_id, row["conversation_id"]
         for name in "last_sequence", "read_sequence":
             known = positions.get_value_before((member, name), call.start_s)
@@ -158,12 +164,44 @@ def check_monotonic_positions(history: History) -> Iterator[str]:
 
 def check_rows(history: History) -> Iterator[str]:
     """A conversation's numbers agree with each other and, if it is available, its last message."""
-    for call, row in list_rows(history):
+    for call, row in list_resolved_rows(history):
         message_sequence = (row["last_message"] or {}).get("sequence", 0)
         expected = 0 if row["kind"] == "unavailable" else row["last_sequence"]
         unread_count = row["last_sequence"] - row["read_sequence"]
         if message_sequence != expected or row["unread_count"] != unread_count:
             yield f"{call} has the inconsistent row {row}"
+
+
+def check_unresolved_rows(history: History) -> Iterator[str]:
+    """Only a list with `allow_unresolved=true` has an `unresolved` row, which has no numbers."""
+    for call, row in list_rows(history):
+        numbers = {row[name] for name in ("last_sequence", "read_sequence", "unread_count")}
+        is_allowed = call.arguments.get("allow_unresolved") == "true"
+        if row["kind"] == "unresolved" and not (is_allowed and numbers == {None}):
+            yield f"{call} has the unresolved row {row}"
+
+
+def check_deletion_events(history: History) -> Iterator[str]:
+    """A stream announces a deletion at most once, and only that of a message that it may read.
+
+    Versions up to 0.2.0 could repeat one.
+    """
+    deletion_times = get_deletion_times(history)
+    visible_ids = {
+        (account_id, get_record_id(message))
+        for (account_id, _), messages in get_visible_messages(history).items()
+        for message in messages
+    }
+    counts = Counter(
+        (event.account_id, event.session_id, get_record_id(event.data | {"sequence": sequence}))
+        for event in history.events
+        if (sequence := event.data.get("deleted_sequence"))
+    )
+    for (account_id, session_id, record_id), count in counts.items():
+        if count > 1 and deletion_times[record_id] > history.upgrade_time_s:
+            yield f"session {session_id} received the deletion of {record_id} {count} times"
+        if (account_id, record_id) not in visible_ids:
+            yield f"session {session_id} received the deletion of {record_id}, which it cannot read"
 
 
 def check_event_streams(history: History) -> Iterator[str]:

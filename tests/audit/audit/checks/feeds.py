@@ -179,16 +179,29 @@ def compute_feed_deadline(history: History, acknowledgement_s: float) -> float:
 
 
 def check_reply_lists(history: History) -> Iterator[str]:
-    """P3: a complete reply list has each of the reader's acknowledged replies once."""
+    """P3: a complete reply list has, once, each reply that its reader wrote or saw in it.
+
+    At the end it has every reply. Those of an author whom the reader ever blocked do not count.
+    """
     replies = group_values(
-        ((call.account_id, call.arguments.get("reply_to")), call)
-        for call in history.list_successes("create_post")
+        (it.arguments.get("reply_to"), it) for it in merge_post_attempts(history)
     )
+    pages = list(history.list_successes("list_replies"))
+    seen = RunningMaximum(
+        ((call.account_id, post["post_id"]), call.end_s, 1)
+        for call in [*pages, *history.list_successes("create_post")]
+        for post in call.body.get("items", [call.body])
+    )
+    blocks = {(it.account_id, it.arguments["account_id"]) for it in history.list_calls("block")}
     deletion_times = get_deletion_times(history)
-    for page in history.list_successes("list_replies"):
+    for page in pages:
         counts = Counter(post["post_id"] for post in page.body["items"])
-        for reply in replies[page.account_id, page.arguments["post_id"]]:
+        for reply in replies[page.arguments["post_id"]]:
             post_id = reply.body["post_id"]
-            is_required = reply.end_s < page.start_s and page.end_s < deletion_times[post_id]
+            is_required = (
+                (page.is_final or seen.get_value_before((page.account_id, post_id), page.start_s))
+                and page.end_s < deletion_times[post_id]
+                and (page.account_id, reply.account_id) not in blocks
+            )
             if is_required and not page.body["next_cursor"] and counts[post_id] != 1:
                 yield f"{page} has the reply {post_id} {counts[post_id]} times"

@@ -19,6 +19,8 @@ RELATION_WRITES = {
     "unblock": ("blocked", False),
 }
 
+RELATION_LISTS = {"list_following": "following", "list_blocks": "blocked"}
+
 RegisterKey = tuple[str, str, str]
 """The profile field, the account that writes it, and the account whose profile shows it."""
 
@@ -77,6 +79,20 @@ def check_profile_reads(history: History) -> Iterator[str]:
     for reader_key, call, versions in reads:
         if versions[-1] < seen.get_value_before(reader_key, call.start_s):
             yield f"{call}: {reader_key[1]} went back to version {versions[-1]}"
+
+
+def check_account_lists(history: History) -> Iterator[str]:
+    """P3: a list of follows or blocks has the account of each current one once, and no other."""
+    registers = build_registers(history)
+    target_ids = group_values(((name, writer_id), target) for name, writer_id, target in registers)
+    for call in history.list_successes(*RELATION_LISTS):
+        name = RELATION_LISTS[call.operation]
+        listed_ids = [account["account_id"] for account in call.body["items"]]
+        for target_id in {*listed_ids, *target_ids[name, call.account_id]}:
+            register = registers[name, call.account_id, target_id]
+            count = listed_ids.count(target_id)
+            if count > 1 or not register.list_versions(count == 1, call.start_s, call.end_s):
+                yield f"{call} lists {target_id} {count} times"
 
 
 def check_blocks(history: History) -> Iterator[str]:
