@@ -290,3 +290,71 @@ the right one, and storing it would add a second way to test guesses.
 None of the 1,870 events of deletions before the upgrade repeated either, so runs this short say little about that
 fix. Its evidence is the regression test. No fix's CPU cost was measured. Sends and cached feed loads run no new
 code, and a message's notice has one more branch.
+
+## Audit of the changes since 0.2.0
+
+Another model, which wrote none of the system and none of these fixes, read the changes from 955020e to f94d69e and
+extended the audit. It did not read the changes to `zimra-console`, to the launcher, or to the preload, monitor,
+comparison and route timings of `zimra-bench`.
+
+### New checks
+
+| Promise | Check | How it was seen to fail |
+|---|---|---|
+| A stream announces a deletion once, and only to the message's readers | `check_deletion_events` | 21 repeats among the 6,628 deletion events of 0.2.0; a unit test |
+| A repeat of a refused write is refused, that of an accepted one succeeds, and neither changes anything | `probe_refusals`, during the faults | 0.2.0 accepted the repeats of six of its seven writes |
+| Feed and reply pages end before an unreachable post, and their cursors skip none | `OutageLists` | 0.2.0 gives 503 |
+| Lists of follows, blocks and members keep an unreachable account | `OutageLists`, `probe_outage` | 0.2.0 gives 503 |
+| A row is `unresolved` only on request, and then has no numbers | `OutageLists`, `check_unresolved_rows` | 0.2.0 gives 503; a unit test |
+| A recovery expires the cursors of reply lists | `OutageLists` | 0.2.0 accepts the cursor |
+| P3 for lists of follows and blocks | `check_account_lists` | a unit test |
+| P3 for other accounts' replies; a reply list ends complete | `check_reply_lists` | a unit test |
+
+The last two are old promises that no audit had checked under faults. Two fixes still rest on the service's tests alone:
+the reply list whose second eviction a recovery loses, and the refused opening of a direct conversation.
+
+Eight users never made a worker busy, so the audit did not reach the new terminal threads. Thirty-two idle terminals that
+reconnect together do: the final run moved at least 35 connections. The metric does not say whether the users' own
+terminal was among them.
+
+### Runs
+
+Release builds, on a shared machine. "Interim" is a build from about 20 minutes before the final one.
+
+| Build | `--duration` | Requests | Events | Aimed faults | Result |
+|---|--:|--:|--:|--:|---|
+| 0.2.0 | 120 s | 49,080 | 64,841 | 25 | Failed, as it must: repeated deletions, and a timeout on a group's members. |
+| Interim | 120 s | 43,460 | 58,404 | 25 | No violation in the record, and no repeat among 5,482 deletion events. The audit then crashed; see below. |
+| Interim, from 0.2.0 | 40 s | 36,143 | 48,128 | 14 | Passed; 1,091 reads were equal. |
+| f94d69e, from 0.2.0; run once | 240 s | 162,848 | 214,614 | 39 | Passed; 1,925 reads were equal, and 700 refused writes stayed refused. |
+
+I had deleted an import that the outage probe needs. That crash also discarded the results of the earlier probes, which
+were printed last. They are now printed before the second cluster starts.
+
+### Findings
+
+Reading found no defect in P1-P6, in the replay of old logs, or for old terminals. It found these, none of them reproduced:
+
+| Finding | Action |
+|---|---|
+| The handshaker duplicated each socket after the listener had applied its descriptor limit, so a burst could use up the log's reserve. | Fixed in f94d69e |
+| Fetch pacing had no latest end, so one slow follower could hold a worker at 1,200 fetched posts a second. | Fixed in f94d69e |
+| A terminal thread that got no descriptor ended its satellite. | Fixed in e4ec8d8 |
+| The new `ConversationKind` variant breaks an exhaustive `match`. | In the changelog |
+
+I also suspected the failover period of 8ab0988, which relaxes shedding after any suspicion, of causing a collapse under
+saturation. Its author reported that 0.2.0 collapses on the same hosts, and that the elections came first.
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| 017c8e1: the simulator permits retry signals for up to 6 s, instead of 2 s, after a fault that follows a link throttle by up to 10 s | **Weaker, and not restored.** Real satellites already postponed such elections, and the simulator had not modelled that. The limit was raised instead of fixing the system, because a shorter postponement risks more false elections under saturation. |
+| 4633eb4: the same allowance for `CpuShortage` | Sound. The fault kind is new, P5 excludes it, and a separate test bounds the postponement from both sides. |
+| 835cd71: `constant_write_rate` in the soak | The workload changed after a failure. The limits, the seed and each first session did not, and a leak still shows. It is as strict if the run's write rate is flat and about as high as before, which I did not measure. |
+| f432625: a satellite that fails within 100 ms after its handoff counts as an owner | It relaxes no criterion. But it removes samples from `follower_stall`, which is therefore not comparable with the figures of 0.2.0. The split by route only adds metrics. |
+| f370ea6: the test of deferred writes became one of moved connections | **Weaker at first:** it did not assert that a connection moved, and the thread test polled, so no lost wake-up could fail it. e4ec8d8 corrected both. |
+| f95f3b0: the old-lease defect is sought with cutoffs alone | Sound. It must cause the same violations within the same number of seeds. |
+| 4aad923: the test of an outlasted intent waits 1.5 s, not 1.1 s | Sound. The validity rose from 1 s to 1.4 s, which clock rates within a quarter still keep below the collector's 2 s. |
+| c67a0be: the client's test of a failure at a handoff | Sound. Its last write has the same deadline, 100 ms after the election. |
+| `may_accept_duplicate`; the messaging model's wait after a refusal; a holder's resignation within 750 ms | Stricter. |
