@@ -127,7 +127,7 @@ fn permit_retry_signals(
     let mut checks = simulation.checks.borrow_mut();
     checks.available_since = Some(now + outage + FAILOVER_TIMEOUT).max(checks.available_since);
     checks.fault_ends.insert(satellite, now + duration + FAILOVER_TIMEOUT);
-    if matches!(kind, FaultKind::CpuShortage | FaultKind::LinkThrottle) {
+    if matches!(kind, FaultKind::CpuShortage) {
         faults.congested_until = now + duration + CONGESTION_DECAY_TIME;
     }
 }
