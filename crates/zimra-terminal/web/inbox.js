@@ -107,7 +107,7 @@ function applyEvent(name, data) {
   if (data.deleted_sequence) messageDeleted.emit(data);
   if (conversation && name === "read") {
     mergeConversation({ ...conversation, read_sequence: data.sequence });
-  } else if (conversation && data.kind === "text") {
+  } else if (conversation && data.kind === "text" && !followsGap(conversation, data)) {
     mergeConversation({
       ...conversation,
       last_message: data,
@@ -119,6 +119,15 @@ function applyEvent(name, data) {
     loadConversation(data.conversation_id);
   }
   inboxChanged.emit();
+}
+
+/**
+ * A forced recovery skips sequence numbers, and only the server knows how many of them are unread.
+ * @param {Conversation} conversation
+ * @param {Message} message
+ */
+function followsGap(conversation, message) {
+  return message.sequence > conversation.last_sequence + 1;
 }
 
 /**
