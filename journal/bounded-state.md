@@ -106,6 +106,27 @@ a second than the second. Reads have a fixed rate, so those are writes, about 10
 a tenth of the accounts do 80% of the writing, and 2,100 sessions are too few to average that out. Tails are
 about 1,500 of the bytes, so 10% more writes would explain about 150 bytes, and the measured rise is 154.
 
-That is an explanation, not a proof: this run logged no section sizes, and accounts and feeds do grow by an estimated
-1% in twenty minutes. The limit, the seed and the workload were left as they are. A run whose write rate is constant
-would settle it.
+That was an explanation, not a proof: the run logged no section sizes, and accounts and feeds do grow by an estimated
+1% in twenty minutes.
+
+## The third hour: a constant write rate
+
+The scenario was wrong: its noise was larger than the leak that it was meant to find, in either direction. Three
+replacements would make the rate constant:
+
+| Option | Verdict |
+|---|---|
+| Sessions that never end | Hides a leak for each session or stream |
+| Accounts that all write equally | Hides quiet accounts that fill a structure slowly, which was the first hour's fault |
+| A session is replaced by one whose account writes as much | Chosen: it keeps both, and the seed and the limits |
+
+A model that had not written the change checked it. The prediction was a rise of about 1%, and the run measured 1.06%.
+
+| Minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+|---|---|---|---|---|---|---|
+| Second hour: requests a second | 1,748 | 1,738 | 1,736 | 1,750 | 1,780 | 1,768 |
+| Its handoff bytes per account | 2,292 | 2,377 | 2,413 | 2,508 | 2,649 | 2,581 |
+| Third hour: requests a second | 1,736 | 1,748 | 1,740 | 1,738 | 1,737 | 1,737 |
+| Its handoff bytes per account | 2,259 | 2,405 | 2,443 | 2,470 | 2,481 | 2,485 |
+
+The third hour had 3% fewer writes in all (1,097,484), and ran version 0.2.0, which is later than the second hour's build.

@@ -75,9 +75,8 @@ own has more than 2% of the worker. The goal of 25-50 us an operation is met by 
 harness, handoffs included), but not with the sockets.
 
 The feed load's p99 has no single cause left. The worker's utilization varies from 50% to 100% between quarter seconds,
-with the outbox's ticks, popular authors' posts and the machine's other load. Two steps were not built:
+with the outbox's ticks, popular authors' posts and the machine's other load. [Terminal threads](terminal-threads.md)
+later replaced the writer thread, and took the reading too.
 
-- Reading and decrypting on the writer's thread would take an estimated 0.15 core off the worker, and add up to one
-  poll interval to every request.
-- Terminals that batch their requests would share the system calls. The client can do that, but the scenarios leave it
-  off, because it changes the workload.
+Terminals that batch their requests would share the system calls. The client can do that, but the scenarios leave it
+off, because it changes the workload.

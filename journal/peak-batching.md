@@ -83,7 +83,7 @@ f0de80d has four changes. Their counters separate them, but their joint CPU gain
 | A holder's round joins the sync of the entries that it follows | 7% fewer syncs. I expected 50%, but most rounds are on light owners, where the two seldom coincide. |
 | Outbox replies wait for the next frame to their satellite | Bulk frames from 12,000 to 6,900 a second |
 | Reno instead of the kernel's default BBR | Not resolved; `bbr_main` had 0.01 cores |
-| No timer for the poll after a pause | None: `timerfd_settime` stayed at 0.04 cores |
+| No timer for the poll after a pause | None: `timerfd_settime` stayed at 0.04 cores. Reverted in f370ea6. |
 
 At 6 ms the in-plane write pause exceeds its 10 ms. I chose 4 and 12 ms, and then compared the poll interval
 alone, on whole scenarios at f720b1c, one run each:
