@@ -112,7 +112,7 @@ assignment. The last row is the floor: four times the hosts cannot give 3.6 time
 ## Second series
 
 The collapses above had [three causes](saturated-machines.md). These runs used one 4-core generator machine
-for each 12,000 requests a second, and clocks slewed to within about 5 ms. docs/performance.md has their figures.
+for each 12,000 requests a second, and clocks slewed to within about 5 ms. docs/performance.md of version 0.2.0 has their figures.
 
 | Run | Hosts x cores | Scale | Fixes | Result |
 |---|---|---|---|---|
@@ -137,10 +137,16 @@ quarter. The packets between satellites stayed at 1.1-1.2, and each of those loa
 Of the runs that broke a promise, only the histories of f2, f5 and one three-host run were kept. The others
 were discarded with their machines; that of w2 was about 15 GB.
 
+## Third series
+
+Version 0.3.0 ran once in each configuration of docs/performance.md, and no run was repeated. Its operations per core-second
+are 4-8% below those of the second series in all four comparable runs. Those had `poll_interval_ms = 4` instead of 3 and other
+machines, and I did not alternate the versions, so that neither shows nor excludes a regression. The run with larger connections had 504 elections without a
+fault, and one send of 4.8 s, which I did not diagnose. One of its hosts briefly lost 3.9 cores.
+
 ## Open problems
 
-- **Losing the busiest host under load stalls writes for more than 2 s.** Its cells go to the next satellite of
-  the plane, which is over the same region and already busy, and whose cache is cold. Spreading them over both
-  followers is untried.
-- A write is answered in 2 s only while the path to some satellite works.
+- A lost host's load moves to one other host, and writes stall for more than 2 s if that saturates
+  ([host-failover.md](host-failover.md)).
+- A satellite answers a write in 2 s only while the path to it works.
 - The whole peak needs hosts that carry about ten times the packets of these.

@@ -50,7 +50,8 @@ satellite's memory, and no allocation per post.
   not merged per satellite: those of one turn already share a connection, and a call to a cell follows
   handoffs by itself. The author's worker answers from its own cache before it reads the archive.
 
-A failover is not announced, so its successor starts cold and every reader misses once.
+A failover is not announced, so its successor starts cold and every reader misses once. Those fetches are paced
+([host-failover.md](host-failover.md)).
 
 ## On a real cluster
 

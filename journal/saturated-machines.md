@@ -69,15 +69,35 @@ Eight hosts of eight cores, `peak.toml` at scale 0.05 (122,700 operations a seco
 | Before | Nearly all requests failed; stopped before the check | | |
 | After | 121,421 | 892 | 1,354 |
 
-The simulator reports no run queue delay, so it exercises neither grace period. A test of the replication
+The simulator's CPU shortages and throttled links exercise both grace periods. A test of the replication
 engine shows that the period prolongs promises and no read lease.
 
 With all three fixes, `saturation.toml` served 27,618 a second, with 14 resent calls and no election.
 
+## 4. It still collapses further out
+
+The grace period was updated only with a run queue delay, so it was off on kernels without `schedstat`. The core's turn now
+updates it. A delay of 50-100 ms also postponed real elections by up to 750 ms, so for its first second only the excess
+over 120 ms counts.
+
+To check those changes I repeated the last test, but with two workers and on other machines, and it collapsed. I suspected
+my new failover period ([host-failover.md](host-failover.md)), until 0.2.0 did worse on the same hosts:
+
+| Build | Successes a second | Elections | Unanswered writes |
+|---|--:|--:|--:|
+| 0.2.0 | 4,364 | 60,890 | 940,192 |
+| Commit 0916c2f with added tracing | 39,935 | 33,788 | 375,484 |
+
+The trace shows the start. On one host the slowest follower's heartbeats were 630 ms late on average, while the queue
+delay, which is the least of all followers', was 27 ms. So nothing postponed that host's first 500 elections. The longest
+delay would have, but then one throttled link would slow every failover of its peers. That is untried, and I did not find what raised the delay.
+
+The second history also had 6,534 overdue deliveries (P2) and 4,427 late or missing feed entries. With `--lag-limit-s 130`,
+which exceeds the run's length, none remain. So no stream skipped or reordered a message; the run ended before they arrived.
+
 ## What remains
 
-- **P5 is still broken past saturation**, for up to 0.9% of the writes above, and some leases still change by
-  election. No acknowledged write was missing in a checked run on several machines.
+- **P5 is still broken past saturation**, and the collapse above is not fixed. No acknowledged write was missing in a checked run on several machines.
 - A real failure on a saturated machine is detected up to 4 s later.
 - Calls from other cells are never refused, so a burst of first loads overshoots before any signal reacts.
 - Nothing helps when the terminals' own link is saturated. Two generator machines at 49,000 requests a second

@@ -1,0 +1,79 @@
+# Losing a busy host
+
+## Problem
+
+Losing the busiest host stalled writes for 3.6 s at scale 0.04 and over 10 s at 0.08, although the leases moved
+within a second. Totals of counters could not say why. A temporary build, never committed to main, printed each busy
+worker's turn lengths, backlog, heartbeat delays and counters every 200 ms.
+
+All experiments ran `peak.toml` at scale 0.04 on 16 hosts of 8 cores, with two workers. That leaves no slack: a lost
+host's load moves to one neighbour, which then needs 80-98% of its tunnel thread. A, B, C and D are power losses of
+four busy hosts, 37-47 s apart, at about the same orbital times in each run. D falls just before a change of plane.
+
+| Build, each with the rows above | Machines | A | B | C | D | Failed writes |
+|---|--:|--:|--:|--:|--:|--:|
+| As 0.2.0 | set 1 | 4,952 | | | | |
+| Fetches limited to 6,700 posts a second | set 1 | | 2,097 | 3,959 | | 151, with the row above |
+| Batched fetches, late prefetches, streams moved together, 800 ms backlog limit | set 2 | 1,327 | 10,011 | 2,533 | 1,409 | 2,944 |
+| Handshake thread, faster reads of overdue input, larger batches, 1,200 ms limit | set 3 | 1,350 | 2,417 | 10,019 | 8,180 | 2,222 |
+| The same, with checkpoints slowed 100 times for 8 s by a switch | set 3 | | 1,484 | 6,877 | | 1,719 |
+| A 10 s failover period, postponed staging, immediate transfer by an elected holder | set 3 | 1,327 | 1,507 | 3,115 | 8,438 | 157 |
+
+Each figure is the longest stall of one fault, in ms. **Every one of these runs broke P5**, by 37 to 878 unanswered writes,
+and nothing else. I did not keep their histories. Only rows on the same machines are comparable, and only the
+postponed staging was measured by itself. Checkpoints ran at a sixth of their rate in C of set 1, and in B and C of
+set 2, with no visible gain. The election notice and the terminal threads landed before the third and fourth rows.
+
+With slack, on 24 hosts, the final code stalled for 1,295 ms. At 0.08 on 32 hosts it stalled for 2,687 ms and kept every
+promise (docs/performance.md).
+
+## Causes
+
+1. **A cold cache.** Every reader's next refresh started a prefetch of its first page: 6,000-19,000 posts a second on one worker.
+2. **A second outage, from the first.** About 0.6 s after the election, the new holder served almost nothing for
+   0.7 s, although it and its follower were both running. Its host's tunnel was saturated. A later trace showed heartbeats
+   500 ms late to one follower, and lapsed read leases. The queue delay is the *least* of all followers', and was 25 ms.
+3. **Handshakes.** TLS processing took 26% of the workers' time around the elections, and their reads 34% with it.
+4. **Refusals of writes that had already waited.** A backlog of 300-500 ms is normal after an election. Each refusal cost
+   250 ms and a growing backoff, and made the client batch.
+5. **Starved clients.** With turns of 100 ms, the fixed read budget left requests unread for 6 s. Clients repeated them
+   through other satellites, whose calls are read first.
+6. **New replicas.** Their checkpoints raised the host's traffic from about 400 to 700-1,200 Mbit/s in the worst second.
+7. **The wrong winner.** Before a change of plane, the follower that the clients had not chosen won, and kept the
+   lease for a second. It now passes it on within about 200 ms. D did not improve, because its tunnel saturated.
+
+## What failed, and wrong guesses
+
+- **A fixed fetch rate per worker.** I took CPU time for the limit. But about seven satellites fail over to the same host,
+  and small ones fetch the most per reader, so their sum still saturated the tunnel. The rate now follows the *longest*
+  heartbeat delay, and 40 ms batches share packets.
+- **A delay target of 25 ms.** It held fetches at 500 posts a second for 20 s. It is now 60 ms. Feed loads still pay for
+  the writes: at 0.08, 6,547 requests ended `unavailable`, and no local send or post among them.
+- **A 2 s failover period.** Slow hosts needed 10 s, and refusals after the second one doubled stalls. Failed writes fell from 2,222 to 157.
+- **I dismissed checkpoints,** because encoding them was 1% of a profile. Their cost was in the network.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Keep the successor's cache warm for the whole tenure | It would remove cause 1, but forwards new posts for three times as long, always, for a rare event. |
+| Give half of the cells to each follower | The most promising step. The longer log wins an election, so half would need a transfer, and clients and callers another order of guesses. That changes every failover. |
+| A slot stride for each plane, so that a host's successors are on different hosts | It gives up the fitted lattice ([many-machines.md](many-machines.md)), and the largest satellite still moves whole. |
+
+## Who answers within 2 s
+
+The terminal ends a write after 1.8 s by its own clock, with `outcome_unknown` unless every attempt was refused. That is an
+honest answer in any outage. But the client checked deadlines only when it sent a batch, up to 200 ms later, so under
+overload the answer could take over 2 s. I found that by reading, and fixed it.
+
+The checker does not see this. Its generators use the client's default timeout of 10 s, and it counts a satellite's first
+retry signal, which the library retries without telling the application. So it is stricter than what an HTTP application
+gets, and says nothing about how long a Rust application waits. I left it so, because a signal from the client's timer could never be late.
+
+The stall metrics had the opposite flaw: a refused write ends early, and so counted as a short stall.
+`faults.failed_writes` now counts those.
+
+## Unexplained
+
+Runs with a lost host report handoff pauses of up to 10 s, also when no write stalled for more than 1.3 s. They are
+probably transfers to the lost host that the report pairs with a later lease. I did not confirm that.
