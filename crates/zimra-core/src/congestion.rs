@@ -23,7 +23,8 @@ pub(crate) const MAX_TRANSIENT_BACKLOG: Duration = Duration::from_millis(300);
 /// refusing them would only prolong their stall.
 const MAX_FAILOVER_BACKLOG: Duration = Duration::from_millis(1200);
 /// A failover period starts when a peer becomes suspected, and covers the filling of a cold cache.
-/// As long again passes before the next one, so that the false suspicions of an overload end no shedding.
+/// As long again passes before the next one, so the false suspicions of an overload relax admission
+/// for at most half of the time.
 const FAILOVER_DURATION: Duration = Duration::from_secs(10);
 /// At the start of a failover period, checkpoints wait while any follower has a longer queue delay.
 const MAX_STAGING_QUEUE_DELAY: Duration = Duration::from_millis(60);

@@ -87,12 +87,19 @@ impl Harness {
     }
 
     pub(super) fn submit_write(&mut self) -> oneshot::Receiver<Reply> {
+        self.submit_write_with_timeout(TIMEOUT)
+    }
+
+    pub(super) fn submit_write_with_timeout(
+        &mut self,
+        timeout: Duration,
+    ) -> oneshot::Receiver<Reply> {
         let operation =
             Operation::Post(PostRequest::CreatePost { text: "a".into(), reply_to: None });
         let request =
             Request { token: Some(TOKEN), idempotency_key: Some(generate_key()), operation };
         let (reply, receiver) = oneshot::channel();
-        self.send_command(Command::Execute { request, timeout: TIMEOUT, reply });
+        self.send_command(Command::Execute { request, timeout, reply });
         receiver
     }
 

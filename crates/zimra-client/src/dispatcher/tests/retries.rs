@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use zimra_protocol::{Error, ErrorCode};
 
-use super::harness::{Harness, TIMEOUT};
+use super::harness::Harness;
 use super::network::{Behaviour, ROUND_TRIP_MS};
-use crate::dispatcher::MIN_SCAN_INTERVAL;
 use crate::dispatcher::backoff::MAX_RETRY_BURST;
 
 fn start_with(behaviour: Behaviour) -> Harness {
@@ -117,20 +116,15 @@ fn requests_are_batched_during_an_overload_and_not_after_it() {
 
 #[test]
 fn batching_does_not_delay_a_timeout() {
-    for offset_ms in [0, 70, 140] {
-        let mut harness = start_with(Behaviour::Failing(ErrorCode::OutcomeUnknown.into()));
-        let mut interrupted_write = harness.submit_write();
-        let duration_ms = (TIMEOUT + MIN_SCAN_INTERVAL).as_millis() as u64;
-        harness.get_network().default_behaviour = Behaviour::Failing(ErrorCode::Overloaded.into());
-        harness.run_for(offset_ms);
-        let mut refused_writes = Vec::new();
-        for _ in (offset_ms..duration_ms).step_by(10) {
-            refused_writes.push(harness.submit_write());
-            harness.run_for(10);
-        }
-        let (result, _) = interrupted_write.try_recv().unwrap();
-        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
-    }
+    let mut harness = start_with(Behaviour::Failing(ErrorCode::Overloaded.into()));
+    // Four refusals put the batches 200 ms apart.
+    let _refused_writes: Vec<_> = (0..4).map(|_| harness.submit_write()).collect();
+    harness.run_for(ROUND_TRIP_MS);
+    harness.get_network().default_behaviour = Behaviour::Paused;
+    let mut unanswered_write = harness.submit_write_with_timeout(Duration::from_millis(30));
+    harness.run_for(40);
+    let (result, _) = unanswered_write.try_recv().unwrap();
+    assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
 }
 
 #[test]
