@@ -50,8 +50,7 @@ That fits one wait of `MAX_ATTEMPT_MARGIN` (750 ms) in `zimra-core/src/caller.rs
 destination's recent answers were 190 ms late, as after a route outage, or if the resend budget is empty. The run
 resent 679,000 calls. The history has no attempts, so neither cause is confirmed.
 
-The next step is to end an attempt's wait when the worker learns of a newer lease of its target, which covers
-both. I did not make that change, because no time remained for a run long enough to show its effect.
+[failover-tail.md](failover-tail.md) continues from here.
 
 ### Two mistakes in the vote rule
 
