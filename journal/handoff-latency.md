@@ -102,6 +102,22 @@ My first run collapsed with 40% of its cores idle, while its workers waited 65% 
 runs pinned them. The last one, on 12 cores with longer batching intervals, had penalties of 18-21 ms, where the
 run on 16 cores had at most 3 ms. I could not tell whether the shared cores or the newer code caused that.
 
+### The slowest send is a property of the product
+
+Three of the last four whole runs missed the 250 ms limit, with 419, 387 and 264 ms, each during a successor's fault. I had
+blamed the machine. But in both runs of version 0.3.0, the highest p99 was in the same 2 s, just after the start of the last
+sweep: 298 and 193 ms. Their 38 and 1 refusals were all for queue delay, so heartbeats were over 40 ms late.
+
+My reading is that the throttled successor briefly fills its link when it becomes the holder. Two things would help, and
+neither is built or confirmed:
+
+- A refused write waits 250 ms and a backoff, although the queue delay that refused it was short. Writes could be refused
+  only from a higher delay than reads. That needs a check on saturated machines.
+- Cells under 10,000 accounts wake all their event streams at a transfer, and those poll the successor over its link. The first run
+  had 423,000 such polls. The drain of large cells could apply to a worker's total of streams instead.
+
+The first throttled sweep of each run had a lower peak. I do not know what distinguishes the two.
+
 ## Smaller changes
 
 | Change | Evidence |

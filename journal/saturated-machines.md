@@ -102,3 +102,20 @@ which exceeds the run's length, none remain. So no stream skipped or reordered a
 - Calls from other cells are never refused, so a burst of first loads overshoots before any signal reacts.
 - Nothing helps when the terminals' own link is saturated. Two generator machines at 49,000 requests a second
   each failed that way, and their hedges multiplied the connections.
+
+## `stale_owner.toml` saturates one machine
+
+Its first whole run (f94d69e) broke P5's time limits 756 times. I logged the host's steal beside it:
+
+| Seconds | 0-10 | 10-40 | 40-160 | 160-210 | 210-300 |
+|---|--:|--:|--:|--:|--:|
+| Steal, cores | 0.1 | 0.1-1.4 | 2.2-4.0 | 0.1-0.2 | 0.0-0.2 |
+| Errors in 10 s, those of faults included | 49,844 with the warm-up | 103-1,537 | 7,037-52,677 | 7,111-31,380 | 8-4,209 |
+
+Nearly all 2.2 million refusals were for queue delay. Steal explains the middle column. It does not explain the warm-up or the 50 s
+afterwards. My guess for the latter is the catching up of 3,293 late handoffs and 71,710 failed notices, with little spare CPU time.
+
+With one worker a satellite, the scenario used 15.4 cores instead of 21.2 and passed, though with less steal too. I proposed that as
+the scenario's setting. A reviewing model rejected it, because nothing else fails several workers over at this rate on the full
+constellation. So the scenario is unchanged, and the fix must be in the product: four workers cost a lightly loaded satellite far
+more than one, since each has its own heartbeats, connections and wake-ups. Light workers could share a thread, or their heartbeats.

@@ -14,7 +14,7 @@ terminals (`recv`, `epoll_wait`, TLS, decoding), and about 10 were encoding and 
 | Option | Verdict |
 |---|---|
 | Serve reads from several threads | Not built. It needs a concurrent cell state, and a lease check on every thread. |
-| The worker and a helper split each turn's sockets | Not built. It moves only half of the reading, and the worker waits for the helper. |
+| The worker and a second thread split each turn's sockets | Not built. It moves only half of the reading, and the worker waits for the helper. |
 | io_uring with multishot receives | Not built. The kernel's time is spread over TCP's own functions, so I estimated a gain of 4 points. |
 | Read ahead on the writer thread | Not built. The fair queue and the read budget would then live on two threads. |
 | Move whole connections to endpoints on other threads | Chosen (f370ea6) |
@@ -40,6 +40,12 @@ core are stable between runs; the latencies are not. docs/performance.md has alt
 | Connections move when they open; earlier settlements (6f86f35) | the same | the same | 26 ms over the run, with a handoff penalty of -7 ms |
 
 So it moves work and saves none: the holder's total rose by about 0.06 core, which is the wake-ups.
+
+**I had overestimated the problem.** The alternating runs on an idle machine showed that version 0.2.0 already met the latency
+targets there. All its earlier figures came from a machine whose other jobs made every cache miss slower. What the threads
+gain is slack, and a handoff penalty of 1-4 ms instead of 9-12. They cost the holder 0.1 core, and the median of operations per
+core-second fell by 3%. In `zimra-bench compare`, unbatched pages fell from 69% to 64% of the bare socket, and batched
+pages from 138,000 to 112,000 per core-second, in runs that were not alternated. Tail latency comes first, so they stay.
 
 The handoff's 51 ms came from 140 ms in which the new holder's worker never slept. Its samples, in order, showed two
 causes. It first sent again up to 1,024 outbox entries that were delivered but not settled. Then it did all socket work
@@ -71,7 +77,7 @@ That is still over the target of 1.5 s for a cell of this size.
 ## What is left
 
 - After 30,000 sessions reconnect with five queued writes each, the worker has an estimated 5 s of work, and about 60% of
-  its time is spare. Recovery therefore takes about 8 s. Over a third of the work is the sessions' conversation lists,
+  its time is spare. Recovery therefore takes about 8 s. By the same estimate, a third of it is the sessions' conversation lists,
   whose last messages come from the archive.
 - jemalloc takes 4% of the worker's time in a steady load and 9% in such a burst, mostly to refill its thread cache from
   many partly used slabs. Larger slabs would help, but [cost an idle satellite memory](bounded-state.md). Not tried.
