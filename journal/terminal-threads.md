@@ -81,3 +81,10 @@ That is still over the target of 1.5 s for a cell of this size.
   whose last messages come from the archive.
 - jemalloc takes 4% of the worker's time in a steady load and 9% in such a burst, mostly to refill its thread cache from
   many partly used slabs. Larger slabs would help, but [cost an idle satellite memory](bounded-state.md). Not tried.
+- **The whole `overload.toml` broke P5**, which version 0.2.0 had kept on another machine. For 27 s at five times the peak,
+  a handoff included, the send p99 stayed near the 2 s retry period. Steal then rose from 0.2 to over 5 cores, a worker's turns took up
+  to 371 ms, and the p99 rose to 10 s. The stall outlasted the steal by about 10 s, until the overload ended. There were 1.3 million
+  `unavailable` signals, so the clients had probably left again: longer polls did not remove step 1 above. Three changes of this
+  version could make that worse, and none is excluded. Streams now leave a suspected satellite at once, events no longer postpone a
+  hedge, and any suspicion raises the backlog limit to 1,200 ms. The next step is to alternate both versions on the city alone,
+  with a short pause of its owner during the overload.
