@@ -86,5 +86,6 @@ That is still over the target of 1.5 s for a cell of this size.
   to 371 ms, and the p99 rose to 10 s. The stall outlasted the steal by about 10 s, until the overload ended. There were 1.3 million
   `unavailable` signals, so the clients had probably left again: longer polls did not remove step 1 above. Three changes of this
   version could make that worse, and none is excluded. Streams now leave a suspected satellite at once, events no longer postpone a
-  hedge, and any suspicion raises the backlog limit to 1,200 ms. The next step is to alternate both versions on the city alone,
-  with a short pause of its owner during the overload.
+  hedge, and any suspicion raises the backlog limit to 1,200 ms. But neither a pause of the owner nor busy loops on every core reproduced
+  the stall with the city alone, and 0.3.0 served 10-23% more than 0.2.0 there. Steal differs from both: it is invisible to
+  the run queue delay, from which workers learn that they are short of CPU time. Reading it from `/proc/stat` is untried.
