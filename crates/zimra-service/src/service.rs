@@ -183,6 +183,12 @@ impl Service {
         self.host.sleep_until(self.host.get_time().monotonic + duration)
     }
 
+    pub(crate) fn generate_random_bytes<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.host.fill_random(&mut bytes);
+        bytes
+    }
+
     /// Resolves at the next tick of the timer that all caches share, so that they wake the worker once.
     pub(crate) fn wait_for_expiry_tick(&self) -> LocalBoxFuture<'static, ()> {
         let now = self.host.get_time().monotonic;

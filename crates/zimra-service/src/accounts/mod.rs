@@ -152,14 +152,8 @@ pub(crate) async fn suspend_account(
         AccountSelector::Id(account_id) => service.decrypt_account(account_id)?,
         AccountSelector::Handle(handle) => profiles::look_up_handle(service, &handle).await?,
     };
-    let key = IdempotencyKey::TimeOrdered(generate_random_bytes(service));
+    let key = IdempotencyKey::TimeOrdered(service.generate_random_bytes());
     let write = WriteFingerprint::new(&key, &"suspension", &is_suspended);
     let now = service.host.get_time().wall;
     service.call_cell(cell, SetSuspended { index, is_suspended, write, now }).await
-}
-
-fn generate_random_bytes<const N: usize>(service: &Service) -> [u8; N] {
-    let mut bytes = [0; N];
-    service.host.fill_random(&mut bytes);
-    bytes
 }

@@ -11,7 +11,6 @@ use zimra_social::accounts::{
     Account, ChangePassword, PasswordCheck, PasswordHash, TokenBucket, WriteFingerprint,
 };
 
-use super::generate_random_bytes;
 use super::rate_limiter::to_bucket_rate;
 use crate::Service;
 
@@ -39,7 +38,7 @@ pub(super) async fn verify_password(
 pub(super) fn create_check(service: &Service, matched_salt: Option<[u8; 16]>) -> PasswordCheck {
     PasswordCheck {
         matched_salt,
-        attempt: u32::from_le_bytes(generate_random_bytes(service)),
+        attempt: u32::from_le_bytes(service.generate_random_bytes()),
         rate: to_bucket_rate(service.cluster.limits.account_failed_logins),
         now: service.host.get_time().wall,
     }
@@ -92,7 +91,7 @@ pub(super) async fn change_password(
     // A retry derives the same salt, so the fingerprint can cover the Argon2id output. A fast hash
     // of the password itself would speed up an offline attack.
     let derive_salt = |key| hash_value(&(service.shared.cipher.encrypt_account(account), key));
-    let salt = key.map_or_else(|| generate_random_bytes(service), derive_salt);
+    let salt = key.map_or_else(|| service.generate_random_bytes(), derive_salt);
     let password = hash_password(service, password, salt).await?;
     let check = verify_password(service, current_password, current_hash).await?;
     let write = key.map(|key| WriteFingerprint::new(key, &"password", &password));

@@ -9,8 +9,8 @@ use zimra_protocol::limits::PASSWORD_BYTES;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SessionId, SessionKey, Token};
 use zimra_social::accounts::{CreateAccount, OpenSession, PasswordCheck, RevokeSession};
 
+use super::GetPasswordHash;
 use super::passwords::{create_check, hash_password, verify_password};
-use super::{GetPasswordHash, generate_random_bytes};
 use crate::Service;
 use crate::validation::{create_field_error, normalize_handle};
 
@@ -29,7 +29,7 @@ pub(super) async fn sign_up(
     if let Some(owner) = service.host.look_up_handle(&handle).await? {
         return repeat_sign_up(service, owner, password).await;
     }
-    let hash = hash_password(service, password, generate_random_bytes(service));
+    let hash = hash_password(service, password, service.generate_random_bytes());
     let (hash, ()) = futures::try_join!(hash, service.host.create_cell(cell))?;
     let command = CreateAccount { handle: handle.clone(), password: hash, now: now.wall };
     let account = AccountKey { cell, index: service.call_cell(cell, command).await? };
@@ -98,7 +98,7 @@ async fn open_session(
 ) -> Result<Credentials, Error> {
     let cipher = &service.shared.cipher;
     let mut token =
-        Token { session_id: SessionId([0; 16]), secret: generate_random_bytes(service) };
+        Token { session_id: SessionId([0; 16]), secret: service.generate_random_bytes() };
     let command = OpenSession { index: account.index, check, token_hash: token.hash_secret() };
     let number = service.call_cell(account.cell, command).await?;
     token.session_id = cipher.encrypt_session(SessionKey { account, number });

@@ -58,9 +58,8 @@ pub(super) struct PendingSend<'a> {
 impl<'a> PendingSend<'a> {
     pub(super) fn new(membership: Membership<'a>) -> Self {
         let Membership { service, caller, .. } = membership;
-        let mut nonce = [0; 8];
-        service.host.fill_random(&mut nonce);
-        let id = IntentId { index: caller.index, nonce: u64::from_le_bytes(nonce) };
+        let nonce = u64::from_le_bytes(service.generate_random_bytes());
+        let id = IntentId { index: caller.index, nonce };
         service.messaging.intents.unanswered_ids.borrow_mut().insert(id);
         let valid_until = service.host.get_time().monotonic + INTENT_VALIDITY;
         Self { membership, id, valid_until, is_stored: false }

@@ -101,8 +101,7 @@ async fn release_batches(service: Service) {
 /// Waits, while fetches are paced, until a prefetch may start.
 pub(super) async fn postpone_prefetch(service: &Service) {
     if service.publishing.fetch_pacer.borrow().earliest_end.is_some() {
-        let mut random_bytes = [0; 8];
-        service.host.fill_random(&mut random_bytes);
+        let random_bytes = service.generate_random_bytes();
         let Range { start, end } = PREFETCH_DELAYS_MS;
         let delay_ms = start + u64::from_le_bytes(random_bytes) % (end - start);
         service.sleep_for(Duration::from_millis(delay_ms)).await;
