@@ -30,6 +30,7 @@ mod satellite;
 mod sockets;
 mod terminal_threads;
 mod threads;
+mod window_counter;
 mod worker;
 
 use std::convert::Infallible;

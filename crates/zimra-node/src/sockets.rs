@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use zimra_protocol::MonotonicTime;
 use zimra_transport::{AcceptedSocket, Handshaker, Listener, Service, read_monotonic_clock};
 
 use crate::satellite::Satellite;
+use crate::window_counter::WindowCounter;
 use crate::{admin, worker};
 
 const BURST_SOCKET_COUNT: usize = 16;
@@ -38,20 +38,15 @@ pub(crate) fn dispatch_sockets(
 
 #[derive(Clone, Default)]
 struct WorkerSockets {
-    window_end: MonotonicTime,
-    socket_count: usize,
+    recent_sockets: WindowCounter,
     /// `None` until the first burst.
     handshaker: Option<Handshaker>,
 }
 
 impl WorkerSockets {
     fn dispatch_socket(&mut self, satellite: &Arc<Satellite>, index: u8, socket: AcceptedSocket) {
-        let now = read_monotonic_clock();
-        if now >= self.window_end {
-            (self.window_end, self.socket_count) = (now + BURST_DURATION, 0);
-        }
-        self.socket_count += 1;
-        if self.socket_count == BURST_SOCKET_COUNT && self.handshaker.is_none() {
+        let socket_count = self.recent_sockets.add_count(1, read_monotonic_clock(), BURST_DURATION);
+        if socket_count == BURST_SOCKET_COUNT && self.handshaker.is_none() {
             self.handshaker = start_handshaker(satellite, index);
         }
         let satellite = satellite.clone();

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use zimra_protocol::MonotonicTime;
 
+use crate::window_counter::WindowCounter;
+
 /// At a lower rate, a worker has time to spare and the threads' wake-ups would only add CPU time.
 const BUSY_READ_COUNT: usize = 800;
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
@@ -11,20 +13,15 @@ const LOAD_WINDOW: Duration = Duration::from_millis(100);
 /// Counts reads from terminals in consecutive windows of `LOAD_WINDOW`.
 #[derive(Default)]
 pub(super) struct ReadLoad {
-    window_end: MonotonicTime,
-    read_count: usize,
+    recent_reads: WindowCounter,
     busy_until: MonotonicTime,
 }
 
 impl ReadLoad {
     /// Returns whether this window or the previous one has reached `BUSY_READ_COUNT`.
     pub(super) fn record_reads(&mut self, read_count: usize, now: MonotonicTime) -> bool {
-        if now >= self.window_end {
-            (self.window_end, self.read_count) = (now + LOAD_WINDOW, 0);
-        }
-        self.read_count += read_count;
-        if self.read_count >= BUSY_READ_COUNT {
-            self.busy_until = self.window_end + LOAD_WINDOW;
+        if self.recent_reads.add_count(read_count, now, LOAD_WINDOW) >= BUSY_READ_COUNT {
+            self.busy_until = self.recent_reads.get_window_end() + LOAD_WINDOW;
         }
         now < self.busy_until
     }
