@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use zimra_protocol::{Error, LeaseNumber, MonotonicTime, SatelliteId, WorkerAddress, codec};
+use zimra_protocol::{Error, MonotonicTime, SatelliteId, WorkerAddress, codec};
 use zimra_service::{CallOptions, CellCall};
 
 use crate::pending_calls::PendingCall;
@@ -54,8 +54,6 @@ pub(crate) struct RemoteCall<'a> {
     first_attempt: Option<(Holder, MonotonicTime)>,
     /// Whether the first attempt has timed out, and no other has followed yet.
     is_first_attempt_lost: bool,
-    /// The highest lease number of any attempt.
-    lease_number: LeaseNumber,
 }
 
 impl<'a> RemoteCall<'a> {
@@ -77,7 +75,6 @@ impl<'a> RemoteCall<'a> {
             handler_time: options.handler_time.max(call.estimate_handler_time()),
             first_attempt: None,
             is_first_attempt_lost: false,
-            lease_number: 0,
         }
     }
 
@@ -117,7 +114,7 @@ impl<'a> RemoteCall<'a> {
 
     /// A lease change is rare and makes the earlier attempts useless, so following it costs no token.
     fn may_resend(&self, attempt: Attempt) -> bool {
-        (!attempt.is_guess && attempt.holder.lease_number > self.lease_number)
+        (!attempt.is_guess && attempt.holder.lease_number > self.pending.get_highest_lease_number())
             || (!attempt.is_holder_silent && self.take_resend_token(self.is_background))
     }
 
@@ -149,8 +146,7 @@ impl<'a> RemoteCall<'a> {
         if self.may_have_backup {
             worker.send_backup_call(to, caller, route, &self.body);
         }
-        self.lease_number = self.lease_number.max(holder.lease_number);
-        self.pending.record_attempt(self.target, self.lease_number);
+        self.pending.record_attempt(self.target, holder.lease_number);
     }
 
     /// Returns the result that has arrived, and records what it shows about its sender.

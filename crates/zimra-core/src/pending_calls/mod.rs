@@ -120,7 +120,12 @@ impl<'a> PendingCall<'a> {
         }
     }
 
-    pub(crate) fn record_attempt(&self, target: Target, highest_lease_number: LeaseNumber) {
+    pub(crate) fn get_highest_lease_number(&self) -> LeaseNumber {
+        self.get_state().lease.map_or(0, |(_, lease_number)| lease_number)
+    }
+
+    pub(crate) fn record_attempt(&self, target: Target, lease_number: LeaseNumber) {
+        let highest_lease_number = self.get_highest_lease_number().max(lease_number);
         let mut state = self.get_state();
         state.unrefused_attempt_count += 1;
         state.is_misrouted = false;
