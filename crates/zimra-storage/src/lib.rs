@@ -15,4 +15,4 @@ pub use error::StorageError;
 pub use wal::{DiskFault, Replay, Wal, WalEvent};
 
 /// The version of a satellite's directory. Each version can read the records of all earlier ones.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
