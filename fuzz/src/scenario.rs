@@ -102,7 +102,7 @@ fn use_conversations(cluster: &mut Cluster, admin: Credentials, member: Credenti
         DeleteMessage { conversation_id, sequence: 1 },
         MarkRead { conversation_id, sequence: 2 },
         ListMessages { conversation_id, range: MessageRange::After(0), limit: 3 },
-        ListConversations { position: SyncPosition::Newest, limit: 2 },
+        ListConversations { position: SyncPosition::Newest, limit: 2, allow_unresolved: false },
         GetConversation { conversation_id },
     ];
     execute_operations(cluster, admin.token, operations)

@@ -210,7 +210,12 @@ impl Session {
         position: SyncPosition,
         limit: u32,
     ) -> Result<SyncPage<Conversation>, Error> {
-        self.execute(ConversationRequest::ListConversations { position, limit }).await
+        self.execute(ConversationRequest::ListConversations {
+            position,
+            limit,
+            allow_unresolved: false,
+        })
+        .await
     }
 
     /// Like [`Self::list_conversations`], but also while a send to an unreachable cell is unresolved.
@@ -220,7 +225,12 @@ impl Session {
         position: SyncPosition,
         limit: u32,
     ) -> Result<SyncPage<Conversation>, Error> {
-        self.execute(ConversationRequest::ListConversationsWithUnresolved { position, limit }).await
+        self.execute(ConversationRequest::ListConversations {
+            position,
+            limit,
+            allow_unresolved: true,
+        })
+        .await
     }
 
     /// Returns a conversation with its members.

@@ -224,10 +224,7 @@ impl Worker {
 fn starts_session(request: &Request) -> bool {
     matches!(
         request.operation,
-        Operation::Conversation(
-            ConversationRequest::ListConversations { .. }
-                | ConversationRequest::ListConversationsWithUnresolved { .. }
-        )
+        Operation::Conversation(ConversationRequest::ListConversations { .. })
     )
 }
 

@@ -128,9 +128,9 @@ impl Translator {
             ConversationRequest::ListMessages { conversation_id, range, .. } => {
                 Call::ListMessages { conversation: decrypt_id(conversation_id)?, range }
             }
-            ConversationRequest::ListConversations { position, .. } => {
-                Call::ListConversations { is_first_page: position == SyncPosition::Newest }
-            }
+            ConversationRequest::ListConversations {
+                position, allow_unresolved: false, ..
+            } => Call::ListConversations { is_first_page: position == SyncPosition::Newest },
             ConversationRequest::GetConversation { .. } => {
                 Call::ListConversations { is_first_page: false }
             }
@@ -147,7 +147,7 @@ impl Translator {
                 Call::ChangeMember { conversation: decrypt_id(conversation_id)?, member }
             }
             ConversationRequest::CreateConversation { .. }
-            | ConversationRequest::ListConversationsWithUnresolved { .. }
+            | ConversationRequest::ListConversations { allow_unresolved: true, .. }
             | ConversationRequest::SetTitle { .. } => return None,
         })
     }

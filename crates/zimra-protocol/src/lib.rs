@@ -39,6 +39,4 @@ pub use state_machine::StateMachine;
 pub use time::{MonotonicTime, Now, Timestamp};
 
 /// The version of every wire message. Peers agree on it during the TLS handshake.
-pub const WIRE_VERSION: u32 = 3;
-/// The oldest version that a terminal may use. Since then, its messages have only gained variants.
-pub const MIN_TERMINAL_WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 4;

@@ -9,11 +9,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use zimra_protocol::{MIN_TERMINAL_WIRE_VERSION, WIRE_VERSION};
-
-pub(crate) fn format_protocol(wire_version: u32) -> Vec<u8> {
-    format!("zimra/{wire_version}").into_bytes()
-}
+use zimra_protocol::WIRE_VERSION;
 
 /// The settings for opening and for accepting connections with one certificate.
 #[derive(Clone)]
@@ -43,7 +39,7 @@ impl TlsConfig {
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-        client.alpn_protocols = vec![format_protocol(WIRE_VERSION)];
+        client.alpn_protocols = vec![format!("zimra/{WIRE_VERSION}").into_bytes()];
         // The next connection goes to another satellite, which could not resume the session.
         client.resumption = Resumption::disabled();
 
@@ -54,8 +50,7 @@ impl TlsConfig {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], key)?;
-        server.alpn_protocols =
-            (MIN_TERMINAL_WIRE_VERSION..=WIRE_VERSION).rev().map(format_protocol).collect();
+        server.alpn_protocols = client.alpn_protocols.clone();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 

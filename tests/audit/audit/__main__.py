@@ -110,7 +110,7 @@ def main() -> int:
         exit_code = 1
     cluster = Cluster(arguments.binary, output_directory / "outage", base_port, OUTAGE_PROFILE)
     with closing(cluster):
-        if report_violations("safety probe_outage", probe_outage(cluster, arguments.old_binary)):
+        if report_violations("safety probe_outage", probe_outage(cluster)):
             exit_code = 1
     if exit_code == 0:
         shutil.rmtree(output_directory)

@@ -3,20 +3,15 @@
 The writer's cell in Dhaka fails. The reader's cell in Lima keeps what it has learnt from it.
 """
 
-import re
 import shutil
-import subprocess
 from collections.abc import Iterator
-from contextlib import closing
-from http.client import HTTPConnection
-from pathlib import Path
 
 from .cluster import Cluster, format_target
 from .history import History
 from .limits import Case
 from .outage_lists import OutageLists
 from .probes import Comparison, create_group, list_mismatches, send_message, sign_up
-from .recorder import SOCKET_TIMEOUT_S, Device, EventStream, wait_until
+from .recorder import Device, EventStream, wait_until
 from .workload import PASSWORD
 
 # The satellites almost stand still, so no handoff changes the voters.
@@ -24,14 +19,12 @@ OUTAGE_PROFILE = "time_scale = 0.001\n"
 FIRST_RECOVERED_SEQUENCE = 1_000_000_001
 
 
-def probe_outage(cluster: Cluster, old_binary: Path | None) -> Iterator[str]:
-    """Yields violations. With `old_binary`, it also tries a terminal of that release."""
+def probe_outage(cluster: Cluster) -> Iterator[str]:
+    """Yields violations."""
     cluster.start_satellites()
     outage = Outage(cluster)
     yield from list_mismatches(outage.compare_unreachable_cell())
     yield from list_mismatches(outage.lists.compare_unreachable_cell())
-    if old_binary:
-        yield from list_mismatches(outage.compare_old_terminal(old_binary))
     yield from list_mismatches(outage.compare_recovered_cell())
     yield from list_mismatches(outage.lists.compare_recovered_cell())
 
@@ -109,18 +102,6 @@ class Outage:
         yield "members during the outage", self.list_member_handles(), ["", "reader"]
         self.stream.close_connection()
 
-    def compare_old_terminal(self, old_binary: Path) -> Iterator[Comparison]:
-        """The lists of 0.1.0 fail, as it has no `unavailable` kind. No connection may end."""
-        version = subprocess.check_output([old_binary, "--version"], text=True).split()[-1]
-        expected_code = "unavailable" if version == "0.1.0" else None
-        port = self.cluster.start_terminal("Lagos", old_binary)
-        device = Device(History(), [port], self.reader.credentials)
-        device.require_result("get_feed")
-        failover_count = count_failovers(port)
-        call = device.send_request("list_conversations")
-        yield "list at an old terminal", call.body.get("code"), expected_code
-        yield "failovers of an old terminal", count_failovers(port), failover_count
-
     def compare_recovered_cell(self) -> Iterator[Comparison]:
         self.cluster.require_success("recover", format_target("Dhaka"), "--accept-data-loss")
         reader, writer = self.reader, self.writer
@@ -148,10 +129,3 @@ class Outage:
         yield "history", [message["sequence"] for message in messages], [1, sequence]
         yield "members after the recovery", self.list_member_handles(), ["", "reader"]
         self.stream.stop_stream()
-
-
-def count_failovers(port: int) -> int:
-    with closing(HTTPConnection("127.0.0.1", port, SOCKET_TIMEOUT_S)) as connection:
-        connection.request("GET", "/metrics")
-        metrics = connection.getresponse().read().decode()
-    return int(re.findall(r"^zimra_terminal_failovers_total (\d+)", metrics, re.MULTILINE)[0])

@@ -5,20 +5,21 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 from .checks.feeds import FEED_LAG_LIMIT_S
 from .cluster import HEALTH_TIMEOUT_S, Cluster, format_target
 from .history import Call, History, Json
-from .recorder import Device, wait_until
+from .recorder import SOCKET_TIMEOUT_S, Device, wait_until
 from .workload import User, Workload
 
-UPGRADED_TERMINALS = "Lima", "Suva"
 SAVED_CURSOR_COUNT = 50
 
 
 def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Iterator[str]:
-    """Yields violations. Sessions, event streams and half of the terminals stay as they are."""
+    """Yields violations. Sessions and the cursors of event streams stay as they are."""
     history, old_binary = workload.anonymous.history, cluster.binary
     time.sleep(FEED_LAG_LIMIT_S)
     # A first read can commit what it learns from another cell, which advances `since_cursor`.
@@ -31,8 +32,9 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     shutil.copytree(cluster.data_directory, old_directory, ignore=shutil.ignore_patterns("*.sock"))
     cluster.binary = new_binary
     cluster.start_satellites()
-    for name in UPGRADED_TERMINALS:
-        cluster.start_terminal(name, new_binary)
+    old_port = cluster.terminal_ports[0]
+    wait_until(lambda: "wire version" in read_readiness(old_port), "a refusal of the old terminal")
+    cluster.start_terminals()
     for old, new in zip(old_reads, read_snapshot(workload), strict=True):
         if old.body != new.body:
             yield f"{new} returned {new.body}, but before the upgrade {old.body}"
@@ -42,6 +44,12 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     cluster.kill_satellites()
     cluster.start_satellites()
     cluster.wait_until_healthy()
+
+
+def read_readiness(port: int) -> str:
+    with closing(HTTPConnection("127.0.0.1", port, SOCKET_TIMEOUT_S)) as connection:
+        connection.request("GET", "/readyz")
+        return connection.getresponse().read().decode()
 
 
 def read_snapshot(workload: Workload) -> list[Call]:

@@ -100,7 +100,8 @@ impl Session {
     /// Returns the list's `since_cursor`.
     pub(super) async fn list_conversations(&self, label: Label) -> Option<Cursor> {
         let (position, limit) = (SyncPosition::Newest, DEFAULT_PAGE_ITEMS);
-        let request = ConversationRequest::ListConversations { position, limit };
+        let request =
+            ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
         match self.execute_conversation_request(label, request).await? {
             Response::Conversations(page) => Some(page.since_cursor),
             _ => None,

@@ -139,7 +139,13 @@ async fn measure_conversations(fixture: &Fixture, timer: &mut RouteTimer) -> Res
     let since_cursor = user.list_conversations(SyncPosition::Newest, 1).await?.since_cursor;
     for (position, count) in [(SyncPosition::Newest, limit), (SyncPosition::Since(since_cursor), 0)]
     {
-        timer.measure_read(user, ListConversations { position, limit }, count).await?;
+        timer
+            .measure_read(
+                user,
+                ListConversations { position, limit, allow_unresolved: false },
+                count,
+            )
+            .await?;
     }
     let (conversation_id, member_count) = (fixture.get_group_id(), fixture.size.member_count);
     timer.measure_read(user, GetConversation { conversation_id }, member_count).await?;

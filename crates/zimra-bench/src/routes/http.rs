@@ -177,12 +177,10 @@ impl From<&ConversationRequest> for HttpRequest {
                 Self::new("POST", "/conversations", &[])
                     .with_body(json!({"member_ids": member_ids, "title": title}))
             }
-            ListConversations { position, limit } => {
-                Self::from_position("/conversations", *position, *limit)
-            }
-            &ListConversationsWithUnresolved { position, limit } => {
-                let request = Self::from(&ListConversations { position, limit });
-                Self { path: request.path + "&allow_unresolved=true", ..request }
+            ListConversations { position, limit, allow_unresolved } => {
+                let request = Self::from_position("/conversations", *position, *limit);
+                let option = if *allow_unresolved { "&allow_unresolved=true" } else { "" };
+                Self { path: request.path + option, ..request }
             }
             GetConversation { conversation_id: id } => Self::new("GET", "/conversations/*", &[id]),
             SetTitle { conversation_id: id, title } => {

@@ -162,7 +162,7 @@ impl TerminalThreads {
     ) {
         match self.handles.get_mut(select_thread(id)) {
             Some(handle) if !endpoint.has_connection(id) => handle.unsent_replies.push((id, frame)),
-            _ => endpoint.send_to_terminal(id, &frame),
+            _ => endpoint.send_to_client(id, &frame),
         }
     }
 
@@ -213,7 +213,7 @@ fn serve_terminals(
             match message {
                 Message::Terminal(terminal) => endpoint.attach_terminal(terminal),
                 Message::Replies(replies) => {
-                    replies.iter().for_each(|(id, frame)| endpoint.send_to_terminal(*id, frame));
+                    replies.iter().for_each(|(id, frame)| endpoint.send_to_client(*id, frame));
                     sent_replies.send(replies)?;
                 }
                 Message::Metrics(metrics, consumer) => {

@@ -16,8 +16,9 @@ pub enum ConversationRequest {
     /// Opens the direct conversation with one other member; a title or several members make a new
     /// group. Returns the `Conversation`.
     CreateConversation { member_ids: Vec<AccountId>, title: Option<String> },
-    /// Returns a page of the caller's `Conversations`, without members.
-    ListConversations { position: SyncPosition, limit: u32 },
+    /// Returns a page of the caller's `Conversations`, without members. If a row would be
+    /// [`ConversationKind::Unresolved`], the request fails unless `allow_unresolved` is set.
+    ListConversations { position: SyncPosition, limit: u32, allow_unresolved: bool },
     /// Returns a `Conversation` with its members.
     GetConversation { conversation_id: ConversationId },
     /// Changes a group's title. Returns the `Conversation`.
@@ -30,8 +31,6 @@ pub enum ConversationRequest {
     AddMember { conversation_id: ConversationId, account_id: AccountId, role: Option<Role> },
     /// Removes a member from a group. Returns `Done`.
     RemoveMember { conversation_id: ConversationId, account_id: AccountId },
-    /// Like `ListConversations`, but returns [`ConversationKind::Unresolved`] where that fails.
-    ListConversationsWithUnresolved { position: SyncPosition, limit: u32 },
 }
 
 impl ConversationRequest {
@@ -40,7 +39,6 @@ impl ConversationRequest {
             self,
             Self::ListMessages { .. }
                 | Self::ListConversations { .. }
-                | Self::ListConversationsWithUnresolved { .. }
                 | Self::GetConversation { .. }
         )
     }

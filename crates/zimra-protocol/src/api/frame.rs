@@ -3,12 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AccountRequest, AccountSummary, Conversation, ConversationKind, ConversationRequest,
-    Credentials, Event, Message, Page, Post, PostRequest, Profile, Receipt, SessionInfo,
-    SyncEnvelope, SyncPage,
+    AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event, Message,
+    Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncEnvelope, SyncPage,
 };
 use crate::codec::Encoded;
-use crate::{CellId, Cursor, Error, ErrorCode, IdempotencyKey, Token};
+use crate::{CellId, Cursor, Error, IdempotencyKey, Token};
 
 /// A frame from a client. The client chooses each `id`, uniquely within the connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,20 +44,6 @@ pub enum ServerFrame {
     LeaseHeld,
     /// The satellite no longer holds the watched lease.
     LeaseReleased,
-}
-
-impl ServerFrame {
-    /// Returns a replacement if a terminal whose wire version `get_version` returns cannot decode this
-    /// frame. It would close its connection, and so interrupt all of its sessions.
-    #[inline]
-    pub fn convert_to_version(&self, get_version: impl FnOnce() -> Option<u32>) -> Option<Self> {
-        let Self::Response { id, result: Ok(Response::Conversations(page)) } = self else {
-            return None;
-        };
-        // No earlier version can request `ConversationKind::Unresolved`.
-        (page.items.iter().any(|it| it.kind == ConversationKind::Unavailable) && get_version()? < 2)
-            .then(|| Self::Response { id: *id, result: Err(ErrorCode::Unavailable.into()) })
-    }
 }
 
 /// An operation with its credential and idempotency key.
@@ -138,37 +123,4 @@ pub enum Response {
         items: Vec<Message>,
         has_more: bool,
     },
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{AccountKey, ConversationKey, CursorKind, IdCipher};
-
-    #[test]
-    fn earlier_version_gets_a_retry_signal_only_for_a_list_that_it_cannot_decode() {
-        let cipher = IdCipher::new(Default::default());
-        let creator = AccountKey { cell: CellId(1), index: 0 };
-        let convert_list = |kind, version| {
-            let conversation = Conversation {
-                conversation_id: cipher
-                    .encrypt_conversation(ConversationKey::Group { creator, number: 0 }),
-                kind,
-                last_message: None,
-                last_sequence: 0,
-                read_sequence: 0,
-                unread_count: 0,
-                members: None,
-            };
-            let (items, since_cursor) =
-                (vec![conversation], cipher.encrypt_cursor(CursorKind::Inbox, creator, 1));
-            let page = SyncPage { items, next_cursor: None, since_cursor, has_more: false };
-            ServerFrame::Response { id: 7, result: Ok(Response::Conversations(page)) }
-                .convert_to_version(|| Some(version))
-        };
-        let expected = ServerFrame::Response { id: 7, result: Err(ErrorCode::Unavailable.into()) };
-        assert_eq!(convert_list(ConversationKind::Unavailable, 1), Some(expected));
-        assert_eq!(convert_list(ConversationKind::Unavailable, 2), None);
-        assert_eq!(convert_list(ConversationKind::Group { title: String::new() }, 1), None);
-    }
 }

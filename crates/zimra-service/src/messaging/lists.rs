@@ -27,20 +27,15 @@ pub(super) async fn list_conversations(
     caller: AccountKey,
     position: SyncPosition,
     limit: u32,
+    allow_unresolved: bool,
 ) -> Result<Response, Error> {
     let limit = check_limit(limit)?;
-    resolve_own_sends(service, caller, None).await?;
-    read_list(service, caller, position, limit, &[]).await
-}
-
-pub(super) async fn list_with_unresolved(
-    service: &Service,
-    caller: AccountKey,
-    position: SyncPosition,
-    limit: u32,
-) -> Result<Response, Error> {
-    let limit = check_limit(limit)?;
-    let unresolved = resolve_reachable_sends(service, caller).await?;
+    let unresolved = if allow_unresolved {
+        resolve_reachable_sends(service, caller).await?
+    } else {
+        resolve_own_sends(service, caller, None).await?;
+        Vec::new()
+    };
     if unresolved.len() > limit {
         // They share one position, so no cursor lies between them.
         return Err(ErrorCode::Unavailable.into());

@@ -134,11 +134,9 @@ pub(crate) async fn handle_request(
             ))
             .await
         }
-        ConversationRequest::ListConversations { position, limit } => {
-            Box::pin(lists::list_conversations(service, caller, position, limit)).await
-        }
-        ConversationRequest::ListConversationsWithUnresolved { position, limit } => {
-            Box::pin(lists::list_with_unresolved(service, caller, position, limit)).await
+        ConversationRequest::ListConversations { position, limit, allow_unresolved } => {
+            Box::pin(lists::list_conversations(service, caller, position, limit, allow_unresolved))
+                .await
         }
         ConversationRequest::GetConversation { conversation_id } => {
             Box::pin(conversations::get_conversation(open(conversation_id)?)).await

@@ -188,9 +188,7 @@ impl Checks {
                 let conversation = self.cipher.decrypt_conversation(*conversation_id);
                 code == NotFound && matches!(conversation, Some(ConversationKey::Group { .. }))
             }
-            CreateConversation { .. }
-            | ListConversations { .. }
-            | ListConversationsWithUnresolved { .. } => false,
+            CreateConversation { .. } | ListConversations { .. } => false,
         }
     }
 }

@@ -113,7 +113,8 @@ impl Session {
         if is_message && random.draw_bool(0.2) {
             // The sender's inbox row may not be committed yet.
             let (position, limit) = (SyncPosition::Newest, self.choose_limit());
-            let list = ConversationRequest::ListConversations { position, limit };
+            let list =
+                ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
             _ = self.device.send_request(&self.device.build_request(list), 0).await;
         }
         if let Operation::Post(PostRequest::CreatePost { text, .. })
@@ -231,6 +232,7 @@ impl Session {
             Action::ListConversations => ConversationRequest::ListConversations {
                 position: self.cursors.conversations.choose_position(random),
                 limit: self.choose_limit(),
+                allow_unresolved: false,
             },
             Action::DeleteMessage => {
                 let (conversation_id, sequence) =

@@ -76,7 +76,8 @@ impl Session {
         let (position, limit) = (SyncPosition::Newest, MAX_PAGE_ITEMS);
         let request = PostRequest::GetFeed { position, limit };
         let feed = read_value!(self, request, Response::Feed(page) => page.items.decode());
-        let request = ConversationRequest::ListConversations { position, limit };
+        let request =
+            ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
         for row in read_value!(self, request, Response::Conversations(page) => page.items) {
             let last_sequence = self.read_messages(row.conversation_id).await?;
             check_equal("last_sequence", row.last_sequence, last_sequence)?;

@@ -69,10 +69,8 @@ async fn list_conversations(
     Query(options): Query<ListOptions>,
 ) -> Result<Json<SyncList<Conversation>>> {
     let (position, limit) = (query.get_position()?, query.get_limit());
-    let request = match options.allow_unresolved {
-        Some(true) => ConversationRequest::ListConversationsWithUnresolved { position, limit },
-        _ => ConversationRequest::ListConversations { position, limit },
-    };
+    let allow_unresolved = options.allow_unresolved.unwrap_or(false);
+    let request = ConversationRequest::ListConversations { position, limit, allow_unresolved };
     let page: SyncPage<api::Conversation> = caller.execute(request).await?;
     Ok(Json(page.into()))
 }

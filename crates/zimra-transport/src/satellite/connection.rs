@@ -158,11 +158,6 @@ impl Connection {
     ) -> Result<Received, TransportError> {
         let certificate = self.stream.get_remote_certificate()?;
         let role = Role::from_certificate(certificate).ok_or(TransportError::OtherCluster)?;
-        if role != Role::Terminal
-            && self.stream.get_wire_version() != Some(zimra_protocol::WIRE_VERSION)
-        {
-            return Err(TransportError::OtherVersion);
-        }
         let mut hasher = DefaultHasher::new();
         (certificate.as_ref(), remote_address).hash(&mut hasher);
 

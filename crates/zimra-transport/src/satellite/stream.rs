@@ -8,7 +8,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::{ClientConnection, ServerConnection};
 
 use crate::handshake::{Preamble, Service};
-use crate::tls::{TlsConfig, format_protocol};
+use crate::tls::TlsConfig;
 use crate::{Role, TransportError};
 
 /// The most plaintext that is encrypted before the socket has taken it.
@@ -59,11 +59,6 @@ impl Stream {
         self.tls.alpn_protocol().ok_or(TransportError::OtherVersion)?;
         let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
         Ok(certificate.ok_or(rustls::Error::NoCertificatesPresented)?)
-    }
-
-    pub(super) fn get_wire_version(&self) -> Option<u32> {
-        let protocol = self.tls.alpn_protocol()?;
-        (1..=zimra_protocol::WIRE_VERSION).rfind(|&version| format_protocol(version) == protocol)
     }
 
     pub(super) fn is_handshaking(&self) -> bool {

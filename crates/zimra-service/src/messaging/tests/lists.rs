@@ -112,8 +112,11 @@ fn r20_foreign_cursor_is_invalid_and_one_ahead_of_the_inbox_is_expired() {
         (cipher.encrypt_cursor(CursorKind::Inbox, near.key, 2), ErrorCode::CursorExpired),
     ] {
         for position in [SyncPosition::Before(cursor), SyncPosition::Since(cursor)] {
-            let result =
-                near.execute(ConversationRequest::ListConversations { position, limit: 1 });
+            let result = near.execute(ConversationRequest::ListConversations {
+                position,
+                limit: 1,
+                allow_unresolved: false,
+            });
             assert_eq!(result, Err(code));
         }
         assert_eq!(near.subscribe(Some(cursor)).take_error(), Some(code));

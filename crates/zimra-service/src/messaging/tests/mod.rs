@@ -114,7 +114,11 @@ impl TestUser<'_> {
     }
 
     fn list_conversations(&self, position: SyncPosition, limit: u32) -> SyncPage<Conversation> {
-        match self.execute(ConversationRequest::ListConversations { position, limit }) {
+        match self.execute(ConversationRequest::ListConversations {
+            position,
+            limit,
+            allow_unresolved: false,
+        }) {
             Ok(Response::Conversations(page)) => page,
             result => panic!("expected conversations, got {result:?}"),
         }

@@ -251,7 +251,11 @@ fn run_step(users: &[TestUser], conversation: &mut ModelConversation, random: &m
 
 /// Checks the list of the account that has just added a record to `conversation`.
 fn check_own_write(user: TestUser, actor: usize, conversation: &ModelConversation) {
-    let list = ConversationRequest::ListConversations { position: SyncPosition::Newest, limit: 20 };
+    let list = ConversationRequest::ListConversations {
+        position: SyncPosition::Newest,
+        limit: 20,
+        allow_unresolved: false,
+    };
     let result = user.cluster.block_on(send_with_retries(user.cluster, &user.build_request(list)));
     let Ok(Response::Conversations(page)) = result else { panic!("the list is {result:?}") };
     let row = page.items.iter().find(|row| row.conversation_id == conversation.id).unwrap();

@@ -144,7 +144,8 @@ fn list_omits_only_the_numbers_that_an_unresolved_send_may_have_raised() {
     let list_rows = |mut position, limit| {
         let mut rows = Vec::new();
         loop {
-            let request = ConversationRequest::ListConversationsWithUnresolved { position, limit };
+            let request =
+                ConversationRequest::ListConversations { position, limit, allow_unresolved: true };
             let Ok(Response::Conversations(page)) = reader.execute(request) else {
                 panic!("expected a page")
             };
@@ -167,8 +168,11 @@ fn list_omits_only_the_numbers_that_an_unresolved_send_may_have_raised() {
         assert_eq!(list_rows(SyncPosition::Newest, limit), expected);
         assert_eq!(list_rows(SyncPosition::Since(start), limit), expected[..1]);
     }
-    let request =
-        ConversationRequest::ListConversations { position: SyncPosition::Newest, limit: 1 };
+    let request = ConversationRequest::ListConversations {
+        position: SyncPosition::Newest,
+        limit: 1,
+        allow_unresolved: false,
+    };
     assert!(reader.execute(request).unwrap_err().is_retryable());
     assert!(reader.get_conversation(expected[0].0).unwrap_err().is_retryable());
     fixture.send_messages([2]);

@@ -4,7 +4,6 @@ use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use serde::Serialize;
-use zimra_protocol::api::ServerFrame;
 use zimra_protocol::limits::MAX_FRAME_BYTES;
 use zimra_protocol::{Priority, WorkerAddress};
 
@@ -34,13 +33,6 @@ pub(super) struct ClientOutput {
 }
 
 impl Endpoint {
-    /// Like [`Self::send_to_client`], but converts `frame` to the terminal's wire version.
-    pub fn send_to_terminal(&mut self, id: ConnectionId, frame: &ServerFrame) {
-        let converted =
-            frame.convert_to_version(|| self.connections.get(&id)?.stream.get_wire_version());
-        self.send_to_client(id, converted.as_ref().unwrap_or(frame));
-    }
-
     /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.
     pub fn send_to_client(&mut self, id: ConnectionId, frame: &impl Serialize) {
         if let Some(previous) = self.client_output.last_client.replace(id)
