@@ -12,6 +12,7 @@
 mod client;
 mod cluster;
 mod command_queue;
+#[expect(missing_docs, reason = "only the simulator uses its public items")]
 mod dispatcher;
 mod driver;
 mod event_stream;
@@ -31,6 +32,13 @@ pub use zimra_protocol::{
     AccountId, ConversationId, Cursor, Error, ErrorCode, IdempotencyKey, PostId, SessionId, Token,
     api,
 };
+
+/// The client's logic without sockets or a clock, for the simulator. It is no stable interface.
+#[doc(hidden)]
+pub mod sans_io {
+    pub use crate::dispatcher::{Command, Dispatcher, EventBatch, Network, Reply};
+    pub use crate::status::SharedStatus;
+}
 
 /// Generates a UUIDv7 key that is greater than all that this process generated before.
 pub fn generate_key() -> IdempotencyKey {

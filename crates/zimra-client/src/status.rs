@@ -59,7 +59,7 @@ pub enum ChangeCause {
 /// Written by a client's task and read by its handles. A request that succeeds on its first attempt
 /// does not lock it.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct SharedStatus(Arc<Mutex<Status>>);
+pub struct SharedStatus(Arc<Mutex<Status>>);
 
 impl SharedStatus {
     pub(crate) fn lock(&self) -> MutexGuard<'_, Status> {

@@ -27,7 +27,15 @@ impl Worker {
         self.router.borrow_mut().peers.record_frame(now, from);
         let mut remainder = &frame[..];
         while !remainder.is_empty() {
-            match codec::decode_next(&mut remainder)? {
+            let message = codec::decode_next(&mut remainder)?;
+            match message {
+                PeerMessage::HolderCall(..)
+                | PeerMessage::BackupCall(..)
+                | PeerMessage::WorkerCall(..) => self.counters.received_calls.increment(),
+                PeerMessage::Reply { .. } => self.counters.received_replies.increment(),
+                _ => {}
+            }
+            match message {
                 PeerMessage::Replication(message) => {
                     self.engine.borrow_mut().handle_message(now, from, frame.slice_ref(message))?;
                 }

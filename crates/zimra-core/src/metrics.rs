@@ -35,6 +35,12 @@ define_counters! {
     queue_delay_refusals,
     /// Client requests that got a retry signal because their time ran out.
     request_timeouts,
+    /// Tasks started, for requests, calls, event streams and background work.
+    started_tasks,
+    /// Attempts of calls that arrived from any worker.
+    received_calls,
+    /// Answers to calls that arrived from any worker.
+    received_replies,
     /// Calls passed on to another satellite's replica.
     forwarded_calls,
     /// Calls sent again after a refusal or a timeout.

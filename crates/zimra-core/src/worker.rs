@@ -149,6 +149,7 @@ impl Worker {
     }
 
     pub(crate) fn spawn_task(&self, task: LocalBoxFuture<'static, ()>) {
+        self.counters.started_tasks.increment();
         // Spawning fails only while the core is being dropped.
         _ = self.spawner.spawn_local_obj(task.into());
     }

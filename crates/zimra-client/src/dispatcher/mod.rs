@@ -40,12 +40,12 @@ const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest pause in connecting after every visible satellite has failed.
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
-pub(crate) type Reply = (Result<Response, Error>, RetryTrace);
+pub type Reply = (Result<Response, Error>, RetryTrace);
 type ReplySender = oneshot::Sender<Reply>;
 type BatchSender = mpsc::Sender<Result<EventBatch, Error>>;
 
 /// The sockets. There is at most one connection to a satellite.
-pub(crate) trait Network {
+pub trait Network {
     /// Starts to connect, which ends in `handle_connected` or `handle_disconnected`.
     fn open_connection(&mut self, satellite: SatelliteId);
     /// Queues `frame` on an established connection.
@@ -55,7 +55,7 @@ pub(crate) trait Network {
 }
 
 /// An instruction from the application.
-pub(crate) enum Command {
+pub enum Command {
     Execute {
         request: Request,
         timeout: Duration,
@@ -74,9 +74,9 @@ pub(crate) enum Command {
 }
 
 /// Consecutive events, and the cursor that resumes after them.
-pub(crate) struct EventBatch {
-    pub(crate) events: Vec<Event>,
-    pub(crate) cursor: Cursor,
+pub struct EventBatch {
+    pub events: Vec<Event>,
+    pub cursor: Cursor,
 }
 
 /// The state that requests and streams share.
@@ -152,7 +152,7 @@ impl<N: Network> Context<N> {
 }
 
 /// The state machine. Each turn is `set_time`, any number of `handle_*` calls, and `advance`.
-pub(crate) struct Dispatcher<N> {
+pub struct Dispatcher<N> {
     context: Context<N>,
     requests: Requests,
     streams: Streams,
@@ -161,7 +161,7 @@ pub(crate) struct Dispatcher<N> {
 }
 
 impl<N: Network> Dispatcher<N> {
-    pub(crate) fn new(
+    pub fn new(
         schedule: Arc<Schedule>,
         location: Location,
         network: N,
@@ -192,16 +192,16 @@ impl<N: Network> Dispatcher<N> {
         }
     }
 
-    pub(crate) fn get_network(&mut self) -> &mut N {
+    pub fn get_network(&mut self) -> &mut N {
         self.context.pool.get_network()
     }
 
-    pub(crate) fn set_time(&mut self, now: Now) {
+    pub fn set_time(&mut self, now: Now) {
         self.context.now = now;
         self.context.update_route();
     }
 
-    pub(crate) fn handle_command(&mut self, command: Command) {
+    pub fn handle_command(&mut self, command: Command) {
         let now = self.context.now.monotonic;
         match command {
             Command::Execute { request, timeout, reply } => {
@@ -221,7 +221,7 @@ impl<N: Network> Dispatcher<N> {
         }
     }
 
-    pub(crate) fn handle_connected(&mut self, satellite: SatelliteId) {
+    pub fn handle_connected(&mut self, satellite: SatelliteId) {
         self.context.pool.handle_connected(satellite, self.context.now.monotonic);
         self.requests.handle_connected(satellite, &mut self.context);
         self.streams.handle_connected(satellite, &mut self.context);
@@ -231,14 +231,14 @@ impl<N: Network> Dispatcher<N> {
     }
 
     /// Handles a connection that failed or that the satellite closed.
-    pub(crate) fn handle_disconnected(&mut self, satellite: SatelliteId) {
+    pub fn handle_disconnected(&mut self, satellite: SatelliteId) {
         self.context.pool.remove_connection(satellite);
         self.context.suspect_satellite(satellite);
         self.requests.handle_disconnected(satellite, &self.context);
         self.streams.handle_disconnected(satellite, &mut self.context);
     }
 
-    pub(crate) fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
+    pub fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
         let context = &mut self.context;
         context.pool.record_frame(satellite, &frame, context.now.monotonic);
         if matches!(frame, ServerFrame::Response { .. }) && pool::is_proof_of_service(&frame) {
@@ -267,7 +267,7 @@ impl<N: Network> Dispatcher<N> {
     }
 
     /// Runs the timers that are due, and returns when the next one is.
-    pub(crate) fn advance(&mut self) -> MonotonicTime {
+    pub fn advance(&mut self) -> MonotonicTime {
         let now = self.context.now;
         while let Some(satellite) = self.context.pool.find_unresponsive(now.monotonic) {
             self.handle_disconnected(satellite);
