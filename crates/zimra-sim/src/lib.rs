@@ -8,10 +8,12 @@
 //! - `workload` (users' devices) and `faults` are async tasks that act on the cluster.
 //! - `checks` judges what the cluster and the devices observed, and changes nothing.
 //! - `scenario` orders the phases of a run.
+//! - `load` has the workload, phases and verdict of [`simulate_load`], in which work takes time.
 
 mod checks;
 mod cluster;
 mod faults;
+mod load;
 mod parameters;
 mod random;
 mod report;
@@ -22,5 +24,6 @@ mod tests;
 mod workload;
 
 pub use faults::{FaultKind, Injection, Step, Target};
+pub use load::{LoadOptions, LoadReport, LoadScenario, simulate_load};
 pub use report::{Report, Summary};
 pub use simulation::simulate_seed;

@@ -9,7 +9,7 @@ use std::{panic, thread};
 
 use clap::Parser;
 use tracing::Level;
-use zimra_sim::{Summary, simulate_seed};
+use zimra_sim::{LoadOptions, LoadScenario, Summary, simulate_load, simulate_seed};
 
 thread_local! {
     static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
@@ -32,6 +32,14 @@ struct Arguments {
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     #[arg(conflicts_with = "count")]
     trace: Option<Level>,
+    /// Run a load scenario, in which work takes time, in place of random faults
+    #[arg(long, value_name = "SCENARIO")]
+    load: Option<LoadScenario>,
+    #[command(flatten)]
+    load_options: LoadOptions,
+    /// Add a counter of the cores, such as forwarded_calls_total, to one seed's timeline
+    #[arg(long = "counter", value_name = "NAME", requires = "load", conflicts_with = "count")]
+    counters: Vec<String>,
 }
 
 fn main() -> ExitCode {
@@ -46,13 +54,35 @@ fn main() -> ExitCode {
         }
         default_hook(information);
     }));
-    let summary = simulate_seeds(&arguments);
+    let mut summary = Summary::default();
+    if let Some(scenario) = arguments.load {
+        let simulate = |seed| simulate_load(scenario, seed, arguments.load_options);
+        simulate_seeds(&arguments, simulate, |load| {
+            if arguments.count.get() == 1 {
+                println!("{}\n{load}", load.format_timeline(&arguments.counters));
+            } else if !load.report.violations.is_empty() {
+                println!("{load}");
+            }
+            summary.add_report(&load.report);
+        });
+    } else {
+        simulate_seeds(&arguments, simulate_seed, |report| {
+            if !report.violations.is_empty() {
+                println!("{report}");
+            }
+            summary.add_report(&report);
+        });
+    }
     println!("{summary}");
     if summary.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-/// Prints each failure as soon as it is known.
-fn simulate_seeds(arguments: &Arguments) -> Summary {
+/// Calls `handle_report` for each seed as soon as it has ended.
+fn simulate_seeds<R: Send>(
+    arguments: &Arguments,
+    simulate: impl Fn(u64) -> R + Copy + Send,
+    handle_report: impl FnMut(R),
+) {
     let thread_count = arguments.threads.or(thread::available_parallelism().ok());
     let thread_count = thread_count.map_or(1, NonZeroUsize::get);
     let next_index = AtomicU64::new(0);
@@ -66,17 +96,10 @@ fn simulate_seeds(arguments: &Arguments) -> Summary {
             scope.spawn(move || {
                 std::iter::from_fn(take_seed).try_for_each(|seed| {
                     CURRENT_SEED.set(Some(seed));
-                    sender.send(simulate_seed(seed)).ok()
+                    sender.send(simulate(seed)).ok()
                 })
             });
         }
-        let mut summary = Summary::default();
-        for report in reports {
-            if !report.violations.is_empty() {
-                println!("{report}");
-            }
-            summary.add_report(&report);
-        }
-        summary
-    })
+        reports.into_iter().for_each(handle_report);
+    });
 }

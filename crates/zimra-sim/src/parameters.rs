@@ -31,7 +31,7 @@ const COORDINATES: [(f64, f64); 7] = [
 pub(crate) const LOW_WRITE_LIMIT: RateLimit = RateLimit { per_second: 5.0, burst: 2 };
 
 static DEV_PROFILE: LazyLock<ClusterConfig> = LazyLock::new(ClusterConfig::load_dev);
-static FULL_PROFILE: LazyLock<ClusterConfig> = LazyLock::new(ClusterConfig::load_full);
+pub(crate) static FULL_PROFILE: LazyLock<ClusterConfig> = LazyLock::new(ClusterConfig::load_full);
 
 /// How faults combine, which decides the promises about time that apply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +67,10 @@ pub(crate) struct Parameters {
     pub(crate) long_text_probability: f64,
     pub(crate) unordered_key_probability: f64,
     pub(crate) duplicate_request_probability: f64,
+    /// Replicas' states are compared at every commit index that is a multiple of this.
+    pub(crate) state_comparison_interval: u64,
+    /// Far more than the run needs, unless a worker spins or frames multiply.
+    pub(crate) max_event_count: u64,
 }
 
 impl Parameters {
@@ -110,6 +114,8 @@ impl Parameters {
             long_text_probability: random.choose_item(&[0.0, 0.05, 0.3]),
             unordered_key_probability: random.choose_item(&[0.0, 0.2, 1.0]),
             duplicate_request_probability: random.choose_item(&[0.0, 0.1, 0.4]),
+            state_comparison_interval: 8,
+            max_event_count: 3_000_000,
         }
     }
 }

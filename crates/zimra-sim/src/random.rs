@@ -35,6 +35,11 @@ impl Random {
         Duration::from_micros(self.draw_number(range_ms.start * 1000..range_ms.end * 1000))
     }
 
+    /// Returns the time to the next of `rate_per_s` independent arrivals a second.
+    pub(crate) fn draw_interval(&self, rate_per_s: f64) -> Duration {
+        Duration::from_secs_f64(-self.draw_number(f64::MIN_POSITIVE..1.0).ln() / rate_per_s)
+    }
+
     /// Returns `None` if `items` is empty.
     pub(crate) fn try_choose_item<T: Clone>(&self, items: &[T]) -> Option<T> {
         items.choose(&mut self.0.borrow_mut()).cloned()

@@ -98,8 +98,10 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.write_table(formatter, "Fault", FaultKind::VARIANTS, |injection| injection.kind)?;
-        self.write_table(formatter, "Target", Target::VARIANTS, |injection| injection.target)?;
+        if !self.injection_counts.is_empty() {
+            self.write_table(formatter, "Fault", FaultKind::VARIANTS, |injection| injection.kind)?;
+            self.write_table(formatter, "Target", Target::VARIANTS, |injection| injection.target)?;
+        }
         writeln!(
             formatter,
             "{} simulated seconds, {} events, {} faults, {} leases, {} operations, {} \

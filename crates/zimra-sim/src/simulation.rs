@@ -22,8 +22,6 @@ use crate::report::Report;
 use crate::scenario::run_scenario;
 use crate::workload::Workload;
 
-/// Far more than any run needs, unless a worker spins or frames multiply.
-const MAX_EVENT_COUNT: u64 = 3_000_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// No borrow of a field is held across an await.
@@ -51,13 +49,24 @@ pub(crate) fn simulate_with_overrides(
     let random = Random::new(seed);
     let mut parameters = Parameters::new(&random);
     apply_overrides(&mut parameters);
+    run_simulation(seed, parameters, random, async |simulation| run_scenario(&simulation).await)
+}
+
+/// Handles events until `scenario` ends. Its error is a violation.
+pub(crate) fn run_simulation(
+    seed: u64,
+    parameters: Parameters,
+    random: Random,
+    scenario: impl AsyncFnOnce(Rc<Simulation>) -> Result<(), String> + 'static,
+) -> Report {
     tracing::info!(seed, ?parameters);
+    let max_event_count = parameters.max_event_count;
     let mut tasks = LocalPool::new();
     let simulation = Rc::new(Simulation::new(parameters, random, tasks.spawner()));
     let result = Rc::new(RefCell::new(None));
     let scenario_result = result.clone();
     simulation.spawn_task(async move |simulation| {
-        scenario_result.replace(Some(run_scenario(&simulation).await));
+        scenario_result.replace(Some(scenario(simulation).await));
     });
     let result = loop {
         // Tasks run after every event, so a fault can land between any two events.
@@ -65,8 +74,8 @@ pub(crate) fn simulate_with_overrides(
         if let Some(result) = result.take() {
             break result;
         }
-        if simulation.handle_next_event() > MAX_EVENT_COUNT {
-            break Err(format!("the run exceeded {MAX_EVENT_COUNT} events"));
+        if simulation.handle_next_event() > max_event_count {
+            break Err(format!("the run exceeded {max_event_count} events"));
         }
     };
     // Dropping the tasks records the requests that are still unanswered.
@@ -82,10 +91,10 @@ impl Simulation {
         let cluster = Cluster::new(config.clone(), hardware, network, random.clone());
         let cipher = cluster.cipher.clone();
         Self {
+            checks: Checks::new(cipher.clone(), &parameters).into(),
             parameters,
             random,
             schedule: cluster.schedule.clone(),
-            checks: Checks::new(cipher.clone(), network.duplication_probability > 0.0).into(),
             cipher,
             cluster: cluster.into(),
             faults: RefCell::default(),

@@ -16,8 +16,6 @@ use crate::cluster::{Cluster, Observation};
 
 const TAG_PREFIX: &str = "<write ";
 const TAG_DIGIT_COUNT: usize = 8;
-/// States are compared at every commit index that is a multiple of this.
-const STATE_COMPARISON_INTERVAL: u64 = 8;
 
 type WriteTag = [u8; TAG_DIGIT_COUNT];
 
@@ -33,6 +31,7 @@ fn find_write_tags(bytes: &[u8]) -> impl Iterator<Item = WriteTag> {
 
 #[derive(Default)]
 pub(super) struct Invariants {
+    state_comparison_interval: u64,
     synced_copies: FxHashMap<(CellId, WriteTag), BTreeSet<SatelliteId>>,
     holders: FxHashMap<(GroupId, LeaseNumber), SatelliteId>,
     active_groups: FxHashMap<CellId, GroupId>,
@@ -40,6 +39,10 @@ pub(super) struct Invariants {
 }
 
 impl Invariants {
+    pub(super) fn new(state_comparison_interval: u64) -> Self {
+        Self { state_comparison_interval, ..Self::default() }
+    }
+
     pub(super) fn check_observation(
         &mut self,
         cluster: &Cluster,
@@ -100,7 +103,7 @@ impl Invariants {
         }
         let Some(state) = core.get_cell_state(group) else { return Ok(()) };
         check_unique(&mut self.active_groups, state.cell, group, "active groups")?;
-        if status.commit_index.is_multiple_of(STATE_COMPARISON_INTERVAL) {
+        if status.commit_index.is_multiple_of(self.state_comparison_interval) {
             let chunks = state.take_checkpoint();
             let hash = chunks.fold(0, |hash, chunk| xxh3_64_with_seed(&chunk, hash));
             check_unique(&mut self.state_hashes, (group, status.commit_index), hash, "states")?;

@@ -12,7 +12,7 @@ mod permissions;
 mod responses;
 
 use rustc_hash::FxHashMap;
-use zimra_history::{CheckOptions, Checker, Record, Statistics, Translator};
+use zimra_history::{CheckOptions, Checker, Record, Statistics, Translator, Violations};
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::{IdCipher, SatelliteId, Timestamp};
 
@@ -26,6 +26,7 @@ use self::permissions::Permissions;
 use self::responses::Handles;
 pub(crate) use self::responses::{Attempt, CONFLICTING_TEXT};
 use crate::cluster::{Cluster, Observation};
+use crate::parameters::Parameters;
 
 /// One defect usually causes many violations, of which the first are the informative ones.
 const MAX_VIOLATION_COUNT: usize = 5;
@@ -50,16 +51,16 @@ pub(crate) struct Checks {
 }
 
 impl Checks {
-    pub(crate) fn new(cipher: IdCipher, are_frames_duplicated: bool) -> Self {
+    pub(crate) fn new(cipher: IdCipher, parameters: &Parameters) -> Self {
         Self {
             options: CheckOptions::default(),
             translator: Translator::new(cipher.clone()),
             history: Vec::new(),
             available_since: None,
             fault_ends: FxHashMap::default(),
-            are_frames_duplicated,
+            are_frames_duplicated: parameters.network.duplication_probability > 0.0,
             cipher,
-            invariants: Invariants::default(),
+            invariants: Invariants::new(parameters.state_comparison_interval),
             handles: Handles::default(),
             expired_cursors: ExpiredCursors::default(),
             permissions: Permissions::default(),
@@ -95,7 +96,9 @@ impl Checks {
         let findings = checker.finish();
         let mut violations = std::mem::take(&mut self.violations);
         violations.extend(self.permissions.list_violations().take(MAX_VIOLATION_COUNT));
-        violations.extend(findings.violations.examples.iter().map(ToString::to_string));
+        let Violations { counts, examples } = findings.violations;
+        violations.extend(examples.iter().map(ToString::to_string));
+        violations.extend((!counts.is_empty()).then(|| format!("the history has {counts:?}")));
         (violations, findings.statistics)
     }
 }

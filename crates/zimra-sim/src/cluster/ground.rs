@@ -1,4 +1,7 @@
 //! Clients' connections. Each delivers frames in order, with a constant delay, until it closes.
+//!
+//! A device of a fault scenario connects at once. A terminal of a load scenario needs a handshake,
+//! and its frames wait for the worker's read budget.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,10 +9,14 @@ use std::time::Duration;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use zimra_core::{ConnectionId, Input};
 use zimra_protocol::api::{ClientFrame, Response, ServerFrame};
-use zimra_protocol::{SatelliteId, WorkerAddress};
+use zimra_protocol::{CellId, SatelliteId, Timestamp, WorkerAddress};
 
+use super::host::ThreadKind;
 use super::queue::Event;
-use super::{Cluster, Observation};
+use super::{Cluster, Observation, costs};
+
+/// The one-way trips of a handshake before the satellite has finished it.
+const HANDSHAKE_TRIP_COUNT: u32 = 5;
 
 struct GroundLink {
     address: WorkerAddress,
@@ -24,6 +31,11 @@ pub(super) struct GroundLinks {
 }
 
 impl GroundLinks {
+    fn allocate_id(&mut self) -> ConnectionId {
+        self.last_id += 1;
+        ConnectionId(self.last_id)
+    }
+
     pub(super) fn deliver_frame(&self, connection: ConnectionId, frame: ServerFrame) {
         if let Some(link) = self.links.get(&connection) {
             _ = link.frames.unbounded_send(frame);
@@ -42,11 +54,9 @@ impl Cluster {
         address: WorkerAddress,
         frame: ClientFrame,
     ) -> (ConnectionId, UnboundedReceiver<ServerFrame>) {
-        self.ground.last_id += 1;
-        let connection = ConnectionId(self.ground.last_id);
+        let connection = self.ground.allocate_id();
         let (frames, receiver) = mpsc::unbounded();
-        self.start_process(address.satellite);
-        if self.satellites[&address.satellite].process.is_some() {
+        if self.accepts_connections(address.satellite) {
             let link = GroundLink { address, delay: self.random.draw_duration(2..20), frames };
             self.send_client_input(&link, Input::ClientConnected { connection, terminal: 0 });
             self.send_client_input(&link, Input::ClientFrame { connection, frame });
@@ -61,6 +71,70 @@ impl Cluster {
         }
     }
 
+    /// Starts a handshake, whose end the receiver reports as a first frame. The receiver ends when
+    /// the satellite is stopped.
+    pub(crate) fn connect_terminal(
+        &mut self,
+        address: WorkerAddress,
+        delay: Duration,
+    ) -> (ConnectionId, UnboundedReceiver<ServerFrame>) {
+        let connection = self.ground.allocate_id();
+        let (frames, receiver) = mpsc::unbounded();
+        if self.accepts_connections(address.satellite) {
+            self.ground.links.insert(connection, GroundLink { address, delay, frames });
+            self.schedule_work(
+                self.queue.now + HANDSHAKE_TRIP_COUNT * delay,
+                (address.satellite, ThreadKind::Handshakes),
+                costs::HANDSHAKE * self.get_cost_scale(),
+                Event::HandshakeFinished(address, connection),
+            );
+        }
+        (connection, receiver)
+    }
+
+    /// Sends a frame of a terminal in `cell`. `None` closes the connection.
+    pub(crate) fn send_terminal_frame(
+        &mut self,
+        cell: CellId,
+        connection: ConnectionId,
+        frame: Option<ClientFrame>,
+    ) {
+        let Some(&GroundLink { address, delay, .. }) = self.ground.links.get(&connection) else {
+            return;
+        };
+        if frame.is_none() {
+            self.ground.links.remove(&connection);
+        }
+        let event = Event::TerminalFrame(address, cell, connection, frame.map(Box::new));
+        self.queue.schedule_event(self.queue.now + delay, event);
+    }
+
+    pub(super) fn finish_handshake(&mut self, address: WorkerAddress, connection: ConnectionId) {
+        if self.ground.links.contains_key(&connection) {
+            self.push_input(address, Input::ClientConnected { connection, terminal: 0 });
+            let now = self.queue.now;
+            self.send_server_frame(address.satellite, connection, ServerFrame::Pong, now);
+        }
+    }
+
+    pub(super) fn deliver_terminal_frame(
+        &mut self,
+        address: WorkerAddress,
+        cell: CellId,
+        connection: ConnectionId,
+        frame: Option<ClientFrame>,
+    ) {
+        if let Some(worker) = self.find_worker(address) {
+            worker.thread.event_loop.push_client_frame(cell, connection, frame);
+            self.wake_worker(address);
+        }
+    }
+
+    fn accepts_connections(&mut self, satellite: SatelliteId) -> bool {
+        self.start_process(satellite);
+        self.satellites[&satellite].process.is_some()
+    }
+
     fn send_client_input(&mut self, link: &GroundLink, input: Input) {
         let event = Event::ClientInput(link.address, Box::new(input));
         self.queue.schedule_event(self.queue.now + link.delay, event);
@@ -71,6 +145,7 @@ impl Cluster {
         from: SatelliteId,
         connection: ConnectionId,
         frame: ServerFrame,
+        sent_at: Timestamp,
     ) {
         if let ServerFrame::Response { result: Ok(response), .. } = &frame
             && matches!(response, Response::Message(_, Some(_)) | Response::Post(_, Some(_)))
@@ -79,7 +154,7 @@ impl Cluster {
         }
         if let Some(link) = self.ground.links.get(&connection) {
             let event = Event::ServerFrame { from, connection, frame: Box::new(frame) };
-            self.queue.schedule_event(self.queue.now + link.delay, event);
+            self.queue.schedule_event(sent_at + link.delay, event);
         }
     }
 }

@@ -42,6 +42,10 @@ impl SimulatedLog {
         is_startable
     }
 
+    pub(super) fn list_syncing(&self) -> impl Iterator<Item = &LogOperation> {
+        self.syncing.iter().flat_map(|submission| &submission.operations)
+    }
+
     /// Makes the running sync durable, and returns its submissions.
     pub(super) fn finish_sync(&mut self) -> Vec<Submission> {
         let submissions = std::mem::take(&mut self.syncing);

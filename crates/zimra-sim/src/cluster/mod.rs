@@ -3,8 +3,12 @@
 mod archive;
 mod clock;
 mod conditions;
+mod costs;
+mod event_loop;
 mod ground;
+mod host;
 mod log;
+mod machines;
 mod network;
 mod process;
 mod queue;
@@ -19,15 +23,17 @@ use xxhash_rust::xxh3::Xxh3Default;
 use zimra_config::ClusterConfig;
 use zimra_core::{Input, NodeCore};
 use zimra_orbit::Schedule;
-use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::admin::{CoreRequest, LeaseEvent};
 use zimra_protocol::api::Response;
-use zimra_protocol::{GroupId, IdCipher, LogRecord, SatelliteId, Timestamp, WorkerAddress};
+use zimra_protocol::{Error, GroupId, IdCipher, LogRecord, SatelliteId, Timestamp, WorkerAddress};
 
 use self::archive::SimulatedArchive;
 pub(crate) use self::conditions::Condition;
 use self::conditions::Conditions;
 use self::ground::GroundLinks;
 use self::log::SimulatedLog;
+use self::machines::Machines;
+pub(crate) use self::machines::{MachineSize, Usage};
 pub(crate) use self::network::NetworkQuality;
 use self::process::Process;
 use self::queue::{Event, EventQueue};
@@ -86,6 +92,10 @@ pub(crate) struct Cluster {
     random: Random,
     queue: EventQueue,
     ground: GroundLinks,
+    /// Only load scenarios have them.
+    machines: Option<Machines>,
+    /// The index is the request's id.
+    admin_replies: Vec<Option<oneshot::Sender<Result<(), Error>>>>,
     /// The end of the latest whole-cluster stop.
     stopped_until: Timestamp,
 }
@@ -111,6 +121,8 @@ impl Cluster {
             random,
             queue: EventQueue::new(START_TIME),
             ground: GroundLinks::default(),
+            machines: None,
+            admin_replies: Vec::new(),
             stopped_until: START_TIME,
         };
         for shard in 0..cluster.config.directory_shard_count {
@@ -132,6 +144,17 @@ impl Cluster {
     pub(crate) fn start_timer(&mut self, duration: Duration) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.queue.schedule_event(self.queue.now + duration, Event::Timer(sender));
+        receiver
+    }
+
+    pub(crate) fn send_admin_request(
+        &mut self,
+        address: WorkerAddress,
+        request: CoreRequest,
+    ) -> oneshot::Receiver<Result<(), Error>> {
+        let (id, (sender, receiver)) = (self.admin_replies.len() as u64, oneshot::channel());
+        self.admin_replies.push(Some(sender));
+        self.push_input(address, Input::Admin { id, request });
         receiver
     }
 
@@ -189,6 +212,10 @@ impl Cluster {
     pub(crate) fn handle_next_event(&mut self) {
         let event = self.queue.pop_event().expect("the scenario always has a timer");
         self.event_count += 1;
+        self.handle_event(event);
+    }
+
+    fn handle_event(&mut self, event: Event) {
         if let Event::PeerFrame { from, .. } | Event::ServerFrame { from, .. } = &event
             && let Some(end) = self.satellites[from].conditions.find_end(Condition::Paused)
         {
@@ -196,8 +223,11 @@ impl Cluster {
             return;
         }
         match event {
+            Event::Turn(address) if self.machines.is_some() => self.request_charged_turn(address),
             Event::Turn(address) => self.run_turn(address),
-            Event::PeerFrame { from, to, frame } => self.deliver_peer_frame(from, to, frame),
+            Event::PeerFrame { from, to, priority, frame } => {
+                self.deliver_peer_frame(from, to, priority, frame)
+            }
             Event::ClientInput(address, input) => self.push_input(address, *input),
             Event::ServerFrame { connection, frame, .. } => {
                 self.ground.deliver_frame(connection, *frame);
@@ -206,6 +236,18 @@ impl Cluster {
             Event::Job(address, job) => self.push_input(address, Input::JobFinished(job.run())),
             Event::ConditionEnded(satellite) => self.apply_conditions(satellite),
             Event::Timer(sender) => _ = sender.send(()),
+            Event::Work(thread, cost, event) => self.submit_work(thread, cost, *event),
+            Event::ThreadRan(thread) => self.handle_thread_ran(thread),
+            Event::TurnStarted(address) => self.start_charged_turn(address),
+            Event::TurnFinished(address, started_at, outputs) => {
+                self.finish_charged_turn(address, started_at, *outputs);
+            }
+            Event::HandshakeFinished(address, connection) => {
+                self.finish_handshake(address, connection);
+            }
+            Event::TerminalFrame(address, cell, connection, frame) => {
+                self.deliver_terminal_frame(address, cell, connection, frame.map(|it| *it));
+            }
         }
     }
 }

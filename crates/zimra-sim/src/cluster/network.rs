@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zimra_core::Input;
-use zimra_protocol::{SatelliteId, Timestamp, WorkerAddress};
+use zimra_protocol::{Priority, SatelliteId, Timestamp, WorkerAddress};
 
 use super::queue::Event;
 use super::{Cluster, Condition};
@@ -24,12 +24,18 @@ pub(crate) struct NetworkQuality {
 }
 
 impl Cluster {
-    pub(super) fn send_peer_frame(&mut self, from: SatelliteId, to: WorkerAddress, frame: Bytes) {
+    pub(super) fn send_peer_frame(
+        &mut self,
+        from: SatelliteId,
+        to: WorkerAddress,
+        priority: Priority,
+        frame: Bytes,
+    ) {
         let now = self.queue.now;
         self.traffic_hash.update(&now.0.to_le_bytes());
         self.traffic_hash.update(&frame);
         if from == to.satellite {
-            self.queue.schedule_event(now, Event::PeerFrame { from, to, frame });
+            self.queue.schedule_event(now, Event::PeerFrame { from, to, priority, frame });
             return;
         }
         let quality = self.network;
@@ -38,6 +44,8 @@ impl Cluster {
             return;
         }
         let Some(sent_at) = self.reserve_link(from, to.satellite, frame.len()) else { return };
+        let frame_count = self.count_real_frames(from, to.satellite);
+        let sent_at = sent_at.max(self.reserve_packets(from, frame.len(), frame_count));
         let route_delay = self.schedule.estimate_delay(from, to.satellite);
         for _ in 0..=u8::from(self.random.draw_bool(quality.duplication_probability)) {
             let extra_delay = if self.random.draw_bool(quality.long_delay_probability) {
@@ -45,7 +53,7 @@ impl Cluster {
             } else {
                 Duration::from_micros(self.random.draw_number(0..=quality.max_jitter_us))
             };
-            let event = Event::PeerFrame { from, to, frame: frame.clone() };
+            let event = Event::PeerFrame { from, to, priority, frame: frame.clone() };
             self.queue.schedule_event(sent_at + route_delay + extra_delay, event);
         }
     }
@@ -54,10 +62,19 @@ impl Cluster {
         &mut self,
         from: SatelliteId,
         to: WorkerAddress,
+        priority: Priority,
         frame: Bytes,
     ) {
-        if from == to.satellite || self.is_connected(from, to.satellite) {
-            self.push_input(to, Input::PeerFrame { from, frame });
+        if from != to.satellite && !self.is_connected(from, to.satellite) {
+            return;
+        }
+        if from == to.satellite || self.machines.is_none() {
+            return self.push_input(to, Input::PeerFrame { from, frame });
+        }
+        let scale = self.get_cost_scale() as usize;
+        if let Some(worker) = self.ensure_worker(to) {
+            worker.thread.event_loop.push_peer_frame(from, priority, frame, scale);
+            self.wake_worker(to);
         }
     }
 

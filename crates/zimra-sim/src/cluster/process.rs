@@ -7,6 +7,7 @@ use zimra_core::{CoreConfig, Input, NodeCore, SharedState};
 use zimra_protocol::{LogRecord, Now, SatelliteId, Timestamp, WorkerAddress};
 
 use super::clock::MonotonicClock;
+use super::machines::WorkerThread;
 use super::queue::{Event, EventKey};
 use super::{Cluster, Condition, Satellite};
 
@@ -18,6 +19,8 @@ pub(super) struct Process {
 
 pub(super) struct Worker {
     pub(super) core: NodeCore,
+    /// Unused without machines.
+    pub(super) thread: WorkerThread,
     pub(super) next_turn: Option<EventKey>,
     /// The last values of [`Input::Draining`], [`Input::DiskFull`] and [`Input::RunQueueDelay`].
     pub(super) is_draining: bool,
@@ -76,14 +79,23 @@ impl Cluster {
 
     /// Gives `input` to a worker, unless its satellite is stopped.
     pub(super) fn push_input(&mut self, address: WorkerAddress, input: Input) {
+        let has_machines = self.machines.is_some();
+        let Some(worker) = self.ensure_worker(address) else { return };
+        if has_machines {
+            worker.thread.event_loop.push_message(input);
+        } else {
+            worker.core.handle_input(input);
+        }
+        self.schedule_turn(address, self.queue.now);
+    }
+
+    /// Starts the worker if necessary. Returns `None` if its satellite is stopped.
+    pub(super) fn ensure_worker(&mut self, address: WorkerAddress) -> Option<&mut Worker> {
         if self.find_core(address).is_none() {
             self.start_process(address.satellite);
             self.start_worker(address, Vec::new());
         }
-        if let Some(worker) = self.find_worker(address) {
-            worker.core.handle_input(input);
-            self.schedule_turn(address, self.queue.now);
-        }
+        self.find_worker(address)
     }
 
     pub(super) fn find_worker(&mut self, address: WorkerAddress) -> Option<&mut Worker> {
@@ -129,7 +141,12 @@ impl Cluster {
             && !process.workers.contains_key(&address.worker)
         {
             let mut replication = zimra_replication::Config::default();
-            if self.random.draw_bool(0.5) {
+            if let Some(machines) = &self.machines {
+                let scale = u64::from(machines.size.cost_scale);
+                replication.checkpoint_turn_bytes /= scale;
+                replication.staging_bytes_per_second /= scale;
+                replication.early_staging_bytes_per_second /= scale;
+            } else if self.random.draw_bool(0.5) {
                 // With one part per turn, a small checkpoint takes several turns, as a large one does.
                 replication.checkpoint_turn_bytes = 1;
             }
@@ -144,6 +161,7 @@ impl Cluster {
             let core = NodeCore::new(config, records, now);
             let worker = Worker {
                 core,
+                thread: WorkerThread::default(),
                 next_turn: None,
                 is_draining: false,
                 is_disk_full: false,
@@ -160,18 +178,26 @@ impl Cluster {
             return;
         }
         satellite.log.discard_unsynced();
+        self.cancel_work(id);
         self.ground.close_connections(id);
         // A frame that has not arrived may still have been in a buffer of the process.
         let loss_probability = self.random.choose_item(&[0.0, 0.5, 1.0]);
         self.queue.cancel_events(|event| match event {
-            Event::Turn(address) | Event::Job(address, _) | Event::ClientInput(address, _) => {
-                address.satellite == id
-            }
-            Event::SyncFinished(satellite) => *satellite == id,
+            Event::Turn(address)
+            | Event::Job(address, _)
+            | Event::ClientInput(address, _)
+            | Event::TurnStarted(address)
+            | Event::TurnFinished(address, ..)
+            | Event::HandshakeFinished(address, _)
+            | Event::TerminalFrame(address, ..) => address.satellite == id,
+            Event::SyncFinished(satellite) | Event::Work((satellite, _), ..) => *satellite == id,
             Event::PeerFrame { from, to, .. } => {
                 *from == id && (to.satellite == id || self.random.draw_bool(loss_probability))
             }
-            Event::ServerFrame { .. } | Event::ConditionEnded(_) | Event::Timer(_) => false,
+            Event::ServerFrame { .. }
+            | Event::ConditionEnded(_)
+            | Event::Timer(_)
+            | Event::ThreadRan(_) => false,
         });
     }
 }

@@ -1,22 +1,45 @@
 //! [`EventQueue`]: true time, and the events that are yet to happen.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use zimra_core::{ConnectionId, Input, Job};
-use zimra_protocol::api::ServerFrame;
-use zimra_protocol::{SatelliteId, Timestamp, WorkerAddress};
+use zimra_protocol::api::{ClientFrame, ServerFrame};
+use zimra_protocol::{CellId, Priority, SatelliteId, Timestamp, WorkerAddress};
+
+use super::host::ThreadId;
+use super::turn::TurnOutputs;
 
 pub(super) enum Event {
     Turn(WorkerAddress),
-    PeerFrame { from: SatelliteId, to: WorkerAddress, frame: Bytes },
+    PeerFrame {
+        from: SatelliteId,
+        to: WorkerAddress,
+        priority: Priority,
+        frame: Bytes,
+    },
     ClientInput(WorkerAddress, Box<Input>),
-    ServerFrame { from: SatelliteId, connection: ConnectionId, frame: Box<ServerFrame> },
+    ServerFrame {
+        from: SatelliteId,
+        connection: ConnectionId,
+        frame: Box<ServerFrame>,
+    },
     SyncFinished(SatelliteId),
     Job(WorkerAddress, Job),
     ConditionEnded(SatelliteId),
     Timer(oneshot::Sender<()>),
+    /// A thread gets work of this cost, whose end causes the inner event.
+    Work(ThreadId, Duration, Box<Event>),
+    /// A thread has reached the end of its work or of its time slice.
+    ThreadRan(ThreadId),
+    TurnStarted(WorkerAddress),
+    /// With the turn's start.
+    TurnFinished(WorkerAddress, Timestamp, Box<TurnOutputs>),
+    HandshakeFinished(WorkerAddress, ConnectionId),
+    /// A frame of a terminal in a cell. `None` is the end of the connection.
+    TerminalFrame(WorkerAddress, CellId, ConnectionId, Option<Box<ClientFrame>>),
 }
 
 /// Events with equal times happen in the order in which they were scheduled.

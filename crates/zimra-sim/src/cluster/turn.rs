@@ -10,33 +10,36 @@ use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Error, LogOperation, Priority, SatelliteId, Timestamp, WorkerAddress};
 
+use super::host::ThreadKind;
 use super::log::{Submission, get_group};
+use super::machines::{count_log_bytes, list_ground_writes};
 use super::queue::Event;
-use super::{Cluster, Condition, Observation};
+use super::{Cluster, Condition, Observation, costs};
 
 /// No turn, sync or job takes less time, so a worker that never sleeps cannot stop the clock.
 const MIN_DELAY_US: u64 = 10;
 
 #[derive(Default)]
-struct TurnOutputs {
-    peer_frames: Vec<(WorkerAddress, Bytes)>,
-    client_frames: Vec<(ConnectionId, ServerFrame)>,
-    log_batches: Vec<(u64, Vec<LogOperation>)>,
+pub(super) struct TurnOutputs {
+    pub(super) peer_frames: Vec<(WorkerAddress, Priority, Bytes)>,
+    pub(super) client_frames: Vec<(ConnectionId, ServerFrame)>,
+    pub(super) log_batches: Vec<(u64, Vec<LogOperation>)>,
+    admin_replies: Vec<(u64, Result<(), Error>)>,
     jobs: Vec<Job>,
     lease_events: Vec<LeaseEvent>,
 }
 
 impl Outputs for TurnOutputs {
-    fn send_to_peer(&mut self, to: WorkerAddress, _priority: Priority, frame: Bytes) {
-        self.peer_frames.push((to, frame));
+    fn send_to_peer(&mut self, to: WorkerAddress, priority: Priority, frame: Bytes) {
+        self.peer_frames.push((to, priority, frame));
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, frame: ServerFrame) {
         self.client_frames.push((connection, frame));
     }
 
-    fn reply_to_admin(&mut self, id: u64, _result: Result<(), Error>) {
-        unreachable!("admin request {id} was never sent");
+    fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>) {
+        self.admin_replies.push((id, result));
     }
 
     fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>) {
@@ -62,6 +65,7 @@ impl Cluster {
             && let time = time + satellite.conditions.get_run_queue_delay()
             && let Some(process) = &mut satellite.process
             && let Some(worker) = process.workers.get_mut(&address.worker)
+            && !worker.thread.is_in_turn
             && worker.next_turn.is_none_or(|turn| time < turn.time)
         {
             let turn = self.queue.schedule_event(time, Event::Turn(address));
@@ -76,15 +80,28 @@ impl Cluster {
         if let Some(deadline) = self.advance_core(address, &mut outputs) {
             self.schedule_turn(address, deadline);
         }
-        let satellite = address.satellite;
+        self.carry_out_outputs(address, outputs);
+    }
+
+    pub(super) fn carry_out_outputs(&mut self, address: WorkerAddress, outputs: TurnOutputs) {
+        let (satellite, scale) = (address.satellite, self.get_cost_scale());
+        let ground_writes = self.machines.is_some().then(|| list_ground_writes(&outputs));
+        for (id, result) in outputs.admin_replies {
+            let sender = self.admin_replies[id as usize].take();
+            _ = sender.expect("a request has one reply").send(result);
+        }
         for event in outputs.lease_events {
             self.observations.push(Observation::Lease(satellite, event));
         }
-        for (to, frame) in outputs.peer_frames {
-            self.send_peer_frame(satellite, to, frame);
+        for (to, priority, frame) in outputs.peer_frames {
+            self.send_peer_frame(satellite, to, priority, frame);
+        }
+        let mut sent_at = self.queue.now;
+        for (_, size_bytes) in ground_writes.into_iter().flatten() {
+            sent_at = self.reserve_packets(satellite, size_bytes, scale);
         }
         for (connection, frame) in outputs.client_frames {
-            self.send_server_frame(satellite, connection, frame);
+            self.send_server_frame(satellite, connection, frame, sent_at);
         }
         for (batch_number, operations) in outputs.log_batches {
             self.observe_log_batch(address, &operations);
@@ -94,12 +111,13 @@ impl Cluster {
         self.start_sync(satellite);
         for job in outputs.jobs {
             let end = self.draw_sync_end(satellite);
-            self.queue.schedule_event(end, Event::Job(address, job));
+            let thread = (satellite, ThreadKind::Jobs(job.pool));
+            self.schedule_work(end, thread, costs::JOB * scale, Event::Job(address, job));
         }
     }
 
     /// Returns the true time of the core's next timeout. The end of a pause schedules its own turn.
-    fn advance_core(
+    pub(super) fn advance_core(
         &mut self,
         address: WorkerAddress,
         outputs: &mut TurnOutputs,
@@ -148,7 +166,10 @@ impl Cluster {
     fn start_sync(&mut self, satellite: SatelliteId) {
         if self.get_satellite(satellite).log.start_sync() {
             let end = self.draw_sync_end(satellite);
-            self.queue.schedule_event(end, Event::SyncFinished(satellite));
+            let size_bytes = count_log_bytes(self.satellites[&satellite].log.list_syncing());
+            let cost = costs::SYNC + costs::LOG_BYTE * size_bytes * self.get_cost_scale();
+            let thread = (satellite, ThreadKind::Log);
+            self.schedule_work(end, thread, cost, Event::SyncFinished(satellite));
         }
     }
 

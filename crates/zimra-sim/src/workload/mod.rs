@@ -42,7 +42,7 @@ impl Workload {
         self.sessions.take();
     }
 
-    fn allocate_number(&self) -> u32 {
+    pub(crate) fn allocate_number(&self) -> u32 {
         self.last_number.update(|number| number + 1);
         self.last_number.get()
     }

@@ -1,0 +1,165 @@
+//! [`Host`]: the cores and the network interface that a machine's satellites share.
+//!
+//! Runnable threads take turns on the cores, for one time slice each. Packets leave in order.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zimra_protocol::{JobPool, SatelliteId, Timestamp};
+
+use super::queue::{Event, EventQueue};
+
+const TIME_SLICE: Duration = Duration::from_millis(3);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ThreadKind {
+    Worker(u8),
+    Log,
+    Handshakes,
+    Jobs(JobPool),
+}
+
+pub(super) type ThreadId = (SatelliteId, ThreadKind);
+
+/// What Linux's `schedstat` reports about a thread.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ThreadTimes {
+    pub(super) running: Duration,
+    pub(super) waiting: Duration,
+}
+
+#[derive(Default)]
+struct Thread {
+    /// The remaining CPU time of each piece of work, and the event that its end causes.
+    work: VecDeque<(Duration, Event)>,
+    /// Whether the thread is on a core or in the run queue.
+    is_runnable: bool,
+    remaining_slice: Duration,
+    times: ThreadTimes,
+}
+
+pub(super) struct Host {
+    idle_core_count: usize,
+    /// Each with the time since which it waits.
+    run_queue: VecDeque<(ThreadId, Timestamp)>,
+    threads: BTreeMap<ThreadId, Thread>,
+    interface_idle_at: Timestamp,
+}
+
+impl Host {
+    pub(super) fn new(core_count: usize) -> Self {
+        Self {
+            idle_core_count: core_count,
+            run_queue: VecDeque::new(),
+            threads: BTreeMap::new(),
+            interface_idle_at: Timestamp(0),
+        }
+    }
+
+    pub(super) fn get_times(&self, id: ThreadId) -> ThreadTimes {
+        self.threads.get(&id).map(|thread| thread.times).unwrap_or_default()
+    }
+
+    pub(super) fn list_times(&self) -> impl Iterator<Item = (ThreadId, ThreadTimes)> {
+        self.threads.iter().map(|(id, thread)| (*id, thread.times))
+    }
+
+    /// Occupies the network interface for `duration`, and returns when that ends.
+    pub(super) fn reserve_interface(&mut self, now: Timestamp, duration: Duration) -> Timestamp {
+        self.interface_idle_at = self.interface_idle_at.max(now) + duration;
+        self.interface_idle_at
+    }
+
+    /// Has `event` happen when thread `id` has finished its earlier work and run for `cost`.
+    pub(super) fn submit_work(
+        &mut self,
+        queue: &mut EventQueue,
+        id: ThreadId,
+        cost: Duration,
+        event: Event,
+    ) {
+        let thread = self.threads.entry(id).or_default();
+        // Simulated time counts microseconds.
+        thread.work.push_back((Duration::from_micros(cost.as_micros() as u64), event));
+        if !std::mem::replace(&mut thread.is_runnable, true) {
+            self.run_queue.push_back((id, queue.now));
+            self.fill_cores(queue);
+        }
+    }
+
+    /// Returns the event of the work that `id` has just finished. The caller handles it while the
+    /// thread still has its core, and then calls [`Self::continue_thread`].
+    pub(super) fn take_finished_work(&mut self, id: ThreadId) -> Option<Event> {
+        let work = &mut self.threads.get_mut(&id)?.work;
+        work.pop_front_if(|(remaining, _)| remaining.is_zero()).map(|(_, event)| event)
+    }
+
+    pub(super) fn continue_thread(&mut self, queue: &mut EventQueue, id: ThreadId) {
+        let thread = self.threads.get_mut(&id).expect("the thread has run");
+        thread.is_runnable = !thread.work.is_empty();
+        if thread.is_runnable && !thread.remaining_slice.is_zero() {
+            return thread.run_work(queue, id);
+        }
+        if thread.is_runnable {
+            self.run_queue.push_back((id, queue.now));
+        }
+        self.idle_core_count += 1;
+        self.fill_cores(queue);
+    }
+
+    pub(super) fn cancel_work(&mut self, satellite: SatelliteId) {
+        let threads = self.threads.iter_mut().filter(|((owner, _), _)| *owner == satellite);
+        threads.for_each(|(_, thread)| thread.work.clear());
+    }
+
+    fn fill_cores(&mut self, queue: &mut EventQueue) {
+        while self.idle_core_count > 0
+            && let Some((id, since)) = self.run_queue.pop_front()
+        {
+            self.idle_core_count -= 1;
+            let thread = self.threads.get_mut(&id).expect("the thread has had work");
+            thread.times.waiting += queue.now - since;
+            thread.remaining_slice = TIME_SLICE;
+            thread.run_work(queue, id);
+        }
+    }
+}
+
+impl Thread {
+    fn run_work(&mut self, queue: &mut EventQueue, id: ThreadId) {
+        let mut duration = Duration::ZERO;
+        if let Some((remaining, _)) = self.work.front_mut() {
+            duration = self.remaining_slice.min(*remaining);
+            *remaining -= duration;
+        }
+        self.remaining_slice -= duration;
+        self.times.running += duration;
+        queue.schedule_event(queue.now + duration, Event::ThreadRan(id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns when each of three threads ends 6 ms of work, in milliseconds.
+    fn list_end_times_ms(core_count: usize) -> Vec<u64> {
+        let (mut host, mut queue) = (Host::new(core_count), EventQueue::new(Timestamp(0)));
+        for satellite in (0..3).map(SatelliteId) {
+            let (id, event) = ((satellite, ThreadKind::Log), Event::SyncFinished(satellite));
+            host.submit_work(&mut queue, id, Duration::from_millis(6), event);
+        }
+        let mut end_times_ms = Vec::new();
+        while let Some(Event::ThreadRan(id)) = queue.pop_event() {
+            end_times_ms.extend(host.take_finished_work(id).map(|_| queue.now.0 / 1000));
+            host.continue_thread(&mut queue, id);
+        }
+        end_times_ms
+    }
+
+    #[test]
+    fn threads_share_the_cores_in_time_slices() {
+        assert_eq!(list_end_times_ms(3), [6, 6, 6]);
+        assert_eq!(list_end_times_ms(1), [12, 15, 18]);
+    }
+}

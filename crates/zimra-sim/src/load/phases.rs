@@ -1,0 +1,234 @@
+//! The phases of a load scenario: import, the sessions' start, open-loop load, and reading back.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use zimra_history::CheckOptions;
+use zimra_protocol::{AccountKey, Timestamp};
+
+use super::LoadScenario;
+use super::plan::{LOAD_START, PRELOAD_DURATION, Plan};
+use super::population::Population;
+use super::sessions::{REQUEST_TIMEOUT, Session};
+use super::terminal::start_terminal;
+use super::timeline::Timeline;
+use super::verdict::STEP_DURATION_S;
+use crate::cluster::Condition;
+use crate::simulation::Simulation;
+
+const SESSIONS_PER_TERMINAL: usize = 32;
+/// As in `scenarios/peak.toml`.
+const ACTIONS_PER_SESSION_S: f64 = 0.83;
+/// Unless their start is the incident, sessions start for free within this time before the load.
+const WARM_START_DURATION: Duration = Duration::from_secs(2);
+/// The time between their start and the load, in which the caches fill.
+const WARM_UP_DURATION: Duration = Duration::from_secs(2);
+/// The capacity is measured from this share of `ACTIONS_PER_SESSION_S`, in steps of this ratio.
+const FIRST_STEP_SHARE: f64 = 0.5;
+const STEP_RATIO: f64 = 1.25;
+/// The measurement ends with a step whose goodput is below this share of its load.
+const SATURATED_GOODPUT_SHARE: f64 = 0.85;
+const MAX_STEP_COUNT: usize = 20;
+const CONCURRENT_READ_BACK_COUNT: usize = 16;
+
+/// Sessions whose actions arrive at one common rate.
+struct Group {
+    /// Those that have started.
+    sessions: RefCell<Vec<Rc<Session>>>,
+    session_count: usize,
+    /// The actions a second of all `session_count` sessions. Zero ends them.
+    rate: Cell<f64>,
+}
+
+struct Run {
+    simulation: Rc<Simulation>,
+    plan: Rc<Plan>,
+    timeline: Rc<RefCell<Timeline>>,
+    measured: Rc<Group>,
+    /// The other cities, which keep their load.
+    background: Rc<Group>,
+}
+
+/// Without a `capacity`, raises the load until it exceeds that.
+pub(super) async fn run_load(
+    simulation: Rc<Simulation>,
+    plan: Rc<Plan>,
+    timeline: Rc<RefCell<Timeline>>,
+    capacity: Option<f64>,
+) -> Result<(), String> {
+    simulation.cluster.borrow_mut().install_machines(plan.machine_size);
+    let population = Rc::new(Population::new(&plan, &simulation.random));
+    let timeout = PRELOAD_DURATION - WARM_START_DURATION - WARM_UP_DURATION;
+    let import = simulation.run_with_timeout(timeout, population.import_cells(&simulation)).await;
+    import.ok_or(format!("the import took more than {timeout:?}"))??;
+
+    let (start, start_duration) = if plan.scenario == LoadScenario::ColdStart && capacity.is_some()
+    {
+        (LOAD_START, Duration::from_secs(plan.incident_s.end as u64))
+    } else {
+        (LOAD_START - WARM_UP_DURATION - WARM_START_DURATION, WARM_START_DURATION)
+    };
+    sleep_until(&simulation, start).await;
+    let start_group = |cities: &[Vec<AccountKey>], timeline| {
+        Group::start(&simulation, &plan, &population, cities.concat(), timeline, start_duration)
+    };
+    let (busy_city, other_cities) = population.online_accounts.split_at(1);
+    let run = Run {
+        measured: start_group(busy_city, Some(timeline.clone())),
+        background: start_group(other_cities, None),
+        simulation,
+        plan,
+        timeline,
+    };
+    match capacity {
+        Some(capacity) => run.run_incident(capacity).await,
+        None => run.raise_load().await,
+    }
+}
+
+impl Run {
+    async fn raise_load(&self) -> Result<(), String> {
+        let rate = &self.measured.rate;
+        rate.update(|rate| rate * FIRST_STEP_SHARE);
+        self.start_measuring().await;
+        for start in (0..MAX_STEP_COUNT).map(|index| index * STEP_DURATION_S) {
+            let seconds = start..start + STEP_DURATION_S;
+            for second in seconds.clone() {
+                self.finish_second(second).await;
+            }
+            if self.timeline.borrow().get_goodput(seconds) < SATURATED_GOODPUT_SHARE * rate.get() {
+                break;
+            }
+            rate.update(|rate| rate * STEP_RATIO);
+        }
+        Ok(())
+    }
+
+    async fn run_incident(&self, capacity: f64) -> Result<(), String> {
+        let Self { simulation, plan, measured, background, .. } = self;
+        let is_overload =
+            matches!(plan.scenario, LoadScenario::SatelliteOverload | LoadScenario::HostOverload);
+        measured.rate.set(plan.utilization * capacity);
+        self.start_measuring().await;
+        for second in 0..plan.get_recovered_s().end {
+            let is_doubled = is_overload && plan.incident_s.contains(&second);
+            measured.rate.set(capacity * if is_doubled { 2.0 } else { plan.utilization });
+            if second == plan.incident_s.start {
+                self.inject_fault();
+            }
+            self.finish_second(second).await;
+        }
+        measured.rate.set(0.0);
+        background.rate.set(0.0);
+        let duration = REQUEST_TIMEOUT.max(CheckOptions::default().lag_limit);
+        simulation.sleep_for(duration + Duration::from_secs(1)).await;
+        let sessions = [measured.sessions.take(), background.sessions.take()].concat();
+        let reads = stream::iter(&sessions).map(|session| session.read_back());
+        reads.buffer_unordered(CONCURRENT_READ_BACK_COUNT).try_collect().await
+    }
+
+    fn inject_fault(&self) {
+        let Self { simulation, plan, .. } = self;
+        let now = simulation.get_time();
+        let mut cluster = simulation.cluster.borrow_mut();
+        let mut tenures = simulation.schedule.list_tenures(plan.cities[0][0], now);
+        let victim = match plan.scenario {
+            LoadScenario::OwnerPowerLoss => tenures.next(),
+            LoadScenario::SuccessorPowerLoss => tenures.nth(1),
+            _ => None,
+        };
+        if let Some(tenure) = victim {
+            cluster.add_condition(tenure.owner, Condition::Stopped, plan.outage_duration);
+        }
+        if plan.scenario == LoadScenario::Pause {
+            let duration = Duration::from_secs(plan.incident_s.len() as u64);
+            simulation.checks.borrow_mut().options.time_limits_start = now + duration;
+            // A client may hedge to a satellite that has not started yet.
+            let visible = plan.cities.iter().flatten().flat_map(|cell| {
+                let location = zimra_orbit::Location::from_cell(*cell).expect("the cell is valid");
+                simulation.schedule.list_visible(location, now)
+            });
+            let satellites = cluster.satellites.keys().copied().chain(visible);
+            for satellite in std::collections::BTreeSet::from_iter(satellites) {
+                cluster.add_condition(satellite, Condition::Paused, duration);
+            }
+        }
+    }
+
+    async fn start_measuring(&self) {
+        sleep_until(&self.simulation, LOAD_START).await;
+        self.simulation.cluster.borrow_mut().start_charging();
+        self.record_usage();
+    }
+
+    async fn finish_second(&self, second: usize) {
+        sleep_until(&self.simulation, LOAD_START + Duration::from_secs(second as u64 + 1)).await;
+        self.record_usage();
+    }
+
+    fn record_usage(&self) {
+        self.timeline.borrow_mut().usages.push(self.simulation.cluster.borrow().measure_usage());
+    }
+}
+
+impl Group {
+    /// Starts the terminals of `accounts` within `start_duration`, each with all its sessions.
+    fn start(
+        simulation: &Rc<Simulation>,
+        plan: &Plan,
+        population: &Rc<Population>,
+        accounts: Vec<AccountKey>,
+        timeline: Option<Rc<RefCell<Timeline>>>,
+        start_duration: Duration,
+    ) -> Rc<Self> {
+        let group = Rc::new(Self {
+            sessions: RefCell::default(),
+            session_count: accounts.len(),
+            rate: Cell::new(accounts.len() as f64 * ACTIONS_PER_SESSION_S),
+        });
+        let mut cells = BTreeMap::<_, Vec<_>>::new();
+        accounts.into_iter().for_each(|it| cells.entry(it.cell).or_default().push(it));
+        for accounts in cells.values().flat_map(|it| it.chunks(SESSIONS_PER_TERMINAL)) {
+            let (group, population, timeline) =
+                (group.clone(), population.clone(), timeline.clone());
+            let (accounts, ground_delay) = (accounts.to_vec(), plan.ground_delay);
+            let terminal = Rc::new(std::cell::OnceCell::new());
+            // A real terminal's sessions start together, but here each stands for many.
+            for account in accounts {
+                let (group, population) = (group.clone(), population.clone());
+                let (terminal, timeline) = (terminal.clone(), timeline.clone());
+                let delay = start_duration.mul_f64(simulation.random.draw_number(0.0..1.0));
+                simulation.spawn_task(async move |simulation| {
+                    simulation.sleep_for(delay).await;
+                    let terminal = terminal
+                        .get_or_init(|| start_terminal(&simulation, account.cell, ground_delay));
+                    let account = (account, &population.accounts[&account]);
+                    let session = Session::start(&simulation, terminal.clone(), timeline, account);
+                    group.sessions.borrow_mut().push(session);
+                });
+            }
+        }
+        let task_group = group.clone();
+        simulation
+            .spawn_task(async move |simulation| task_group.generate_arrivals(&simulation).await);
+        group
+    }
+
+    /// Each action starts on time, whether or not earlier ones have finished.
+    async fn generate_arrivals(&self, simulation: &Rc<Simulation>) {
+        while self.rate.get() > 0.0 {
+            let index = simulation.random.draw_number(0..self.session_count);
+            if let Some(session) = self.sessions.borrow().get(index).cloned() {
+                simulation.spawn_task(async move |_| session.perform_action().await);
+            }
+            simulation.sleep_for(simulation.random.draw_interval(self.rate.get())).await;
+        }
+    }
+}
+
+async fn sleep_until(simulation: &Simulation, time: Timestamp) {
+    simulation.sleep_for(time - simulation.get_time()).await;
+}

@@ -1,0 +1,197 @@
+//! [`Plan`]: what a load scenario draws once per seed.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use zimra_config::ClusterConfig;
+use zimra_orbit::{Location, Schedule};
+use zimra_protocol::{CellId, Timestamp};
+
+use super::{LoadOptions, LoadScenario};
+use crate::cluster::{Hardware, MachineSize, NetworkQuality, START_TIME};
+use crate::parameters::{FULL_PROFILE, Parameters};
+use crate::random::Random;
+
+const DEFAULT_COST_SCALE: u32 = 20;
+/// The sessions and cells of a real satellite with one worker, at about half of its capacity.
+const REAL_SESSION_COUNT: usize = 20_000;
+const REAL_CELL_COUNT: usize = 240;
+/// Lagos is the busy city. The others are Nairobi, Dhaka, Lima, Novosibirsk, Cairo, Mexico City,
+/// Jakarta and Paris.
+const CITIES: [(f64, f64); 9] = [
+    (6.9, 4.5),
+    (-1.3, 36.8),
+    (23.8, 90.4),
+    (-12.0, -77.0),
+    (55.0, 82.9),
+    (30.0, 31.2),
+    (19.4, -99.1),
+    (-6.2, 106.8),
+    (48.9, 2.4),
+];
+
+/// The time for the import, and for the sessions' start unless that is the incident.
+pub(super) const PRELOAD_DURATION: Duration = Duration::from_secs(12);
+/// When the first measured second starts. The times below count seconds from it.
+pub(super) const LOAD_START: Timestamp =
+    Timestamp(START_TIME.0 + PRELOAD_DURATION.as_micros() as u64);
+const INCIDENT_START_S: usize = 6;
+/// The time after an overload or a pause from which latency must be normal.
+const RECOVERY_DURATION_S: usize = 5;
+/// The same after a power loss, whose overload ends at an unknown time.
+const FAILOVER_DURATION_S: usize = 10;
+/// The time for which normal latency is then checked.
+const CHECKED_DURATION_S: usize = 6;
+
+pub(super) struct Plan {
+    pub(super) scenario: LoadScenario,
+    pub(super) machine_size: MachineSize,
+    /// The cells of each city. Those of the first have the same owners.
+    pub(super) cities: Vec<Vec<CellId>>,
+    /// Of the first city.
+    pub(super) session_count: usize,
+    pub(super) utilization: f64,
+    pub(super) far_follow_share: f64,
+    pub(super) ground_delay: Duration,
+    /// The seconds of the overload, the pause or the sessions' start, or the second of a power loss.
+    pub(super) incident_s: Range<usize>,
+    /// How long a satellite has no power.
+    pub(super) outage_duration: Duration,
+    config: ClusterConfig,
+    /// The time of the first city's next handoff, after [`LOAD_START`].
+    handoff_delay: Duration,
+}
+
+impl Plan {
+    pub(super) fn new(scenario: LoadScenario, random: &Random, options: LoadOptions) -> Self {
+        let cost_scale = options.cost_scale.unwrap_or(DEFAULT_COST_SCALE);
+        let is_host_shared = scenario == LoadScenario::HostOverload;
+        let host_count = if is_host_shared { 1 } else { random.choose_item(&[1, 5]) };
+        let config = ClusterConfig {
+            hosts: (0..host_count).map(|index| format!("host{index}")).collect(),
+            epoch_unix_ms: START_TIME.0 / 1000,
+            start_offset_s: random.draw_number(1000.0..86_400.0),
+            phase_offsets: false,
+            worker_count: 1,
+            directory_shard_count: 1,
+            post_cache_mib: 1024 / cost_scale,
+            ..FULL_PROFILE.clone()
+        };
+        let schedule = config.build_schedule().expect("the configuration is valid");
+        let cell_count = REAL_CELL_COUNT / cost_scale as usize;
+        let cities = CITIES.iter().enumerate().map(|(index, centre)| {
+            let cell_count = if index == 0 { cell_count } else { cell_count.div_ceil(8) };
+            select_cells(&schedule, *centre, cell_count, random)
+        });
+        let (core_count, packets_per_s) = match is_host_shared {
+            true => random.choose_item(&[(2, 1_000_000), (8, 40_000)]),
+            false => (32, 1_000_000),
+        };
+        let incident_s = match scenario {
+            LoadScenario::ColdStart => 0..random.draw_number(10..=30),
+            LoadScenario::SatelliteOverload | LoadScenario::HostOverload => {
+                INCIDENT_START_S..INCIDENT_START_S + random.draw_number(6..=10)
+            }
+            LoadScenario::Pause => INCIDENT_START_S..INCIDENT_START_S + 3,
+            _ => INCIDENT_START_S..INCIDENT_START_S,
+        };
+        let handoff_delay = match scenario {
+            LoadScenario::SuccessorPowerLoss => {
+                Duration::from_secs(INCIDENT_START_S as u64) + random.draw_duration(100..3000)
+            }
+            _ => random.draw_duration(45_000..60_000),
+        };
+        let utilization_percent = random.draw_number(40..=70);
+        Self {
+            scenario,
+            machine_size: MachineSize { core_count, packets_per_s, cost_scale },
+            cities: cities.collect(),
+            session_count: REAL_SESSION_COUNT / cost_scale as usize,
+            utilization: f64::from(options.utilization.unwrap_or(utilization_percent)) / 100.0,
+            far_follow_share: random.choose_item(&[0.1, 0.5, 0.9]),
+            ground_delay: Duration::from_millis(random.choose_item(&[3, 3, 20])),
+            incident_s,
+            outage_duration: Duration::from_secs(random.choose_item(&[2, 20])),
+            config,
+            handoff_delay,
+        }
+    }
+
+    /// Returns the seconds in which latency must be normal again. The load ends with them.
+    pub(super) fn get_recovered_s(&self) -> Range<usize> {
+        let start = self.incident_s.end
+            + match self.scenario {
+                LoadScenario::Steady => 0,
+                LoadScenario::OwnerPowerLoss | LoadScenario::SuccessorPowerLoss => {
+                    FAILOVER_DURATION_S
+                }
+                _ => RECOVERY_DURATION_S,
+            };
+        start..start + CHECKED_DURATION_S
+    }
+
+    /// The run that measures the capacity has no handoff of the first city.
+    pub(super) fn build_parameters(&self, random: &Random, has_incident: bool) -> Parameters {
+        let schedule = self.config.build_schedule().expect("the configuration is valid");
+        let delay = if has_incident { self.handoff_delay } else { Duration::from_secs(60) };
+        let handoff_time = schedule.get_tenure(self.cities[0][0], START_TIME).end;
+        let shift_s = (handoff_time.0 as f64 - (LOAD_START + delay).0 as f64) / 1e6;
+        let start_offset_s = self.config.start_offset_s + shift_s;
+        Parameters {
+            config: ClusterConfig { start_offset_s, ..self.config.clone() }.into(),
+            hardware: Hardware {
+                max_turn_delay_us: 20,
+                max_sync_delay_us: 600,
+                max_clock_drift_ppm: 100,
+            },
+            network: NetworkQuality::default(),
+            state_comparison_interval: 1024,
+            max_event_count: 2_000_000_000 / u64::from(self.machine_size.cost_scale),
+            ..Parameters::new(random)
+        }
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let MachineSize { core_count, packets_per_s, .. } = self.machine_size;
+        write!(
+            formatter,
+            "{} in seconds {:?}: {} x {core_count} cores and {packets_per_s} packets a second, \
+             {:.0}% far follows, ground delay {:?}, outage {:?}, handoff at {:.1?}, utilization {:.0}%",
+            self.scenario,
+            self.incident_s,
+            self.config.hosts.len(),
+            100.0 * self.far_follow_share,
+            self.ground_delay,
+            self.outage_duration,
+            self.handoff_delay,
+            100.0 * self.utilization,
+        )
+    }
+}
+
+/// Returns `count` cells near `centre` that have the same three owners from [`START_TIME`].
+fn select_cells(
+    schedule: &Schedule,
+    (latitude, longitude): (f64, f64),
+    count: usize,
+    random: &Random,
+) -> Vec<CellId> {
+    let to_cell = |offsets: [f64; 2]| {
+        let location = Location::new(latitude + offsets[0], longitude + offsets[1]);
+        location.expect("CITIES are far from the poles").to_cell()
+    };
+    let list_owners = |cell| schedule.list_tenures(cell, START_TIME).take(3).map(|it| it.owner);
+    let (mut cells, mut radius_degrees) = (BTreeSet::new(), 0.0);
+    while cells.len() < count {
+        let cell = to_cell([(); 2].map(|()| random.draw_number(-1.0..1.0) * radius_degrees));
+        if list_owners(cell).eq(list_owners(to_cell([0.0; 2]))) {
+            cells.insert(cell);
+        }
+        radius_degrees += 0.002;
+    }
+    cells.into_iter().collect()
+}

@@ -1,0 +1,109 @@
+//! The checks of a load scenario's timeline. The history checker has those of the promises.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::LoadScenario;
+use super::plan::Plan;
+use super::timeline::Timeline;
+
+/// The length of each step of the load while the capacity is measured.
+pub(super) const STEP_DURATION_S: usize = 2;
+/// The share of the capacity that remains as goodput at twice that load.
+const MIN_GOODPUT_SHARE: f64 = 0.85;
+/// A latency is normal up to twice its value before the incident, plus this.
+const LATENCY_ALLOWANCE: Duration = Duration::from_millis(20);
+
+/// Returns the best goodput of any step of a rising load.
+pub(super) fn find_capacity(timeline: &Timeline) -> Result<f64, String> {
+    let starts = (0..timeline.count_seconds()).step_by(STEP_DURATION_S);
+    let goodputs = starts.map(|start| timeline.get_goodput(start..start + STEP_DURATION_S));
+    let goodputs = Vec::from_iter(goodputs);
+    if goodputs.len() < 3 {
+        return Err(format!("the lowest load exceeds the capacity: goodputs {goodputs:?}"));
+    }
+    Ok(goodputs.into_iter().fold(0.0, f64::max))
+}
+
+pub(super) fn list_violations(plan: &Plan, capacity: f64, timeline: &Timeline) -> Vec<String> {
+    let (incident, recovered) = (plan.incident_s.clone(), plan.get_recovered_s());
+    let whole_run = 0..recovered.end;
+    if timeline.count_seconds() < whole_run.end {
+        return vec!["the run ended early".into()];
+    }
+    let mut results = vec![check_no_error(timeline, 0..incident.start)];
+    match plan.scenario {
+        LoadScenario::Steady | LoadScenario::Pause => {}
+        LoadScenario::ColdStart => results.push(check_no_error(timeline, 0..recovered.start)),
+        LoadScenario::SatelliteOverload | LoadScenario::HostOverload => {
+            results.push(check_goodput(timeline, incident.clone(), capacity));
+        }
+        LoadScenario::OwnerPowerLoss | LoadScenario::SuccessorPowerLoss => {
+            results.push(check_no_failed_write(timeline, whole_run.clone()));
+        }
+    }
+    if !matches!(plan.scenario, LoadScenario::OwnerPowerLoss | LoadScenario::SuccessorPowerLoss) {
+        results.push(check_no_election(timeline, whole_run));
+    }
+    results.push(check_no_error(timeline, recovered.clone()));
+    // A cold start has no earlier load, so its last seconds are the reference.
+    let reference =
+        if incident.start > 0 { 0..incident.start } else { recovered.end - 3..recovered.end };
+    for quantile in [0.5, 0.99] {
+        results.push(check_latency(timeline, reference.clone(), recovered.clone(), quantile));
+    }
+    results.into_iter().filter_map(Result::err).collect()
+}
+
+fn check_no_error(timeline: &Timeline, seconds: Range<usize>) -> Result<(), String> {
+    let counts = timeline.count_errors(seconds.clone());
+    if !counts.is_empty() {
+        return Err(format!("errors: {counts:?} in seconds {seconds:?}"));
+    }
+    Ok(())
+}
+
+fn check_no_failed_write(timeline: &Timeline, seconds: Range<usize>) -> Result<(), String> {
+    match timeline.list_samples(seconds).filter(|it| it.is_write && it.error.is_some()).count() {
+        0 => Ok(()),
+        count => Err(format!("failed writes: {count}")),
+    }
+}
+
+fn check_no_election(timeline: &Timeline, seconds: Range<usize>) -> Result<(), String> {
+    match timeline.find_increase("elections_total", seconds).expect("the cores count elections") {
+        0 => Ok(()),
+        count => Err(format!("elections: {count}, although no satellite failed")),
+    }
+}
+
+fn check_goodput(timeline: &Timeline, seconds: Range<usize>, capacity: f64) -> Result<(), String> {
+    let share = timeline.get_goodput(seconds.clone()) / capacity;
+    if share < MIN_GOODPUT_SHARE {
+        return Err(format!(
+            "goodput: {:.0}% of the capacity in seconds {seconds:?}",
+            100.0 * share
+        ));
+    }
+    Ok(())
+}
+
+/// Checks each pair of `checked` seconds, which has enough requests for a steady 99th percentile.
+fn check_latency(
+    timeline: &Timeline,
+    reference: Range<usize>,
+    checked: Range<usize>,
+    quantile: f64,
+) -> Result<(), String> {
+    let normal = timeline.get_latency(reference, quantile);
+    for seconds in checked.step_by(2).map(|start| start..start + 2) {
+        let latency = timeline.get_latency(seconds.clone(), quantile);
+        if latency > 2 * normal + LATENCY_ALLOWANCE {
+            let percentile = 100.0 * quantile;
+            return Err(format!(
+                "latency: p{percentile:.0} is {latency:.0?} in seconds {seconds:?}, and normally {normal:.0?}"
+            ));
+        }
+    }
+    Ok(())
+}
