@@ -46,7 +46,7 @@ pub enum LoadScenario {
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 #[group(requires = "load", multiple = true)]
 pub struct LoadOptions {
-    /// The normal load as a percentage of the capacity [default: drawn from 40 to 70]
+    /// The normal load as a percentage of the capacity [default: drawn from 30 to 60]
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(1..=200))]
     pub utilization: Option<u32>,
     /// The capacity in operations a second [default: measured]

@@ -1,12 +1,13 @@
 //! The phases of a load scenario: import, the sessions' start, open-loop load, and reading back.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use zimra_history::CheckOptions;
+use zimra_orbit::Location;
 use zimra_protocol::{AccountKey, Timestamp};
 
 use super::LoadScenario;
@@ -75,9 +76,10 @@ pub(super) async fn run_load(
     let start_group = |cities: &[Vec<AccountKey>], timeline| {
         Group::start(&simulation, &plan, &population, cities.concat(), timeline, start_duration)
     };
-    let (busy_city, other_cities) = population.online_accounts.split_at(1);
+    let (measured_cities, other_cities) =
+        population.online_accounts.split_at(plan.measured_city_count);
     let run = Run {
-        measured: start_group(busy_city, Some(timeline.clone())),
+        measured: start_group(measured_cities, Some(timeline.clone())),
         background: start_group(other_cities, None),
         simulation,
         plan,
@@ -148,11 +150,11 @@ impl Run {
             simulation.checks.borrow_mut().options.time_limits_start = now + duration;
             // A client may hedge to a satellite that has not started yet.
             let visible = plan.cities.iter().flatten().flat_map(|cell| {
-                let location = zimra_orbit::Location::from_cell(*cell).expect("the cell is valid");
+                let location = Location::from_cell(*cell).expect("the cell is valid");
                 simulation.schedule.list_visible(location, now)
             });
             let satellites = cluster.satellites.keys().copied().chain(visible);
-            for satellite in std::collections::BTreeSet::from_iter(satellites) {
+            for satellite in BTreeSet::from_iter(satellites) {
                 cluster.add_condition(satellite, Condition::Paused, duration);
             }
         }
@@ -175,7 +177,7 @@ impl Run {
 }
 
 impl Group {
-    /// Starts the terminals of `accounts` within `start_duration`, each with all its sessions.
+    /// Starts the sessions of `accounts` within `start_duration`, and each terminal with its first.
     fn start(
         simulation: &Rc<Simulation>,
         plan: &Plan,
@@ -192,12 +194,9 @@ impl Group {
         let mut cells = BTreeMap::<_, Vec<_>>::new();
         accounts.into_iter().for_each(|it| cells.entry(it.cell).or_default().push(it));
         for accounts in cells.values().flat_map(|it| it.chunks(SESSIONS_PER_TERMINAL)) {
-            let (group, population, timeline) =
-                (group.clone(), population.clone(), timeline.clone());
-            let (accounts, ground_delay) = (accounts.to_vec(), plan.ground_delay);
-            let terminal = Rc::new(std::cell::OnceCell::new());
-            // A real terminal's sessions start together, but here each stands for many.
-            for account in accounts {
+            let ground_delay = plan.ground_delay;
+            let terminal = Rc::new(OnceCell::new());
+            for &account in accounts {
                 let (group, population) = (group.clone(), population.clone());
                 let (terminal, timeline) = (terminal.clone(), timeline.clone());
                 let delay = start_duration.mul_f64(simulation.random.draw_number(0.0..1.0));

@@ -18,6 +18,8 @@ const DEFAULT_COST_SCALE: u32 = 20;
 /// The sessions and cells of a real satellite with one worker, at about half of its capacity.
 const REAL_SESSION_COUNT: usize = 20_000;
 const REAL_CELL_COUNT: usize = 240;
+/// The size of the first city over that of each other one, unless a whole host is to be busy.
+const FAR_CITY_DIVISOR: usize = 24;
 /// Lagos is the busy city. The others are Nairobi, Dhaka, Lima, Novosibirsk, Cairo, Mexico City,
 /// Jakarta and Paris.
 const CITIES: [(f64, f64); 9] = [
@@ -50,8 +52,10 @@ pub(super) struct Plan {
     pub(super) machine_size: MachineSize,
     /// The cells of each city. Those of the first have the same owners.
     pub(super) cities: Vec<Vec<CellId>>,
-    /// Of the first city.
-    pub(super) session_count: usize,
+    /// By city.
+    pub(super) session_counts: Vec<usize>,
+    /// The first cities, whose load varies and is measured.
+    pub(super) measured_city_count: usize,
     pub(super) utilization: f64,
     pub(super) far_follow_share: f64,
     pub(super) ground_delay: Duration,
@@ -80,17 +84,23 @@ impl Plan {
             ..FULL_PROFILE.clone()
         };
         let schedule = config.build_schedule().expect("the configuration is valid");
-        let cell_count = REAL_CELL_COUNT / cost_scale as usize;
-        let cities = CITIES.iter().enumerate().map(|(index, centre)| {
-            let cell_count = if index == 0 { cell_count } else { cell_count.div_ceil(8) };
-            select_cells(&schedule, *centre, cell_count, random)
-        });
+        let divide_among_cities = |real_count: usize| {
+            let count = real_count / cost_scale as usize;
+            let divide = |index| match index {
+                _ if is_host_shared => count.div_ceil(CITIES.len()),
+                0 => count,
+                _ => count.div_ceil(FAR_CITY_DIVISOR),
+            };
+            Vec::from_iter((0..CITIES.len()).map(divide))
+        };
+        let cities = CITIES.into_iter().zip(divide_among_cities(REAL_CELL_COUNT));
+        let cities = cities.map(|(centre, count)| select_cells(&schedule, centre, count, random));
         let (core_count, packets_per_s) = match is_host_shared {
-            true => random.choose_item(&[(2, 1_000_000), (8, 40_000)]),
+            true => random.choose_item(&[(2, 1_000_000), (16, 60_000)]),
             false => (32, 1_000_000),
         };
         let incident_s = match scenario {
-            LoadScenario::ColdStart => 0..random.draw_number(10..=30),
+            LoadScenario::ColdStart => 0..random.draw_number(20..=30),
             LoadScenario::SatelliteOverload | LoadScenario::HostOverload => {
                 INCIDENT_START_S..INCIDENT_START_S + random.draw_number(6..=10)
             }
@@ -103,12 +113,13 @@ impl Plan {
             }
             _ => random.draw_duration(45_000..60_000),
         };
-        let utilization_percent = random.draw_number(40..=70);
+        let utilization_percent = random.draw_number(30..=60);
         Self {
             scenario,
             machine_size: MachineSize { core_count, packets_per_s, cost_scale },
             cities: cities.collect(),
-            session_count: REAL_SESSION_COUNT / cost_scale as usize,
+            session_counts: divide_among_cities(REAL_SESSION_COUNT),
+            measured_city_count: if is_host_shared { CITIES.len() } else { 1 },
             utilization: f64::from(options.utilization.unwrap_or(utilization_percent)) / 100.0,
             far_follow_share: random.choose_item(&[0.1, 0.5, 0.9]),
             ground_delay: Duration::from_millis(random.choose_item(&[3, 3, 20])),

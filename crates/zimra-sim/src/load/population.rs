@@ -17,8 +17,6 @@ use crate::random::Random;
 use crate::simulation::Simulation;
 
 const ACCOUNTS_PER_SESSION: usize = 4;
-/// The sessions of each other city, as a fraction of the first city's.
-const FAR_SESSION_DIVISOR: usize = 24;
 const FOLLOW_COUNT: usize = 24;
 const POST_COUNT: u32 = 2;
 const MESSAGE_COUNT: u64 = 2;
@@ -48,12 +46,13 @@ pub(super) struct Population {
 
 impl Population {
     pub(super) fn new(plan: &Plan, random: &Random) -> Self {
-        let cities = Vec::from_iter(plan.cities.iter().enumerate().map(|(city_index, cells)| {
-            let divisor = if city_index == 0 { 1 } else { FAR_SESSION_DIVISOR };
-            let indexes = 0..(plan.session_count * ACCOUNTS_PER_SESSION / divisor / cells.len());
-            let list_accounts = |index| cells.iter().map(move |&cell| AccountKey { cell, index });
-            Vec::from_iter(indexes.flat_map(|index| list_accounts(index as u32)))
-        }));
+        let cities =
+            Vec::from_iter(plan.cities.iter().zip(&plan.session_counts).map(|(cells, count)| {
+                let indexes = 0..(count * ACCOUNTS_PER_SESSION / cells.len());
+                let list_accounts =
+                    |index| cells.iter().map(move |&cell| AccountKey { cell, index });
+                Vec::from_iter(indexes.flat_map(|index| list_accounts(index as u32)))
+            }));
         let is_online = |it: &AccountKey| (it.index as usize).is_multiple_of(ACCOUNTS_PER_SESSION);
         let select_online = |it: &Vec<AccountKey>| it.iter().copied().filter(is_online).collect();
         let mut population = Self {

@@ -154,7 +154,8 @@ impl Session {
         let mut cursor = None;
         loop {
             let (position, limit) = (SyncPosition::Newest, DEFAULT_PAGE_ITEMS);
-            let request = ConversationRequest::ListConversations { position, limit };
+            let request =
+                ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
             if let Ok(Response::Conversations(page)) = self.execute_operation(request.into()).await
             {
                 if cursor.is_none() {

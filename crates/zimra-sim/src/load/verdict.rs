@@ -31,10 +31,14 @@ pub(super) fn list_violations(plan: &Plan, capacity: f64, timeline: &Timeline) -
     if timeline.count_seconds() < whole_run.end {
         return vec!["the run ended early".into()];
     }
-    let mut results = vec![check_no_error(timeline, 0..incident.start)];
+    // The incident also hits requests of the second before it.
+    let before = 0..incident.start.saturating_sub(1);
+    let mut results = vec![check_no_error(timeline, before.clone())];
     match plan.scenario {
-        LoadScenario::Steady | LoadScenario::Pause => {}
-        LoadScenario::ColdStart => results.push(check_no_error(timeline, 0..recovered.start)),
+        LoadScenario::Pause => {}
+        LoadScenario::Steady | LoadScenario::ColdStart => {
+            results.push(check_no_error(timeline, before.end..recovered.start))
+        }
         LoadScenario::SatelliteOverload | LoadScenario::HostOverload => {
             results.push(check_goodput(timeline, incident.clone(), capacity));
         }
@@ -47,8 +51,7 @@ pub(super) fn list_violations(plan: &Plan, capacity: f64, timeline: &Timeline) -
     }
     results.push(check_no_error(timeline, recovered.clone()));
     // A cold start has no earlier load, so its last seconds are the reference.
-    let reference =
-        if incident.start > 0 { 0..incident.start } else { recovered.end - 3..recovered.end };
+    let reference = if !before.is_empty() { before } else { recovered.end - 3..recovered.end };
     for quantile in [0.5, 0.99] {
         results.push(check_latency(timeline, reference.clone(), recovered.clone(), quantile));
     }
