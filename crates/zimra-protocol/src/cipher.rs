@@ -37,6 +37,8 @@ pub enum CursorKind {
     Following = 20,
     /// The accounts that a reader blocks.
     Blocks = 21,
+    /// The older pages of a reader's conversation list.
+    InboxPage = 22,
 }
 
 /// The cluster's secret permutation between keys and ids.

@@ -18,6 +18,7 @@ mod dispatch;
 mod host;
 mod messaging;
 mod outbox;
+mod page_position;
 mod publishing;
 mod reachability;
 mod records;

@@ -46,17 +46,20 @@ impl<T: Section> Checkpoint for T {
 
 /// Implements [`Checkpoint`] for a struct by saving the named fields.
 macro_rules! checkpoint_fields {
-    ($type:ty { $($field:ident),+ $(,)? }) => {
+    ($type:ty { $($($field:ident).+),+ $(,)? }) => {
         impl $crate::checkpoint::Checkpoint for $type {
             fn collect_encoders(&self, encoders: &mut Vec<$crate::checkpoint::Encoder>) {
-                $($crate::checkpoint::Checkpoint::collect_encoders(&self.$field, encoders);)+
+                $($crate::checkpoint::Checkpoint::collect_encoders(&self.$($field).+, encoders);)+
             }
 
             fn collect_sections<'a>(
                 &'a mut self,
                 sections: &mut Vec<&'a mut dyn $crate::checkpoint::Section>,
             ) {
-                $($crate::checkpoint::Checkpoint::collect_sections(&mut self.$field, sections);)+
+                $($crate::checkpoint::Checkpoint::collect_sections(
+                    &mut self.$($field).+,
+                    sections,
+                );)+
             }
         }
     };

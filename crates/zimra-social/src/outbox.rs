@@ -37,9 +37,11 @@ impl Topic {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the modules describe their notices")]
 pub enum Notice {
-    Messaging(messaging::Notice),
+    /// Only logs of versions up to 0.3.0 have it.
+    MessagingV1(messaging::Notice),
     Publishing(publishing::Notice),
-    Deletion(Box<messaging::DeletionNotice>),
+    DeletionV2(Box<messaging::DeletionNoticeV2>),
+    Conversation(messaging::ConversationNotice),
 }
 
 /// How soon the notices of a topic are sent. Each class has its own queue.
@@ -241,16 +243,19 @@ pub(crate) fn apply_command(
     match command {
         Command::ApplyNotices(ApplyNotices(notices)) => {
             let messaging_notices = notices.iter().filter_map(|notice| match notice {
-                Notice::Messaging(notice) => Some(notice),
-                Notice::Publishing(_) | Notice::Deletion(_) => None,
+                Notice::Conversation(notice) => Some(&notice.notice),
+                _ => None,
             });
             messaging::prefetch_notices(state, messaging_notices);
             let mut publishing_notices = Vec::new();
             for notice in notices {
                 match notice {
-                    Notice::Messaging(notice) => messaging::apply_notice(state, notice, effects),
+                    Notice::Conversation(it) => {
+                        messaging::apply_conversation_notice(state, it, effects)
+                    }
+                    Notice::MessagingV1(it) => messaging::apply_notice(state, &it, &[], effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
-                    Notice::Deletion(notice) => messaging::apply_deletion(state, *notice, effects),
+                    Notice::DeletionV2(it) => messaging::apply_deletion_v2(state, *it, effects),
                 }
             }
             publishing::apply_notices(state, publishing_notices, effects);

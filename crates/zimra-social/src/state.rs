@@ -7,7 +7,7 @@ use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 use crate::accounts::{self, Accounts};
 use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
-use crate::messaging::{self, AppliedDeletions, Messaging, SendIntents};
+use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
 use crate::streams::Streams;
@@ -33,19 +33,21 @@ pub struct CellState {
     pub outbox: Outbox,
     /// The sends to other cells that the inboxes may not reflect yet.
     pub send_intents: SendIntents,
-    /// The deletions of other cells' messages that the inboxes reflect.
-    pub applied_deletions: AppliedDeletions,
 }
 
 // Sections are numbered in this order, so a new one must come last.
 checkpoint_fields!(CellState {
     accounts,
-    messaging,
+    messaging.conversations,
+    messaging.inboxes.inboxes,
     publishing,
     streams,
     outbox,
     send_intents,
-    applied_deletions
+    messaging.applied_deletions_v2,
+    messaging.applied_deletions,
+    messaging.inboxes.rules_version,
+    messaging.inboxes.exclusions
 });
 
 impl CellState {
@@ -59,7 +61,6 @@ impl CellState {
             streams: Streams::new(cell),
             outbox: Outbox::default(),
             send_intents: SendIntents::default(),
-            applied_deletions: AppliedDeletions::default(),
         }
     }
 

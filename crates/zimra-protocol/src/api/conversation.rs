@@ -102,7 +102,7 @@ pub struct Conversation {
     pub last_sequence: u64,
     /// The member's read position.
     pub read_sequence: u64,
-    /// The number of messages after the read position.
+    /// The number of others' messages after the read position that are not deleted.
     pub unread_count: u64,
     /// The members. Lists omit them.
     pub members: Option<Vec<Member>>,

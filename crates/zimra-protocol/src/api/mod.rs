@@ -61,7 +61,7 @@ pub struct SyncEnvelope<Items> {
     pub items: Items,
     /// The cursor of the next older page, if there is one.
     pub next_cursor: Option<Cursor>,
-    /// The cursor from which to ask for newer items.
+    /// The cursor from which to ask for newer items. Older pages repeat that of the first page.
     pub since_cursor: Cursor,
     /// Whether more items follow in the direction of the request.
     pub has_more: bool,

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, Member, MessageRange, Request, Response,
 };
 use zimra_protocol::{AccountId, AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{
-    CreateGroup, MarkRead, OpenDirect, Row, check_member_count, locate_group,
+    CreateGroup, MarkRead, OpenDirect, ReadState, Row, check_member_count, is_live_message,
+    locate_group,
 };
 
 use super::Membership;
@@ -19,6 +21,13 @@ use super::pages::{Page, PageQuery, read_page};
 use crate::Service;
 use crate::accounts::GetSummaries;
 use crate::validation::{create_field_error, require_key};
+
+/// Asks an account's home cell which records of a conversation are unread.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReadState {
+    reader: AccountKey,
+    conversation: ConversationKey,
+}
 
 pub(super) async fn create_conversation(
     service: &Service,
@@ -81,7 +90,6 @@ fn normalize_members(
 pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
     resolve_own_sends(service, caller, Some(conversation)).await?;
-    let initial_row = get_row(membership)?;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
     let (accounts, roles): (Vec<_>, Vec<_>) = page.members.take().into_iter().flatten().unzip();
@@ -98,12 +106,18 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
     let members = summaries.into_iter().zip(roles).map(|(account, role)| Member { account, role });
     let mut members: Vec<_> = members.collect();
     // The order of account keys would reveal which members share a home cell.
-    members.sort_by(|left, right| left.account.handle.cmp(&right.account.handle));
+    members.sort_by_cached_key(|it| (it.account.handle.clone(), it.account.account_id));
     // The lease may have moved during the reads.
-    let read_sequence =
-        get_row(membership).unwrap_or(initial_row).map_or(0, |row| row.read_sequence);
-    let conversation = build_conversation(membership, &page, peer, read_sequence)?;
+    let call = GetReadState { reader: caller, conversation };
+    let read_state = service.call_cell(caller.cell, call).await?;
+    let conversation = build_conversation(membership, &page, peer, &read_state)?;
     Ok(Response::Conversation(Box::new(Conversation { members: Some(members), ..conversation })))
+}
+
+pub(super) fn get_read_state(service: &Service, call: &GetReadState) -> Result<ReadState, Error> {
+    let inboxes = &service.host.read_cell(call.reader.cell)?.messaging.inboxes;
+    let row = inboxes.get_row(call.reader, call.conversation);
+    Ok(row.map(|row| inboxes.get_read_state(call.reader, row)).unwrap_or_default())
 }
 
 /// `page` holds the last record to report, if there is one.
@@ -111,11 +125,12 @@ pub(super) fn build_conversation(
     membership: Membership<'_>,
     page: &Page,
     peer: Option<AccountSummary>,
-    read_sequence: u64,
+    read_state: &ReadState,
 ) -> Result<Conversation, Error> {
     let last_record = page.records.last();
     let last_sequence = last_record.map_or(0, |(sequence, _)| *sequence);
-    let read_sequence = read_sequence.min(last_sequence);
+    // `read_state` may be older than the deletion of the last message.
+    let excluded_count = u64::from(last_record.is_some_and(|(_, it)| !is_live_message(it)));
     let cipher = &membership.service.shared.cipher;
     Ok(Conversation {
         conversation_id: cipher.encrypt_conversation(membership.conversation),
@@ -127,8 +142,8 @@ pub(super) fn build_conversation(
             .map(|(sequence, record)| build_message(membership, *sequence, record))
             .transpose()?,
         last_sequence,
-        read_sequence,
-        unread_count: last_sequence - read_sequence,
+        read_sequence: read_state.read_sequence.min(last_sequence),
+        unread_count: read_state.count_unread(last_sequence - excluded_count),
         members: None,
     })
 }

@@ -27,7 +27,7 @@ pub(super) async fn delete_message(
     let Membership { service, caller, conversation } = membership;
     let call = DeleteMessage { conversation, caller, key: key.cloned(), sequence };
     let view = service.call_cell(conversation.get_home_cell(), call).await?;
-    commit_view(membership, &view).await?;
+    commit_view(membership, &view, Vec::new()).await?;
     Ok(Response::Done)
 }
 

@@ -250,6 +250,6 @@ fn build_body(
             let deleted_sequence = (kind == ChangeKind::Deleted).then_some(sequence);
             Some(EventBody::Conversation { conversation_id, deleted_sequence })
         }
-        ChangeKind::Message | ChangeKind::DeletionRevealed => None,
+        ChangeKind::Message | ChangeKind::RowChanged => None,
     })
 }

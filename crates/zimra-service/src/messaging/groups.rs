@@ -1,10 +1,10 @@
 //! Changes to a group's members, roles and title.
 
-use zimra_protocol::api::Response;
-use zimra_protocol::limits::MAX_NAME_BYTES;
+use zimra_protocol::api::{MessageRange, Response};
+use zimra_protocol::limits::{DEFAULT_MESSAGE_PAGE_ITEMS, MAX_NAME_BYTES};
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::WriteFingerprint;
-use zimra_social::messaging::{ChangeGroup, GroupChange, View, get_view};
+use zimra_social::messaging::{ChangeGroup, GroupChange, View, get_view, is_live_message};
 
 use super::conversations::get_conversation;
 use super::{Membership, commit_view};
@@ -46,16 +46,25 @@ pub(super) async fn change_group(
     let write = key.map(|key| WriteFingerprint::new(key, &caller, &change));
     let now = service.host.get_time().wall;
     let command = ChangeGroup { conversation, actor: caller, change, is_blocked, write, now };
-    let view = service.call_cell(conversation.get_home_cell(), command).await?;
-    commit_view(membership, &view).await?;
+    let (view, change_sequences) = service.call_cell(conversation.get_home_cell(), command).await?;
+    commit_view(membership, &view, change_sequences).await?;
     Ok(Response::Done)
 }
 
-/// Runs on the holder of the group's home cell.
-pub(super) async fn commit_change(service: &Service, command: &ChangeGroup) -> Result<View, Error> {
+/// Runs on the holder of the group's home cell. It also returns the numbers of the newest changes.
+pub(super) async fn commit_change(
+    service: &Service,
+    command: &ChangeGroup,
+) -> Result<(View, Vec<u64>), Error> {
     let ChangeGroup { conversation, actor, write, .. } = *command;
     let (cell, now) = (conversation.get_home_cell(), service.host.get_time().wall);
     let identity = write.map(|write| (write, conversation));
     service.propose_write(cell, actor, identity, ChangeGroup { now, ..command.clone() }).await?;
-    get_view(&*service.host.read_cell(cell)?, conversation, actor)
+    let state = service.host.read_cell(cell)?;
+    let view = get_view(&state, conversation, actor)?;
+    let (ranges, _) = view.select_page(MessageRange::Newest, DEFAULT_MESSAGE_PAGE_ITEMS.into());
+    let records =
+        ranges.into_iter().flat_map(|it| state.streams.list_tail_records(conversation.into(), it));
+    let changes = records.filter(|(_, it)| it.get_payload().is_some() && !is_live_message(it));
+    Ok((view, changes.map(|(sequence, _)| sequence).collect()))
 }

@@ -1,14 +1,15 @@
 //! Pages of an account's conversation list.
 //!
 //! The numbers of a page are those of one inbox position, so that an event stream from its
-//! `since_cursor` continues it exactly. A row with an unresolved send may be behind what its sender
+//! `since_cursor` continues it exactly. Later pages have the `since_cursor` of the first, because a
+//! row that has become active since then has moved above them. A row with an unresolved send may be behind what its sender
 //! was told, so it has no numbers. It is listed at the position after the inbox's last one.
 
 use zimra_protocol::api::{
     Conversation, ConversationKind, MessageRange, Response, SyncPage, SyncPosition,
 };
 use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode};
-use zimra_social::messaging::{Row, RowRange};
+use zimra_social::messaging::{ReadState, Row, RowRange};
 
 use super::Membership;
 use super::conversations::build_conversation;
@@ -17,10 +18,15 @@ use super::pages::{ListedPage, PageQuery, read_pages};
 use super::stream_position::StreamPosition;
 use crate::Service;
 use crate::accounts::GetSummaries;
+use crate::page_position::PagePosition;
 use crate::validation::{check_limit, decrypt_cursor};
 
-/// In a `next_cursor`, stands for the position of the unresolved rows. No row has this position.
-const UNRESOLVED_POSITION: u64 = 0;
+/// A row, as it was at the position of its page.
+struct ListedRow {
+    conversation: ConversationKey,
+    row: Row,
+    read_state: ReadState,
+}
 
 pub(super) async fn list_conversations(
     service: &Service,
@@ -52,25 +58,25 @@ async fn read_list(
 ) -> Result<Response, Error> {
     let SyncPage { items: rows, next_cursor, since_cursor, has_more } =
         select_rows(service, caller, position, limit, unresolved)?;
-    let queries = Vec::from_iter(rows.iter().map(|(conversation, row)| {
+    let queries = Vec::from_iter(rows.iter().map(|ListedRow { conversation, row, .. }| {
         PageQuery::new(*conversation, MessageRange::Before(row.progress.last_sequence + 1), 1)
     }));
-    let peers = rows.iter().filter_map(|(key, _)| key.find_peer(caller));
+    let peers = rows.iter().filter_map(|row| row.conversation.find_peer(caller));
     let peers = service.call_reachable_cells(peers.map(|it| (it.cell, it.index)), GetSummaries);
     let (pages, peers) = futures::try_join!(read_pages(service, caller, &queries), peers)?;
     let (mut items, mut peers) = (Vec::new(), peers.into_iter());
-    for ((conversation, row), page) in rows.into_iter().zip(pages) {
+    for (ListedRow { conversation, row, read_state }, page) in rows.into_iter().zip(pages) {
         let membership = Membership { service, caller, conversation };
         items.push(match (page, conversation.find_peer(caller).and_then(|_| peers.next())) {
             _ if unresolved.contains(&conversation) => {
-                convert_row(membership, row, ConversationKind::Unresolved)
+                convert_row(membership, row, &read_state, ConversationKind::Unresolved)
             }
             (ListedPage::Lost, _) => continue,
             (ListedPage::Unreachable, _) | (_, Some(None)) => {
-                convert_row(membership, row, ConversationKind::Unavailable)
+                convert_row(membership, row, &read_state, ConversationKind::Unavailable)
             }
             (ListedPage::Found(page), peer) => {
-                build_conversation(membership, &page, peer.flatten(), row.read_sequence)?
+                build_conversation(membership, &page, peer.flatten(), &read_state)?
             }
         });
     }
@@ -78,7 +84,12 @@ async fn read_list(
 }
 
 /// Returns only what the caller's own cell knows of a conversation.
-fn convert_row(membership: Membership<'_>, row: Row, kind: ConversationKind) -> Conversation {
+fn convert_row(
+    membership: Membership<'_>,
+    row: Row,
+    read_state: &ReadState,
+    kind: ConversationKind,
+) -> Conversation {
     let (last_sequence, read_sequence) = (row.progress.last_sequence, row.read_sequence);
     let cipher = &membership.service.shared.cipher;
     Conversation {
@@ -87,7 +98,7 @@ fn convert_row(membership: Membership<'_>, row: Row, kind: ConversationKind) -> 
         last_message: None,
         last_sequence,
         read_sequence,
-        unread_count: last_sequence.saturating_sub(read_sequence),
+        unread_count: read_state.count_unread(last_sequence),
         members: None,
     }
 }
@@ -98,36 +109,61 @@ fn select_rows(
     position: SyncPosition,
     limit: usize,
     unresolved: &[ConversationKey],
-) -> Result<SyncPage<(ConversationKey, Row)>, Error> {
+) -> Result<SyncPage<ListedRow>, Error> {
     let state = service.host.read_cell(caller.cell)?;
-    let last_position = state.messaging.inboxes.get_last_position(caller);
-    let decode_position = |field, cursor| {
-        let bits = decrypt_cursor(service, CursorKind::Inbox, caller, cursor, field)?;
-        // Only a cursor from before the restore of a backup is ahead of the inbox.
-        Some(StreamPosition(bits).get_complete())
-            .filter(|&position| position <= last_position)
-            .ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field(field))
+    let inboxes = &state.messaging.inboxes;
+    let last_position = inboxes.get_last_position(caller);
+    let (range, first_page_position) = match position {
+        SyncPosition::Newest => (RowRange::ActiveBefore(u64::MAX), last_position),
+        SyncPosition::Before(cursor) => {
+            let PagePosition { boundary, since } = decrypt_page_cursor(service, caller, cursor)?;
+            check_position(since, last_position, "cursor")?;
+            (RowRange::ActiveBefore(boundary + 1), since)
+        }
+        SyncPosition::Since(cursor) => {
+            let bits = decrypt_cursor(service, CursorKind::Inbox, caller, cursor, "since")?;
+            let position = StreamPosition(bits).get_complete();
+            check_position(position, last_position, "since")?;
+            (RowRange::ChangedAfter(position), last_position)
+        }
     };
-    let range = match position {
-        SyncPosition::Newest => RowRange::ActiveBefore(u64::MAX),
-        SyncPosition::Before(cursor) => match decode_position("cursor", cursor)? {
-            UNRESOLVED_POSITION => RowRange::ActiveBefore(last_position + 1),
-            position => RowRange::ActiveBefore(position),
-        },
-        SyncPosition::Since(cursor) => RowRange::ChangedAfter(decode_position("since", cursor)?),
-    };
-    let (items, has_more) = state.messaging.inboxes.select_rows(caller, range, limit, unresolved);
+    let (items, has_more) = inboxes.select_rows(caller, range, limit, unresolved);
     let rows = items.iter().map(|(_, row)| row).filter(|_| has_more);
-    let (next_position, since_position) = match range {
-        RowRange::ActiveBefore(_) => (rows.map(|row| row.activity_position).min(), None),
+    let (boundary, since) = match range {
+        RowRange::ActiveBefore(_) => (rows.map(|row| row.activity_position - 1).min(), None),
         RowRange::ChangedAfter(_) => (None, rows.map(|row| row.change_position).max()),
     };
-    let since_position = since_position.map_or(last_position, |it| it.min(last_position));
-    let next_cursor = next_position
-        .map(|position| if position > last_position { UNRESOLVED_POSITION } else { position })
-        .map(|position| encrypt_cursor(service, caller, position));
-    let since_cursor = encrypt_cursor(service, caller, since_position);
-    Ok(SyncPage { items, next_cursor, since_cursor, has_more })
+    let since = since.map_or(first_page_position, |it| it.min(last_position));
+    let next_cursor = boundary.map(|boundary| {
+        let bits = PagePosition { boundary, since }.to_bits();
+        service.shared.cipher.encrypt_cursor(CursorKind::InboxPage, caller, bits)
+    });
+    let items = items.into_iter().map(|(conversation, row)| ListedRow {
+        conversation,
+        row,
+        read_state: inboxes.get_read_state(caller, &row),
+    });
+    let since_cursor = encrypt_cursor(service, caller, since);
+    Ok(SyncPage { items: items.collect(), next_cursor, since_cursor, has_more })
+}
+
+/// Only a cursor from before the restore of a backup is ahead of the inbox.
+fn check_position(position: u64, last_position: u64, field: &'static str) -> Result<(), Error> {
+    let error = || Error::from(ErrorCode::CursorExpired).with_field(field);
+    (position <= last_position).then_some(()).ok_or_else(error)
+}
+
+fn decrypt_page_cursor(
+    service: &Service,
+    caller: AccountKey,
+    cursor: Cursor,
+) -> Result<PagePosition, Error> {
+    let decrypt = |kind| decrypt_cursor(service, kind, caller, cursor, "cursor");
+    decrypt(CursorKind::InboxPage).map(PagePosition::from_bits).or_else(|_| {
+        // The `next_cursor` of versions up to 0.3.0 has only the position of its page's last row.
+        let since = StreamPosition(decrypt(CursorKind::Inbox)?).get_complete();
+        Ok(PagePosition { boundary: since.saturating_sub(1), since })
+    })
 }
 
 pub(super) fn encrypt_cursor(service: &Service, owner: AccountKey, position: u64) -> Cursor {

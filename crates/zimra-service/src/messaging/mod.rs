@@ -29,16 +29,17 @@ use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::define_requests;
 use zimra_social::messaging::{
-    ChangeGroup, CloseIntent, Effect, GroupChange, MergeView, View, create_not_found_error,
+    ChangeGroup, CloseIntent, Effect, GroupChange, MergePage, MergeView, ReadState, UpgradeRules,
+    View, create_not_found_error,
 };
 
 pub(crate) use events::stream_events;
-pub(crate) use intents::handle_lease_acquired;
 pub(crate) use notices::{Attachment, accept_attachment, build_envelopes};
 
 use crate::Service;
 use crate::accounts::{RateLimiter, admit_request};
 use crate::validation::require_key;
+use conversations::GetReadState;
 use deletions::DeleteMessage;
 use event_batch::EventBatch;
 use events::{PollEvents, PollSchedule};
@@ -64,11 +65,12 @@ pub(crate) struct WorkerState {
 define_requests! {
     Messaging: CellCall -> CellReply {
         StoreMessage -> StoredMessage,
-        MergeView -> (),
+        MergePage -> (),
+        GetReadState -> ReadState,
         CloseIntent -> (),
         FindMessage -> Option<View>,
         DeleteMessage -> View,
-        ChangeGroup -> View,
+        ChangeGroup -> (View, Vec<u64>),
         ReadPages -> Vec<Option<Page>>,
         PollEvents -> EventBatch,
     }
@@ -84,8 +86,11 @@ pub(crate) async fn handle_cell_call(
         CellCall::StoreMessage(call) => {
             messages::store_message(service, call).await.map(CellReply::StoreMessage)
         }
-        CellCall::MergeView(command) => {
-            service.propose_command(cell, command.clone()).await.map(CellReply::MergeView)
+        CellCall::MergePage(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::MergePage)
+        }
+        CellCall::GetReadState(call) => {
+            conversations::get_read_state(service, call).map(CellReply::GetReadState)
         }
         CellCall::CloseIntent(command) => {
             service.propose_command(cell, command.clone()).await.map(CellReply::CloseIntent)
@@ -178,25 +183,41 @@ impl<'a> Membership<'a> {
     }
 }
 
-/// Commits `view` to the caller's inbox, unless the inbox already covers it.
+/// Commits `view` to the caller's inbox, unless the inbox already covers it. The records
+/// `excluded_sequences` are no live messages.
 ///
 /// If the home cell was handed off during the call that returned `view`, only this step goes to the
 /// next holder. Running the whole request again would repeat a round trip to a far cell.
-async fn commit_view(membership: Membership<'_>, view: &View) -> Result<(), Error> {
+async fn commit_view(
+    membership: Membership<'_>,
+    view: &View,
+    excluded_sequences: Vec<u64>,
+) -> Result<(), Error> {
     let Membership { service, caller, conversation } = membership;
     // A row only rises, so a stale replica that covers the view proves that the cell does.
     let is_covered = service.host.peek_cell(caller.cell).is_some_and(|state| {
-        state.messaging.inboxes.get_row(caller, conversation).is_some_and(|row| {
+        let inboxes = &state.messaging.inboxes;
+        inboxes.get_row(caller, conversation).is_some_and(|row| {
+            let read_state = inboxes.get_read_state(caller, row);
             row.progress.last_sequence >= view.progress.last_sequence
                 && row.progress.deletion_count >= view.progress.deletion_count
+                && !excluded_sequences.iter().any(|&sequence| read_state.is_unread(sequence))
         })
     });
     if is_covered {
         return Ok(());
     }
     let (view, now) = (view.clone(), service.host.get_time().wall);
-    let command = MergeView { index: caller.index, conversation, view, is_sender: false, now };
-    service.call_cell(caller.cell, command).await
+    let merge = MergeView { index: caller.index, conversation, view, is_sender: false, now };
+    service.call_cell(caller.cell, MergePage { merge, excluded_sequences }).await
+}
+
+pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
+    if service.host.peek_cell(cell).is_some_and(|it| !it.messaging.inboxes.has_current_rules()) {
+        // It is queued before this holder's other commands. If it fails, the next holder repeats it.
+        drop(service.propose_command(cell, UpgradeRules));
+    }
+    intents::handle_lease_acquired(service, cell);
 }
 
 pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{MessageRange, Role};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
-use zimra_social::messaging::{View, create_not_found_error, get_view};
+use zimra_social::messaging::{View, create_not_found_error, get_view, is_live_message};
 use zimra_social::streams::{Record, StreamKey};
 
 use super::{Membership, commit_view};
@@ -87,7 +87,7 @@ pub(super) async fn read_pages(
         Some(Some(mut page)) => {
             page.view.progress.last_sequence = page.records.last().map_or(0, |(it, _)| *it);
             let membership = Membership { service, caller, conversation: query.conversation };
-            commit_view(membership, &page.view).await.map(|()| ListedPage::Found(page))
+            commit_page(membership, &page).await.map(|()| ListedPage::Found(page))
         }
         Some(None) => Ok(ListedPage::Lost),
         None => Ok(ListedPage::Unreachable),
@@ -101,8 +101,13 @@ pub(super) async fn read_page(membership: Membership<'_>, query: PageQuery) -> R
     let call = ReadPages { reader: membership.caller, queries: vec![query] };
     let mut pages = membership.service.call_cell(query.conversation.get_home_cell(), call).await?;
     let page = pages.pop().flatten().ok_or_else(create_not_found_error)?;
-    commit_view(membership, &page.view).await?;
+    commit_page(membership, &page).await?;
     Ok(page)
+}
+
+async fn commit_page(membership: Membership<'_>, page: &Page) -> Result<(), Error> {
+    let excluded = page.records.iter().filter(|(_, record)| !is_live_message(record));
+    commit_view(membership, &page.view, excluded.map(|(sequence, _)| *sequence).collect()).await
 }
 
 pub(super) async fn read_local_pages(

@@ -15,6 +15,7 @@ use super::readers::ACTIVITY_S;
 use super::{add_count, warming};
 use crate::Service;
 use crate::accounts::authenticate_request;
+use crate::page_position::PagePosition;
 use crate::reachability::PageRead;
 use crate::validation::{check_limit, decrypt_cursor};
 
@@ -151,15 +152,22 @@ fn select_page(
     limit: u32,
 ) -> Result<FeedPage, Error> {
     let field = if matches!(position, SyncPosition::Since(_)) { "since" } else { "cursor" };
-    let decrypt = |cursor| decrypt_cursor(service, CursorKind::Feed, reader, cursor, field);
-    let range = match position {
-        SyncPosition::Newest => FeedRange::Newest,
-        SyncPosition::Before(cursor) => FeedRange::Before(decrypt(cursor)?),
-        SyncPosition::Since(cursor) => FeedRange::Since(decrypt(cursor)?),
+    let decrypt = |cursor| {
+        decrypt_cursor(service, CursorKind::Feed, reader, cursor, field)
+            .map(PagePosition::from_bits)
+    };
+    let (range, first_page_boundary) = match position {
+        SyncPosition::Newest => (FeedRange::Newest, 0),
+        SyncPosition::Before(it) => {
+            decrypt(it).map(|it| (FeedRange::Before(it.boundary), it.since))?
+        }
+        SyncPosition::Since(cursor) => (FeedRange::Since(decrypt(cursor)?.boundary), 0),
     };
     let feed = state.publishing.feeds.get_feed(reader.index);
-    feed.select_page(range, check_limit(limit)?)
-        .ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field(field))
+    let mut page = (feed.select_page(range, check_limit(limit)?))
+        .ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field(field))?;
+    page.newer_boundary = page.newer_boundary.max(first_page_boundary);
+    Ok(page)
 }
 
 fn build_response(
@@ -168,8 +176,10 @@ fn build_response(
     page: &FeedPage,
     items: Encoded<Vec<Post>>,
 ) -> Response {
-    let encrypt =
-        |boundary| service.shared.cipher.encrypt_cursor(CursorKind::Feed, reader, boundary);
+    let encrypt = |boundary| {
+        let bits = PagePosition { boundary, since: page.newer_boundary }.to_bits();
+        service.shared.cipher.encrypt_cursor(CursorKind::Feed, reader, bits)
+    };
     Response::Feed(SyncEnvelope {
         items,
         next_cursor: page.older_boundary.map(encrypt),

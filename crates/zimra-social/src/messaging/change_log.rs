@@ -36,8 +36,8 @@ pub enum ChangeKind {
     Joined,
     /// The message with the sequence number was deleted.
     Deleted,
-    /// A read revealed a deletion before its notice arrived. It has no event of its own.
-    DeletionRevealed,
+    /// The row changed without an event, as when a read reveals a deletion before its notice.
+    RowChanged,
 }
 
 /// One position of the log.

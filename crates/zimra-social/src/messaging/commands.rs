@@ -109,6 +109,22 @@ pub struct MergeView {
     pub now: Timestamp,
 }
 
+/// A [`MergeView`] that also names records which do not count as unread.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MergePage {
+    /// The view.
+    pub merge: MergeView,
+    /// Deleted messages and changes to the group, within the view.
+    pub excluded_sequences: Vec<u64>,
+}
+
+/// Makes the later commands of the cell follow the rules of version 0.4.0.
+///
+/// Replicas replay an older version's log from different checkpoints, so its commands must keep
+/// their effect. A holder proposes this before its first request, unless the cell has applied it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpgradeRules;
+
 /// Raises an account's read position, in its home cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkRead {
@@ -168,5 +184,7 @@ define_requests! {
         ArchiveChanges -> (),
         EraseMessage -> (),
         RequireMessage -> (),
+        UpgradeRules -> (),
+        MergePage -> (),
     }
 }

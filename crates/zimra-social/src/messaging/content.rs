@@ -22,6 +22,12 @@ pub(super) fn encode_content(content: &Content) -> Body {
     Body::Payload(codec::encode(content))
 }
 
+/// Returns whether `record` is a message that is not deleted.
+pub fn is_live_message(record: &Record<impl AsRef<[u8]>>) -> bool {
+    // [`Content::Text`] is variant 0.
+    record.get_payload().is_some_and(|payload| payload.starts_with(&[0]))
+}
+
 /// Returns the content of a conversation's record.
 pub fn decode_content(record: &Record) -> Result<Content, Error> {
     let Some(payload) = record.get_payload() else { return Ok(Content::Deleted) };

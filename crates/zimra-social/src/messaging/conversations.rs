@@ -8,14 +8,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use zimra_protocol::api::Role;
-use zimra_protocol::{AccountKey, CellId, ConversationKey};
+use zimra_protocol::{AccountKey, ConversationKey};
 
+use super::FIRST_ACCOUNT;
 use super::view::{Span, Spans};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::checkpoint::checkpoint_fields;
 use crate::{Shared, Table};
-
-const FIRST_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: 0 };
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Member {

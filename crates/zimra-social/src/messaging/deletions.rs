@@ -1,47 +1,112 @@
 //! Deletions of messages, each of which is one event for every account that could read the message.
 //!
-//! A conversation numbers its deletions, and a member's cell records which numbers it has applied.
-//! It never receives those of messages that its accounts could not read. So each notice also names
-//! the lowest number that the outbox still holds for that cell. An entry leaves the outbox only after
-//! its destinations have committed it, so all lower numbers are final and one watermark covers them.
+//! A cell numbers its deletions by their outbox positions, and a member's cell records which numbers
+//! it has applied. It receives only some of them. So each notice also names the lowest number that
+//! the outbox may still hold for that cell. An entry leaves the outbox only after its destinations
+//! have committed it, so all lower numbers are final, and one watermark for each cell covers them.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{CellId, Error, ErrorCode};
 
 use super::commands::{EraseMessage, RequireMessage};
 use super::delivery::{Notice, Topic, apply_notice, deliver_topic};
 use super::get_view;
-use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, Effects, Table, outbox};
+use crate::checkpoint::{Checkpoint, Encoder, Section};
+use crate::outbox::{self, DeliveryClass};
+use crate::{CellState, Effects, Table};
 
-/// The notice of a [`Topic::Deletion`] for one cell.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DeletionNotice {
-    notice: Notice,
+/// Identifies a deletion among those of its cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DeletionId {
+    /// A forced recovery can lower the outbox's positions.
+    recovery_count: u8,
+    /// One more than the position of the outbox entry.
     number: u64,
+}
+
+impl DeletionId {
+    /// Returns the id of a deletion that is the next interactive entry of the outbox.
+    pub(super) fn new(state: &CellState) -> Self {
+        let number = state.outbox.get_queue(DeliveryClass::Interactive).get_end_position() + 1;
+        Self { recovery_count: state.streams.gaps.count_recoveries(), number }
+    }
+}
+
+/// What one cell needs to apply a [`Topic::Deletion`] once.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Deletion {
+    id: DeletionId,
     /// The cell has committed every deletion with a lower number that concerns it.
     first_pending_number: u64,
 }
 
-/// The numbers of the deletions in other cells' conversations that this cell has applied.
-#[derive(Default)]
-pub struct AppliedDeletions {
-    /// No number up to the watermark is new.
-    watermarks: Table<ConversationKey, u64>,
-    /// The numbers above the watermark, which have overtaken a pending one.
-    later_numbers: Table<(ConversationKey, u64), ()>,
+impl Deletion {
+    pub(super) fn new(state: &CellState, id: DeletionId, destination: CellId) -> Self {
+        let queue = state.outbox.get_queue(DeliveryClass::Interactive);
+        let first_queued = queue.list_entries(0).next().map(|(position, ..)| position + 1);
+        let lowest = Topic::Deletion(DeletionId { number: 0, ..id }, super::FIRST_CONVERSATION);
+        let first_deferred = match queue
+            .find_backlog_topic(destination, outbox::Topic::Messaging(lowest))
+        {
+            Some(outbox::Topic::Messaging(Topic::Deletion(deferred, _))) => Some(deferred.number),
+            _ => None,
+        };
+        let pending_numbers = first_queued.into_iter().chain(first_deferred);
+        Self { id, first_pending_number: pending_numbers.fold(id.number, u64::min) }
+    }
+
+    /// Records this deletion of the cell `source`, and returns whether it is new.
+    pub(super) fn record_if_new(self, state: &mut CellState, source: CellId) -> bool {
+        let Self { id: DeletionId { recovery_count, number }, first_pending_number } = self;
+        let deletions = &mut state.messaging.applied_deletions;
+        deletions.insert_number((source, recovery_count), number, first_pending_number)
+    }
 }
 
-checkpoint_fields!(AppliedDeletions { watermarks, later_numbers });
+/// The notice of a [`Topic::DeletionV2`] for one cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletionNoticeV2 {
+    pub(super) notice: Notice,
+    pub(super) number: u64,
+    /// As in a [`Deletion`].
+    pub(super) first_pending_number: u64,
+}
 
-impl AppliedDeletions {
+/// The numbers of the deletions that this cell has applied, for each source `K` of numbers.
+pub(crate) struct AppliedDeletions<K> {
+    /// No number up to the watermark is new.
+    watermarks: Table<K, u64>,
+    /// The numbers above the watermark, which have overtaken a pending one.
+    later_numbers: Table<(K, u64), ()>,
+}
+
+impl<K> Default for AppliedDeletions<K> {
+    fn default() -> Self {
+        Self { watermarks: Table::default(), later_numbers: Table::default() }
+    }
+}
+
+impl<K> Checkpoint for AppliedDeletions<K>
+where
+    K: Ord + Copy + Serialize + DeserializeOwned + Send + Sync + 'static,
+{
+    fn collect_encoders(&self, encoders: &mut Vec<Encoder>) {
+        encoders.extend([self.watermarks.create_encoder(), self.later_numbers.create_encoder()]);
+    }
+
+    fn collect_sections<'a>(&'a mut self, sections: &mut Vec<&'a mut dyn Section>) {
+        sections.extend([&mut self.watermarks as &mut dyn Section, &mut self.later_numbers]);
+    }
+}
+
+impl<K: Ord + Copy> AppliedDeletions<K> {
+    pub(super) fn count_entries(&self) -> usize {
+        self.watermarks.len() + self.later_numbers.len()
+    }
+
     /// Records `number`, and returns whether it is new.
-    fn insert_number(
-        &mut self,
-        key: ConversationKey,
-        number: u64,
-        first_pending_number: u64,
-    ) -> bool {
+    fn insert_number(&mut self, key: K, number: u64, first_pending_number: u64) -> bool {
         let watermark = self.watermarks.get_or_default(key);
         let is_new = number > *watermark && self.later_numbers.insert((key, number), ()).is_none();
         *watermark = first_pending_number.saturating_sub(1).max(*watermark);
@@ -64,7 +129,7 @@ pub fn require_message(state: &CellState, command: &RequireMessage) -> Result<()
     Err(Error::new(ErrorCode::NotFound, "the message does not exist"))
 }
 
-/// `build_topic` receives the number of the deletion.
+/// `build_topic` receives the conversation's new deletion count.
 pub(super) fn erase_message(
     state: &mut CellState,
     command: &EraseMessage,
@@ -79,47 +144,25 @@ pub(super) fn erase_message(
     }
 }
 
-/// Returns a function that completes the notice of the deletion `number` for one destination.
-pub(super) fn create_notice_builder(
-    state: &CellState,
-    conversation: ConversationKey,
-    number: u64,
-) -> impl Fn(CellId, Notice) -> DeletionNotice {
-    let to_number = move |topic| match topic {
-        outbox::Topic::Messaging(Topic::Deletion(key, number)) if key == conversation => {
-            Some(number)
-        }
-        _ => None,
-    };
-    let lowest_topic = Topic::Deletion(conversation, 0);
-    let queue = state.outbox.get_queue(lowest_topic.get_delivery_class());
-    let first_queued = queue.list_entries(0).find_map(|(_, topic, _)| to_number(topic));
-    move |cell, notice| {
-        let deferred = queue.find_backlog_topic(cell, outbox::Topic::Messaging(lowest_topic));
-        let pending_numbers = first_queued.into_iter().chain(deferred.and_then(to_number));
-        DeletionNotice {
-            notice,
-            number,
-            first_pending_number: pending_numbers.fold(number, u64::min),
-        }
-    }
-}
-
-pub(crate) fn apply_deletion(
+pub(crate) fn apply_deletion_v2(
     state: &mut CellState,
-    deletion: DeletionNotice,
+    deletion: DeletionNoticeV2,
     effects: &mut Effects,
 ) {
-    let DeletionNotice { notice, number, first_pending_number } = deletion;
+    let DeletionNoticeV2 { notice, number, first_pending_number } = deletion;
     let conversation = notice.update.conversation;
-    if state.applied_deletions.insert_number(conversation, number, first_pending_number) {
-        apply_notice(state, notice, effects);
+    if state.messaging.applied_deletions_v2.insert_number(
+        conversation,
+        number,
+        first_pending_number,
+    ) {
+        apply_notice(state, &notice, &[], effects);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::AccountKey;
+    use zimra_protocol::{AccountKey, ConversationKey};
 
     use super::*;
 

@@ -9,8 +9,9 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
 
 use super::Messaging;
 use super::commands::MergeView;
+use super::content::is_live_message;
 use super::conversations::Conversations;
-use super::deletions::create_notice_builder;
+use super::deletions::{Deletion, DeletionId, DeletionNoticeV2};
 use super::inbox::{Inboxes, Update};
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
@@ -21,12 +22,16 @@ use crate::{CellState, Effects};
 pub enum Topic {
     /// New records, for the current members. Version 0 announces the conversation itself.
     Records(ConversationKey),
-    /// The records up to the departure of a former member.
+    /// The records up to the departure of a former member, as versions up to 0.3.0 published them.
     Departure(ConversationKey, AccountKey),
     /// A deletion as versions up to 0.2.0 published it, with the message's sequence number.
     DeletionV1(ConversationKey, u64),
-    /// The conversation's deletion with this number, for all who could read the message.
-    Deletion(ConversationKey, u64),
+    /// A deletion as version 0.3.0 published it, with the conversation's deletion count.
+    DeletionV2(ConversationKey, u64),
+    /// A deletion, for all who could read the message.
+    Deletion(DeletionId, ConversationKey),
+    /// The change to a group with this sequence number, for all who can read its record.
+    GroupChange(ConversationKey, u64),
 }
 
 impl Topic {
@@ -36,8 +41,14 @@ impl Topic {
             Self::Records(key)
             | Self::Departure(key, _)
             | Self::DeletionV1(key, _)
-            | Self::Deletion(key, _) => key,
+            | Self::DeletionV2(key, _)
+            | Self::Deletion(_, key)
+            | Self::GroupChange(key, _) => key,
         }
+    }
+
+    fn is_deletion(self) -> bool {
+        matches!(self, Self::DeletionV1(..) | Self::DeletionV2(..) | Self::Deletion(..))
     }
 
     pub(crate) fn get_delivery_class(self) -> DeliveryClass {
@@ -57,7 +68,10 @@ impl Topic {
                     visit((account, spans));
                 }
             }
-            Self::DeletionV1(conversation, _) | Self::Deletion(conversation, _) => conversations
+            Self::DeletionV1(conversation, _)
+            | Self::DeletionV2(conversation, _)
+            | Self::Deletion(_, conversation)
+            | Self::GroupChange(conversation, _) => conversations
                 .list_members(conversation)
                 .chain(conversations.list_former_members(conversation))
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
@@ -71,8 +85,7 @@ impl Topic {
         Update {
             conversation,
             progress: Progress { last_sequence: sequence, deletion_count },
-            deleted_sequence: matches!(self, Self::DeletionV1(..) | Self::Deletion(..))
-                .then_some(sequence),
+            deleted_sequence: self.is_deletion().then_some(sequence),
             sender: None,
             now,
         }
@@ -87,6 +100,20 @@ pub struct Notice {
     pub(super) recipients: SmallVec<[(u32, Spans); 1]>,
 }
 
+/// What one cell commits about a [`Topic`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConversationNotice {
+    pub(crate) notice: Notice,
+    kind: NoticeKind,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum NoticeKind {
+    Records,
+    GroupChange,
+    Deletion(Deletion),
+}
+
 /// Updates the local inboxes up to `sequence`, and publishes `topic` if it has other recipients.
 pub(super) fn deliver_topic(
     state: &mut CellState,
@@ -96,15 +123,16 @@ pub(super) fn deliver_topic(
     now: Timestamp,
     effects: &mut Effects,
 ) {
-    let Messaging { conversations, inboxes } = &mut state.messaging;
+    let Messaging { conversations, inboxes, .. } = &mut state.messaging;
     let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
+    let excluded_sequence = matches!(topic, Topic::GroupChange(..)).then_some(sequence);
     let mut has_remote_recipient = false;
     topic.visit_recipients(conversations, sequence, |(account, spans)| {
         if account.cell != state.cell {
             has_remote_recipient = true;
         } else if state.accounts.get(account.index).is_some() {
             let spans = exclude_gaps(spans, &state.streams.gaps, update.conversation);
-            inboxes.merge_update(account, &spans, &update, effects);
+            inboxes.merge_update(account, &spans, &update, excluded_sequence.as_slice(), effects);
         }
     });
     if has_remote_recipient {
@@ -120,7 +148,12 @@ pub fn build_notices(
     now: Timestamp,
 ) -> impl Iterator<Item = (CellId, outbox::Notice)> {
     let conversations = &state.messaging.conversations;
-    let update = topic.build_update(conversations, sequence, now);
+    let mut update = topic.build_update(conversations, sequence, now);
+    if let Topic::Records(conversation) = topic {
+        // The sender's cell closes its intent without the message if the send's outcome is unknown.
+        let record = state.streams.get_tail_record(conversation.into(), sequence);
+        update.sender = record.filter(is_live_message).map(|it| it.sender);
+    }
     let mut notices = BTreeMap::new();
     topic.visit_recipients(conversations, sequence, |(account, spans)| {
         if account.cell != state.cell {
@@ -132,13 +165,18 @@ pub fn build_notices(
             ));
         }
     });
-    let build_deletion = match topic {
-        Topic::Deletion(key, number) => Some(create_notice_builder(state, key, number)),
-        _ => None,
-    };
-    notices.into_iter().map(move |(cell, notice)| match &build_deletion {
-        Some(build) => (cell, outbox::Notice::Deletion(Box::new(build(cell, notice)))),
-        None => (cell, outbox::Notice::Messaging(notice)),
+    notices.into_iter().map(move |(cell, mut notice)| {
+        notice.update.sender.take_if(|sender| sender.cell != cell);
+        let kind = match topic {
+            Topic::DeletionV2(_, number) => {
+                let notice = DeletionNoticeV2 { notice, number, first_pending_number: 0 };
+                return (cell, outbox::Notice::DeletionV2(Box::new(notice)));
+            }
+            Topic::Records(_) | Topic::Departure(..) | Topic::DeletionV1(..) => NoticeKind::Records,
+            Topic::GroupChange(..) => NoticeKind::GroupChange,
+            Topic::Deletion(id, _) => NoticeKind::Deletion(Deletion::new(state, id, cell)),
+        };
+        (cell, outbox::Notice::Conversation(ConversationNotice { notice, kind }))
     })
 }
 
@@ -147,18 +185,45 @@ pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Ite
     Inboxes::prefetch_updates(recipients.map(|(index, _)| (&state.messaging.inboxes, *index)));
 }
 
-pub(crate) fn apply_notice(state: &mut CellState, notice: Notice, effects: &mut Effects) {
-    for (index, spans) in notice.recipients {
+pub(crate) fn apply_conversation_notice(
+    state: &mut CellState,
+    ConversationNotice { notice, kind }: ConversationNotice,
+    effects: &mut Effects,
+) {
+    let Update { conversation, progress, .. } = notice.update;
+    let excluded_sequence = match kind {
+        NoticeKind::Records => None,
+        NoticeKind::GroupChange => Some(progress.last_sequence),
+        NoticeKind::Deletion(it) if it.record_if_new(state, conversation.get_home_cell()) => None,
+        NoticeKind::Deletion(_) => return,
+    };
+    apply_notice(state, &notice, excluded_sequence.as_slice(), effects);
+}
+
+pub(crate) fn apply_notice(
+    state: &mut CellState,
+    Notice { update, recipients }: &Notice,
+    excluded_sequences: &[u64],
+    effects: &mut Effects,
+) {
+    for &(index, ref spans) in recipients {
         let account = AccountKey { cell: state.cell, index };
         if state.accounts.get(index).is_some() {
-            state.messaging.inboxes.merge_update(account, &spans, &notice.update, effects);
+            let inboxes = &mut state.messaging.inboxes;
+            inboxes.merge_update(account, spans, update, excluded_sequences, effects);
         }
     }
 }
 
-pub(super) fn merge_view(state: &mut CellState, command: MergeView, effects: &mut Effects) {
+pub(super) fn merge_view(
+    state: &mut CellState,
+    command: MergeView,
+    excluded_sequences: &[u64],
+    effects: &mut Effects,
+) {
     let MergeView { index, conversation, view: View { progress, spans }, is_sender, now } = command;
     let sender = is_sender.then_some(AccountKey { cell: state.cell, index });
     let update = Update { conversation, progress, deleted_sequence: None, sender, now };
-    apply_notice(state, Notice { update, recipients: smallvec![(index, spans)] }, effects);
+    let notice = Notice { update, recipients: smallvec![(index, spans)] };
+    apply_notice(state, &notice, excluded_sequences, effects);
 }

@@ -177,6 +177,7 @@ fn append_change(
     let body = encode_content(&content);
     let record = Record { sender: actor, idempotency_key: None, created_at: now, body };
     let sequence = state.streams.push_record(conversation.into(), &record);
+    let has_current_rules = state.messaging.inboxes.has_current_rules();
     let conversations = &mut state.messaging.conversations;
     match content {
         Content::MemberAdded { account, role } | Content::RoleChanged { account, role } => {
@@ -184,8 +185,10 @@ fn append_change(
         }
         Content::MemberRemoved { account } => {
             conversations.remove_member(conversation, account, sequence);
-            let topic = Topic::Departure(conversation, account);
-            deliver_topic(state, topic, sequence, None, now, effects);
+            if !has_current_rules {
+                let topic = Topic::Departure(conversation, account);
+                deliver_topic(state, topic, sequence, None, now, effects);
+            }
         }
         Content::TitleChanged(title) => {
             if let Some(group) = conversations.groups.get_mut(&conversation) {
@@ -194,5 +197,10 @@ fn append_change(
         }
         Content::Text(_) | Content::Deleted => {}
     }
-    deliver_topic(state, Topic::Records(conversation), sequence, None, now, effects);
+    let topic = if has_current_rules {
+        Topic::GroupChange(conversation, sequence)
+    } else {
+        Topic::Records(conversation)
+    };
+    deliver_topic(state, topic, sequence, None, now, effects);
 }

@@ -17,9 +17,9 @@ use super::change_log::{ChangeKind, ChangeLog};
 use super::changes::{Change, OldChanges};
 use super::commands::MarkRead;
 use super::row::{Row, RowKey, RowRange};
-use super::view::{Progress, Span};
+use super::unread::{Exclusions, ReadState};
+use super::view::{Progress, Span, list_absences};
 use crate::accounts::RecentWrites;
-use crate::checkpoint::checkpoint_fields;
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::{DenseTable, Effects, PrefetchBatch, prefetch_value};
 
@@ -36,7 +36,7 @@ pub(super) struct Update {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Inbox {
+pub(crate) struct Inbox {
     /// In key order.
     rows: Vec<Row>,
     log: ChangeLog,
@@ -47,10 +47,11 @@ struct Inbox {
 /// The inboxes of one cell's accounts.
 #[derive(Default)]
 pub struct Inboxes {
-    inboxes: DenseTable<Inbox>,
+    pub(crate) inboxes: DenseTable<Inbox>,
+    pub(crate) exclusions: Exclusions,
+    /// It is 0 before an [`super::UpgradeRules`].
+    pub(crate) rules_version: u64,
 }
-
-checkpoint_fields!(Inboxes { inboxes });
 
 impl Inboxes {
     /// Returns the position of the last change of the inbox of `owner`, or 0.
@@ -62,6 +63,16 @@ impl Inboxes {
     pub fn get_row(&self, owner: AccountKey, conversation: ConversationKey) -> Option<&Row> {
         let inbox = self.get_inbox(owner);
         Some(&inbox.rows[inbox.find_row(RowKey::new(owner, conversation)?).ok()?])
+    }
+
+    /// Returns whether the cell has applied an [`super::UpgradeRules`].
+    pub fn has_current_rules(&self) -> bool {
+        self.rules_version > 0
+    }
+
+    /// Returns which records of `row` are unread for `owner`.
+    pub fn get_read_state(&self, owner: AccountKey, row: &Row) -> ReadState {
+        self.exclusions.get_read_state((owner.index, row.key), row.read_sequence)
     }
 
     /// Returns up to `limit` rows, most recently active first, and whether `range` has more.
@@ -112,12 +123,14 @@ impl Inboxes {
         }
     }
 
-    /// Merges `update` into the inbox of an existing account.
+    /// Merges `update` into the inbox of an existing account. The records `excluded_sequences` are
+    /// no live messages.
     pub(super) fn merge_update(
         &mut self,
         owner: AccountKey,
         spans: &[Span],
         update: &Update,
+        excluded_sequences: &[u64],
         effects: &mut Effects,
     ) {
         // An update from before the account joined must not create its row.
@@ -127,20 +140,42 @@ impl Inboxes {
         let Some(key) = RowKey::new(owner, update.conversation).filter(|_| has_joined) else {
             return;
         };
-        let inbox = self.inboxes.get_or_default(owner.index);
+        let has_current_rules = self.has_current_rules();
+        let (inbox, exclusions) = (self.inboxes.get_or_default(owner.index), &mut self.exclusions);
         inbox.log.remove_expired_entries(update.now);
         let previous_position = inbox.log.get_last_position();
-        let row_index = inbox.find_row(key).unwrap_or_else(|index| inbox.insert_row(index, key));
+        let row_index = inbox.find_row(key).unwrap_or_else(|_| {
+            if let Some(evicted_key) = inbox.evict_row() {
+                exclusions.remove_read_ranges((owner.index, evicted_key), u64::MAX);
+            }
+            inbox.insert_row(key)
+        });
+        let Row { progress: previous, read_sequence: previous_read, .. } = inbox.rows[row_index];
         let last_sequence = update.progress.last_sequence;
         let is_own_record = update.sender == Some(owner);
-        if is_own_record && last_sequence > inbox.rows[row_index].progress.last_sequence {
+        if is_own_record && last_sequence > previous.last_sequence {
             // The event of the account's own record implies the read position.
             inbox.rows[row_index].read_sequence = last_sequence;
         }
-        inbox.merge_records(row_index, spans, last_sequence);
+        inbox.merge_records(row_index, spans, last_sequence, has_current_rules);
         inbox.merge_deletions(row_index, update);
         if is_own_record {
             inbox.raise_read_sequence(row_index, last_sequence);
+        }
+        let (row, row_id) = (inbox.rows[row_index], (owner.index, key));
+        if previous_read < row.read_sequence.min(previous.last_sequence) {
+            exclusions.remove_read_ranges(row_id, row.read_sequence);
+        }
+        if has_current_rules {
+            let passed = previous.last_sequence..row.progress.last_sequence;
+            let sequences = excluded_sequences.iter().chain(&update.deleted_sequence);
+            let mut has_new_exclusion = false;
+            for range in list_absences(spans, passed).chain(sequences.map(|&it| it..it + 1)) {
+                has_new_exclusion |= exclusions.exclude_range(row_id, row.read_sequence, range);
+            }
+            if has_new_exclusion {
+                inbox.mark_changed(row_index, previous_position);
+            }
         }
         if inbox.log.get_last_position() > previous_position {
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
@@ -186,6 +221,7 @@ impl Inboxes {
         }
         inbox.recent_reads.record_write(command.write);
         inbox.raise_read_sequence(row_index, sequence);
+        self.exclusions.remove_read_ranges((owner.index, inbox.rows[row_index].key), sequence);
         inbox.report_full_log(owner, effects);
         Ok(())
     }
@@ -226,16 +262,17 @@ impl Inbox {
         }
     }
 
-    fn insert_row(&mut self, mut row_index: usize, key: RowKey) -> usize {
-        // Other accounts can add rows, and an inbox must fit in one frame of a checkpoint.
-        if self.rows.len() >= MAX_LISTED_CONVERSATIONS
-            && let Some(oldest_index) =
-                (0..self.rows.len()).min_by_key(|&index| self.rows[index].change_position)
-        {
-            self.rows.remove(oldest_index);
-            self.log.remove_row(oldest_index as u32);
-            row_index -= usize::from(oldest_index < row_index);
-        }
+    /// Removes the least recently changed row of a full inbox. Other accounts can add rows, and an
+    /// inbox must fit in one frame of a checkpoint.
+    fn evict_row(&mut self) -> Option<RowKey> {
+        let indexes = (self.rows.len() >= MAX_LISTED_CONVERSATIONS).then_some(0..self.rows.len());
+        let oldest_index = indexes?.min_by_key(|&index| self.rows[index].change_position)?;
+        self.log.remove_row(oldest_index as u32);
+        Some(self.rows.remove(oldest_index).key)
+    }
+
+    fn insert_row(&mut self, key: RowKey) -> usize {
+        let row_index = self.rows.partition_point(|row| row.key < key);
         self.log.shift_row_indexes(row_index as u32);
         let position = self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
         self.rows.reserve_exact(1);
@@ -243,7 +280,13 @@ impl Inbox {
         row_index
     }
 
-    fn merge_records(&mut self, row_index: usize, spans: &[Span], last_sequence: u64) {
+    fn merge_records(
+        &mut self,
+        row_index: usize,
+        spans: &[Span],
+        last_sequence: u64,
+        has_current_rules: bool,
+    ) {
         let row = &mut self.rows[row_index];
         for span in spans {
             let known_sequence = row.progress.last_sequence;
@@ -255,7 +298,9 @@ impl Inbox {
             if is_rejoining {
                 self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
             }
-            row.read_sequence = row.read_sequence.max(span.previous_sequence);
+            if known_sequence == 0 || !has_current_rules {
+                row.read_sequence = row.read_sequence.max(span.previous_sequence);
+            }
             row.progress.last_sequence = *sequences.end();
             row.activity_position = self.log.push_messages(row_index as u32, sequences);
             row.change_position = row.activity_position;
@@ -272,12 +317,20 @@ impl Inbox {
         if let Some(sequence) = new_deletion {
             self.log.push_change(row_index, ChangeKind::Deleted, sequence);
         } else if is_count_new {
-            self.log.push_change(row_index, ChangeKind::DeletionRevealed, 0);
+            self.log.push_change(row_index, ChangeKind::RowChanged, 0);
         }
         if is_count_new {
             row.progress.deletion_count = update.progress.deletion_count;
             row.change_position = self.log.get_last_position();
         }
+    }
+
+    /// Gives a row a `change_position` after `position`, so that a list by `since` returns it.
+    fn mark_changed(&mut self, row_index: usize, position: u64) {
+        if self.log.get_last_position() == position {
+            self.log.push_change(row_index as u32, ChangeKind::RowChanged, 0);
+        }
+        self.rows[row_index].change_position = self.log.get_last_position();
     }
 
     fn raise_read_sequence(&mut self, row_index: usize, sequence: u64) {
@@ -308,7 +361,7 @@ mod tests {
                 sender: None,
                 now: Timestamp(0),
             };
-            inboxes.merge_update(owner, &[Span::ALL], &update, &mut Effects::new());
+            inboxes.merge_update(owner, &[Span::ALL], &update, &[], &mut Effects::new());
         }
         let changes = inboxes.list_changes(owner, 0).unwrap();
         assert_eq!(changes.filter(|change| change.kind == ChangeKind::Deleted).count(), 1);
@@ -327,7 +380,7 @@ mod tests {
             let now = Timestamp(0);
             let update =
                 Update { conversation, progress, deleted_sequence: None, sender: None, now };
-            inboxes.merge_update(owner, &[Span::ALL], &update, &mut Effects::new());
+            inboxes.merge_update(owner, &[Span::ALL], &update, &[], &mut Effects::new());
         }
         assert_eq!(inboxes.get_inbox(owner).rows.len(), MAX_LISTED_CONVERSATIONS);
         assert!(inboxes.get_row(owner, to_group(1)).is_none());

@@ -18,34 +18,40 @@ mod inbox;
 mod intents;
 mod row;
 mod sends;
+mod unread;
 mod view;
 
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
 pub use change_log::ChangeKind;
 pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
-    EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeView, OpenDirect, OpenIntent,
-    Outcome, RequireMessage,
+    EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergePage, MergeView, OpenDirect,
+    OpenIntent, Outcome, RequireMessage, UpgradeRules,
 };
-pub use content::{Content, decode_content, encode_text};
+pub use content::{Content, decode_content, encode_text, is_live_message};
 pub use conversations::Conversations;
-pub(crate) use deletions::apply_deletion;
-pub use deletions::{AppliedDeletions, DeletionNotice, require_message};
-pub use delivery::{Notice, Topic, build_notices};
-pub(crate) use delivery::{apply_notice, prefetch_notices};
+pub(crate) use deletions::apply_deletion_v2;
+pub use deletions::{DeletionId, DeletionNoticeV2, require_message};
+pub use delivery::{ConversationNotice, Notice, Topic, build_notices};
+pub(crate) use delivery::{apply_conversation_notice, apply_notice, prefetch_notices};
 pub use groups::{check_member_count, locate_group};
 pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use row::{Row, RowRange};
 pub(crate) use sends::prefetch_sends;
+pub use unread::ReadState;
 pub use view::{Progress, View, get_view};
 
-use crate::checkpoint::checkpoint_fields;
+use self::deletions::AppliedDeletions;
 use crate::streams::StreamKey;
 use crate::{CellState, Effects};
+
+/// The lowest keys, at which searches of tables start.
+const FIRST_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: 0 };
+const FIRST_CONVERSATION: ConversationKey = ConversationKey::Direct(FIRST_ACCOUNT, FIRST_ACCOUNT);
 
 /// The messaging state of one cell.
 #[derive(Default)]
@@ -54,9 +60,18 @@ pub struct Messaging {
     pub conversations: Conversations,
     /// The inboxes of the accounts whose home is the cell.
     pub inboxes: Inboxes,
+    /// The deletions of other cells that the inboxes reflect, by cell and its forced recoveries.
+    pub(crate) applied_deletions: AppliedDeletions<(CellId, u8)>,
+    /// The same for version 0.3.0, which numbered them by conversation. No later deletion adds to it.
+    pub(crate) applied_deletions_v2: AppliedDeletions<ConversationKey>,
 }
 
-checkpoint_fields!(Messaging { conversations, inboxes });
+impl Messaging {
+    /// Counts the table entries by which the cell recognizes repeated notices of deletions.
+    pub fn count_deletion_entries(&self) -> usize {
+        self.applied_deletions.count_entries() + self.applied_deletions_v2.count_entries()
+    }
+}
 
 /// A change on which the holder acts.
 #[derive(Debug)]
@@ -90,7 +105,11 @@ pub(crate) fn apply_command(
             sends::append_message(state, append, effects).map(Outcome::AppendMessage)
         }
         Command::EraseMessage(command) => {
-            let build_topic = |number| Topic::Deletion(command.conversation, number);
+            let id = state.messaging.inboxes.has_current_rules().then(|| DeletionId::new(state));
+            let build_topic = |number| match id {
+                Some(id) => Topic::Deletion(id, command.conversation),
+                None => Topic::DeletionV2(command.conversation, number),
+            };
             deletions::erase_message(state, &command, build_topic, effects);
             Ok(Outcome::EraseMessage(()))
         }
@@ -112,8 +131,16 @@ pub(crate) fn apply_command(
             groups::change_group(state, &command, effects).map(Outcome::ChangeGroup)
         }
         Command::MergeView(command) => {
-            delivery::merge_view(state, command, effects);
+            delivery::merge_view(state, command, &[], effects);
             Ok(Outcome::MergeView(()))
+        }
+        Command::MergePage(MergePage { merge, excluded_sequences }) => {
+            delivery::merge_view(state, merge, &excluded_sequences, effects);
+            Ok(Outcome::MergePage(()))
+        }
+        Command::UpgradeRules(UpgradeRules) => {
+            state.messaging.inboxes.rules_version = 1;
+            Ok(Outcome::UpgradeRules(()))
         }
         Command::MarkRead(command) => {
             let owner = AccountKey { cell: state.cell, index: command.index };
@@ -128,7 +155,7 @@ pub(crate) fn apply_command(
         Command::CloseIntent(CloseIntent { id, merge }) => {
             state.send_intents.close_intent(id);
             if let Some(command) = merge {
-                delivery::merge_view(state, command, effects);
+                delivery::merge_view(state, command, &[], effects);
             }
             Ok(Outcome::CloseIntent(()))
         }

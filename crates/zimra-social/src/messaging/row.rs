@@ -7,7 +7,7 @@ use super::view::Progress;
 
 /// A conversation's key without the inbox's owner, which saves about 7 bytes a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum RowKey {
+pub(crate) enum RowKey {
     Direct { peer: AccountKey },
     Group { creator: AccountKey, number: u32 },
 }

@@ -1,6 +1,6 @@
 //! [`View`]: the part of a conversation that one account may read.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -36,6 +36,15 @@ impl Span {
 
 /// One account's spans, oldest first.
 pub(super) type Spans = SmallVec<[Span; 1]>;
+
+/// Lists the numbers between two of `spans`, where the later one starts after a number in `passed`.
+pub(super) fn list_absences(
+    spans: &[Span],
+    passed: Range<u64>,
+) -> impl Iterator<Item = Range<u64>> {
+    let pairs = spans.windows(2).filter(move |pair| passed.contains(&pair[1].previous_sequence));
+    pairs.filter_map(|pair| Some(pair[0].last_sequence? + 1..pair[1].previous_sequence + 1))
+}
 
 /// Divides `spans` at the numbers that `conversation` skipped, so that no reader expects those.
 #[inline]

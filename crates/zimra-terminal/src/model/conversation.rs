@@ -76,6 +76,7 @@ pub(crate) struct Conversation {
     /// The caller's read position, which is the same on all devices.
     #[schema(required)]
     read_sequence: Option<u64>,
+    /// The number of others' messages after the read position that are not deleted.
     #[schema(required)]
     unread_count: Option<u64>,
     /// Absent in lists.

@@ -162,13 +162,30 @@ def check_monotonic_positions(history: History) -> Iterator[str]:
                 yield f"{call} omits {missing_id}"
 
 
+def bound_unread_count(
+    call: Call, row: Json, records: list[Json], deletion_times: dict[str, float]
+) -> range:
+    """Returns the permitted unread counts. Only a final read must reflect others' deletions."""
+    live_count = sum(
+        record["kind"] == "text"
+        or (record["kind"] == "deleted" and call.end_s < deletion_times[get_record_id(record)])
+        for record in records
+        if row["read_sequence"] < record["sequence"] <= row["last_sequence"]
+        and record["sender_id"] != call.account_id
+    )
+    highest_count = live_count if call.is_final else row["last_sequence"] - row["read_sequence"]
+    return range(live_count, highest_count + 1)
+
+
 def check_rows(history: History) -> Iterator[str]:
     """A conversation's numbers agree with each other and, if it is available, its last message."""
+    visible_messages, deletion_times = get_visible_messages(history), get_deletion_times(history)
     for call, row in list_resolved_rows(history):
         message_sequence = (row["last_message"] or {}).get("sequence", 0)
         expected = 0 if row["kind"] == "unavailable" else row["last_sequence"]
-        unread_count = row["last_sequence"] - row["read_sequence"]
-        if message_sequence != expected or row["unread_count"] != unread_count:
+        records = visible_messages.get((call.account_id, row["conversation_id"]), [])
+        unread_counts = bound_unread_count(call, row, records, deletion_times)
+        if message_sequence != expected or row["unread_count"] not in unread_counts:
             yield f"{call} has the inconsistent row {row}"
 
 

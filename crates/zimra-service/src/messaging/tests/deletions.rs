@@ -61,3 +61,17 @@ fn deletion_in_a_log_of_version_0_2_0_is_delivered_once() {
     let expected = [EventBody::Conversation { conversation_id, deleted_sequence: Some(1) }];
     assert_eq!(Vec::from_iter(stream.take_events().into_iter().map(|it| it.body)), expected);
 }
+
+#[test]
+fn deletions_in_many_conversations_of_one_cell_leave_no_state_for_each() {
+    const GROUP_COUNT: usize = 200;
+    let cluster = create_cluster();
+    let (near, far, _) = create_far_pair(&cluster);
+    let ids = [(); GROUP_COUNT].map(|()| near.create_conversation(&[far], Some("A")).unwrap());
+    for conversation_id in ids {
+        near.send_text(conversation_id, "hello").unwrap();
+        near.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 1 }).unwrap();
+        cluster.advance_time(3 * DELIVERY_TIME);
+    }
+    assert!(cluster.get_state(far.key.cell).messaging.count_deletion_entries() <= 2);
+}

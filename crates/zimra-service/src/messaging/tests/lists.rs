@@ -76,6 +76,27 @@ fn list_pages_by_activity_and_synchronizes_by_change() {
 }
 
 #[test]
+fn since_cursor_of_every_page_yields_a_message_that_arrived_during_paging() {
+    let cluster = create_cluster();
+    let [user, other] =
+        ["amara", "bashir"].map(|handle| TestUser::sign_up(&cluster, handle, LAGOS));
+    let ids = [(); 6].map(|()| other.create_conversation(&[user], Some("Group")).unwrap());
+    let mut pages = vec![user.list_conversations(SyncPosition::Newest, 2)];
+    let sequence = other.send_text(ids[0], "hello").unwrap().sequence;
+    while let Some(cursor) = pages.last().unwrap().next_cursor {
+        assert_eq!(user.subscribe(Some(cursor)).take_error(), Some(ErrorCode::InvalidCursor));
+        pages.push(user.list_conversations(SyncPosition::Before(cursor), 2));
+    }
+    assert_eq!(Vec::from_iter(pages.iter().flat_map(list_ids)), [5, 4, 3, 2, 1].map(|it| ids[it]));
+    for page in pages {
+        let events = user.subscribe(Some(page.since_cursor)).take_events();
+        assert_eq!(list_sequences(&select_messages(&events)), [sequence]);
+        let changed = user.list_conversations(SyncPosition::Since(page.since_cursor), 20);
+        assert_eq!(list_ids(&changed), [ids[0]]);
+    }
+}
+
+#[test]
 fn history_pages_in_both_directions() {
     let cluster = create_cluster();
     let (near, far, conversation_id) = create_far_pair(&cluster);

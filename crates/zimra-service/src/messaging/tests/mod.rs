@@ -10,6 +10,7 @@ mod recovery;
 mod refusals;
 mod sending;
 mod unreachable;
+mod unread;
 
 use std::time::Duration;
 

@@ -59,6 +59,12 @@ impl ModelConversation {
         self.list_records(reader).last().map_or(0, |(sequence, _)| *sequence)
     }
 
+    fn count_unread(&self, reader: usize) -> u64 {
+        let records = self.records.iter().skip(self.read_sequences[&reader] as usize);
+        let messages = records.filter(|it| matches!(it.content, MessageContent::Text(_)));
+        messages.filter(|it| it.sender != reader && it.readers.contains(&reader)).count() as u64
+    }
+
     fn push_record(&mut self, sender: usize, content: MessageContent) {
         let readers = self.members.keys().copied().collect();
         self.records.push(ModelRecord { sender, content, readers });
@@ -113,7 +119,7 @@ impl ModelConversation {
         match self.members.get(&target).copied() {
             None => {
                 self.members.insert(target, (role, self.records.len() + 1));
-                self.read_sequences.insert(target, self.records.len() as u64);
+                self.read_sequences.entry(target).or_insert(self.records.len() as u64);
                 self.push_record(actor, MessageContent::MemberAdded { account, role });
             }
             Some((old_role, _)) if old_role == role => {}
@@ -274,6 +280,7 @@ fn check_final_state(subscriber: &Subscriber, reader: usize, conversation: &Mode
         row.map(|row| (row.read_sequence, row.last_sequence)),
         expected_row.map(|&sequence| (sequence, conversation.get_last_sequence(reader)))
     );
+    assert_eq!(row.map(|row| row.unread_count), row.map(|_| conversation.count_unread(reader)));
     let expected = conversation.list_records(reader);
     let history = row.map(|_| user.list_history(id)).unwrap_or_default();
     let history = history.into_iter().map(|message| (message.sequence, message.content));

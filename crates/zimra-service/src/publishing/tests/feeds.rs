@@ -27,6 +27,23 @@ fn r17_since_yields_each_post_once_across_filtered_pages() {
 }
 
 #[test]
+fn since_cursor_of_every_page_yields_exactly_the_posts_that_arrived_during_paging() {
+    let cluster = TestCluster::new();
+    let [alice, ..] = sign_up_users(&cluster);
+    create_posts(alice, 0..6);
+    let mut pages = vec![load_page(alice, SyncPosition::Newest, 2).unwrap()];
+    create_posts(alice, 6..8);
+    while let Some(cursor) = pages.last().unwrap().next_cursor {
+        pages.push(load_page(alice, SyncPosition::Before(cursor), 2).unwrap());
+    }
+    assert_eq!(pages.len(), 3);
+    for page in pages {
+        let newer = load_page(alice, SyncPosition::Since(page.since_cursor), 20).unwrap();
+        assert_eq!(list_texts(&newer.items), format_numbers((6..8).rev()));
+    }
+}
+
+#[test]
 fn r17_older_pages_are_unaffected_by_new_posts() {
     let cluster = TestCluster::new();
     let [alice, ..] = sign_up_users(&cluster);

@@ -1,0 +1,27 @@
+//! [`PagePosition`]: the content of a `next_cursor` of the feed or the conversation list.
+
+/// Positions stay within this many bits, after any permitted number of forced recoveries.
+const BOUNDARY_BITS: u32 = 34;
+
+/// Where an older page starts, and the `since_cursor` that it repeats from the first page. A later
+/// one would skip what arrived above the pages meanwhile, and an earlier one would repeat items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PagePosition {
+    /// The highest position that the page may hold.
+    pub(crate) boundary: u64,
+    /// It is at least `boundary`.
+    pub(crate) since: u64,
+}
+
+impl PagePosition {
+    pub(crate) fn from_bits(bits: u64) -> Self {
+        let boundary = bits % (1 << BOUNDARY_BITS);
+        Self { boundary, since: boundary + (bits >> BOUNDARY_BITS) }
+    }
+
+    /// Lowers `since` if it is too far from `boundary`, which skips nothing.
+    pub(crate) fn to_bits(self) -> u64 {
+        let distance = self.since.saturating_sub(self.boundary).min(u64::MAX >> BOUNDARY_BITS);
+        distance << BOUNDARY_BITS | self.boundary
+    }
+}
