@@ -17,7 +17,7 @@ pub enum OpenError {
     /// `cluster.toml` is missing or invalid.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// The terminal credential is missing or invalid.
+    /// The credential is missing or invalid.
     #[error(transparent)]
     Credential(#[from] CredentialError),
 }
@@ -34,13 +34,23 @@ pub struct Cluster {
 impl Cluster {
     /// Reads `cluster.toml` and the terminal credential from `data_directory`.
     pub fn open(data_directory: impl Into<PathBuf>) -> Result<Self, OpenError> {
+        Self::open_as_role(data_directory.into(), Role::Terminal)
+    }
+
+    /// Like [`Self::open`], with the admin credential. Sends and posts then return receipts, which
+    /// reveal the home cells of other accounts.
+    pub fn open_with_receipts(data_directory: impl Into<PathBuf>) -> Result<Self, OpenError> {
+        Self::open_as_role(data_directory.into(), Role::Admin)
+    }
+
+    fn open_as_role(data_directory: PathBuf, role: Role) -> Result<Self, OpenError> {
         let directory = DataDirectory::new(data_directory);
         let config = directory.load_config()?;
-        let credential = Credential::load(&directory.get_credentials_directory(), Role::Terminal)?;
+        let credential = Credential::load(&directory.get_credentials_directory(), role)?;
         Ok(Self::new(Arc::new(config), credential)?)
     }
 
-    /// Builds the schedule of `config`. `credential` must have the terminal role.
+    /// Builds the schedule of `config`. `credential` must have the terminal or admin role.
     pub fn new(config: Arc<ClusterConfig>, credential: Credential) -> Result<Self, ConfigError> {
         let schedule = Arc::new(config.build_schedule()?);
         let connector = Connector::new(credential, config.clone(), schedule.clone());

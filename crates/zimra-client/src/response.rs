@@ -12,7 +12,7 @@ use zimra_protocol::{Error, ErrorCode};
 pub struct Acknowledged<T> {
     /// The post or message.
     pub value: T,
-    /// Where it was stored. Only emulated clusters report that.
+    /// Where it was stored. Only a client of [`crate::Cluster::open_with_receipts`] gets that.
     pub receipt: Option<Receipt>,
 }
 

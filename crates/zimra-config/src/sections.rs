@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EmulationConfig {
-    /// Whether delays are emulated, faults can be injected and writes return receipts.
+    /// Whether delays are emulated and faults can be injected.
     pub enabled: bool,
     /// The delay that each hop adds to propagation. Retry timers use it even without emulation.
     pub hop_delay_ms: f64,

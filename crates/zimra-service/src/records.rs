@@ -21,8 +21,8 @@ pub(crate) struct StoredRecord {
     pub(crate) sequence: u64,
     /// The record as first stored, or its tombstone.
     pub(crate) record: Record,
-    /// `None` outside emulated clusters. For a retry, it describes the retry's own commit.
-    pub(crate) receipt: Option<Receipt>,
+    /// For a retry, it describes the retry's own commit.
+    pub(crate) receipt: Receipt,
 }
 
 /// The result of a search for an idempotency key. It remains true.

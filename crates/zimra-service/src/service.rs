@@ -124,20 +124,17 @@ impl Service {
         self.propose_with_receipt(cell, command, Priority::Bulk).map_ok(|(output, _)| output)
     }
 
-    /// Like [`Self::propose_command`], with a receipt if the cluster is emulated.
+    /// Like [`Self::propose_command`], with a receipt.
     pub(crate) fn propose_with_receipt<C: TypedRequest<Command, Outcome>>(
         &self,
         cell: CellId,
         command: C,
         priority: Priority,
-    ) -> impl Future<Output = Result<(C::Output, Option<Receipt>), Error>> + use<C> {
+    ) -> impl Future<Output = Result<(C::Output, Receipt), Error>> + use<C> {
         outbox::handle_proposal(self, cell);
-        let is_emulated = self.cluster.get_emulation().is_some();
         self.host.propose(cell, &command.into(), priority).map(move |result| match result? {
             (Outcome::Refused(error), _) => Err(error),
-            (outcome, receipt) => {
-                Ok((require_output(C::extract_output(outcome))?, is_emulated.then_some(receipt)))
-            }
+            (outcome, receipt) => Ok((require_output(C::extract_output(outcome))?, receipt)),
         })
     }
 

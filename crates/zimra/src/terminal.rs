@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 use zimra_admin::Cluster;
 use zimra_client::Client;
@@ -40,6 +40,10 @@ pub(crate) struct HttpArguments {
     /// The PEM private key of that certificate
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// Add receipts to sends and posts; they reveal other accounts' home cells, so this needs the
+    /// admin credential
+    #[arg(long)]
+    receipts: bool,
 }
 
 impl HttpArguments {
@@ -50,8 +54,14 @@ impl HttpArguments {
         console: Option<&Arc<Console>>,
     ) -> Result<Terminal> {
         find_covered_cell(cluster, location)?;
-        let client =
-            Client::new(&zimra_client::Cluster::open(cluster.directory.get_root())?, location)?;
+        let root = cluster.directory.get_root();
+        let client_cluster = if self.receipts {
+            zimra_client::Cluster::open_with_receipts(root)
+                .context("--receipts needs the admin credential")?
+        } else {
+            zimra_client::Cluster::open(root)?
+        };
+        let client = Client::new(&client_cluster, location)?;
         let tls_paths = self.tls_certificate.clone().zip(self.tls_key.clone());
         let tls =
             tls_paths.map(|(certificate_path, key_path)| TlsFiles { certificate_path, key_path });

@@ -63,7 +63,11 @@ class Cluster:
         if name in self.processes:
             self.kill_process(name)
         port = self.terminal_ports[[*LOCATIONS].index(name)]
-        self.start_process(name, binary, *list_terminal_arguments(name, port))
+        arguments = list_terminal_arguments(name, port)
+        # Versions up to 0.3.0 always return receipts.
+        if "--receipts" in subprocess.check_output([binary, "terminal", "--help"], text=True):
+            arguments.append("--receipts")
+        self.start_process(name, binary, *arguments)
         return port
 
     def start_idle_terminals(self) -> None:

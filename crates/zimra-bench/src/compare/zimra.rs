@@ -44,7 +44,8 @@ pub(super) async fn measure_cluster(
     wait_until_healthy(&local.admin, "waiting for replication").await?;
 
     let cluster = local.admin.get_cluster();
-    let connector = cluster.create_connector(Role::Terminal)?;
+    // Only the admin credential gets receipts.
+    let connector = cluster.create_connector(Role::Admin)?;
     let satellite = cluster.schedule.get_tenure(accounts.layout.cells[0], clock::get_time()).owner;
     let open_connection = async || {
         let address = WorkerAddress { satellite, worker: 0 };

@@ -118,7 +118,7 @@ impl Generator {
             index,
             measurement: plan.get_measurement(),
             population: Population::new(&plan.scenario, &admin_view.schedule)?,
-            cluster: zimra_client::Cluster::open(&plan.cluster_directory)?
+            cluster: zimra_client::Cluster::open_with_receipts(&plan.cluster_directory)?
                 .with_batch_interval(batch_interval),
             translator: Translator::new(cipher.clone()),
             cipher,

@@ -158,11 +158,11 @@ impl TerminalThreads {
         &mut self,
         endpoint: &mut Endpoint,
         id: ConnectionId,
-        frame: ServerFrame,
+        mut frame: ServerFrame,
     ) {
         match self.handles.get_mut(select_thread(id)) {
             Some(handle) if !endpoint.has_connection(id) => handle.unsent_replies.push((id, frame)),
-            _ => endpoint.send_to_client(id, &frame),
+            _ => endpoint.send_to_terminal(id, &mut frame),
         }
     }
 
@@ -212,8 +212,8 @@ fn serve_terminals(
         for message in messages.drain(..) {
             match message {
                 Message::Terminal(terminal) => endpoint.attach_terminal(terminal),
-                Message::Replies(replies) => {
-                    replies.iter().for_each(|(id, frame)| endpoint.send_to_client(*id, frame));
+                Message::Replies(mut replies) => {
+                    replies.iter_mut().for_each(|(id, it)| endpoint.send_to_terminal(*id, it));
                     sent_replies.send(replies)?;
                 }
                 Message::Metrics(metrics, consumer) => {

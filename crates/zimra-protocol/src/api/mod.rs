@@ -75,7 +75,8 @@ impl SyncEnvelope<Encoded<Vec<Post>>> {
     }
 }
 
-/// Evidence of where a write was stored. It reveals a location, so only emulated clusters send it.
+/// Evidence of where a write was stored. It reveals a location, so a satellite sends it only to a
+/// client with the admin credential.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// The cell that stored the write.

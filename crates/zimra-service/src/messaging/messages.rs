@@ -45,7 +45,7 @@ pub struct StoredMessage {
     created_at: Timestamp,
     /// Set for a retry of a deleted message.
     tombstone: Option<Body>,
-    receipt: Option<Receipt>,
+    receipt: Receipt,
 }
 
 pub(super) async fn send_message(
@@ -64,7 +64,7 @@ pub(super) async fn send_message(
     };
     service.messaging.send_count.update(|count| count + 1);
     let message = build_message(membership, stored.sequence, &stored.record)?;
-    Ok(Response::Message(message, stored.receipt))
+    Ok(Response::Message(message, Some(stored.receipt)))
 }
 
 async fn send_to_other_cell(

@@ -82,7 +82,7 @@ pub(super) async fn store_post(service: &Service, call: &StorePost) -> Result<Re
         let link = ReplyLink { parent, reply: post, created_at: stored.record.created_at };
         Box::pin(notices::deliver_topic(service, author.cell, Topic::Reply(link))).await?;
     }
-    Ok(Response::Post(body, stored.receipt))
+    Ok(Response::Post(body, Some(stored.receipt)))
 }
 
 /// Uses the request's `content`, because a retry gets its first result even after a deletion.

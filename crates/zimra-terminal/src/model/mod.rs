@@ -16,7 +16,8 @@ pub(crate) use list::{List, ListQuery, SyncList, SyncQuery, convert_items};
 pub(crate) use post::Post;
 pub(crate) use scalar::{AccountId, ConversationId, Cursor, PostId, SessionId, Time};
 
-/// Where a write was stored. Only emulated clusters return it, because it reveals a location.
+/// Where a write was stored. It reveals a location, so only a terminal that was started with
+/// `--receipts` returns it.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Receipt {
     /// The H3 index of the cell that stored the write.

@@ -45,8 +45,9 @@ impl Connector {
         Self { credential, cluster, schedule }
     }
 
-    /// Connects a terminal at `location` to a worker. It requires the terminal credential. In an
-    /// emulated cluster, frames are delayed both ways, and the link closes when the satellite sets.
+    /// Connects a terminal at `location` to a worker. It requires the terminal credential, or the
+    /// admin credential for receipts. In an emulated cluster, frames are delayed both ways, and the
+    /// link closes when the satellite sets.
     pub async fn connect_terminal(
         &self,
         address: WorkerAddress,

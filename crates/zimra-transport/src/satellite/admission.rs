@@ -1,7 +1,8 @@
 //! Decides whether a satellite accepts a hello.
 //!
 //! TLS has verified that the cluster's authority issued the certificate. What remains is that the
-//! certificate's role matches what the hello claims, so that no role can act as another.
+//! certificate's role matches what the hello claims, so that no role can act as another. The one
+//! exception is an operator's terminal, which gets receipts.
 
 use std::time::Duration;
 
@@ -48,7 +49,7 @@ pub(super) fn check_hello(
         (Role::Host, Origin::Satellite { id, .. }, Service::Worker(_)) if network.is_peer(id) => {
             return Ok(None);
         }
-        (Role::Terminal, Origin::Terminal(location), Service::Worker(_)) => location,
+        (Role::Terminal | Role::Admin, Origin::Terminal(location), Service::Worker(_)) => location,
         _ => return Err(Refusal::WrongRole(role)),
     };
     if network.get_descriptor_usage_percent(socket) >= MAX_TERMINAL_DESCRIPTOR_PERCENT {

@@ -51,6 +51,8 @@ pub(super) enum Received {
 pub(super) struct Connection {
     pub(super) stream: Stream,
     pub(super) state: State,
+    /// Whether the remote end has shown the admin certificate.
+    pub(super) is_admin: bool,
     /// The end of the handshake timeout, of the ground link, or of a peer's idle interval.
     pub(super) deadline: Option<MonotonicTime>,
     pub(super) is_queued_for_read: bool,
@@ -73,6 +75,7 @@ impl Connection {
         Self {
             stream,
             state,
+            is_admin: false,
             deadline: None,
             is_queued_for_read: false,
             input_arrived_by: MonotonicTime(0),
@@ -165,6 +168,7 @@ impl Connection {
         let reply: HelloReply = result.map(drop);
         append_frame(&mut self.stream.output, &reply, MAX_HELLO_BYTES)?;
         let lifetime = result?;
+        self.is_admin = role == Role::Admin;
         let received;
         (self.state, received) = match hello.origin {
             Origin::Satellite { id: peer, .. } => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Environment, Server};
+use crate::harness::{Environment, LAGOS, Server};
 use crate::http::{PASSWORD, User, get_text};
 
 const ROLES: [&str; 7] =
@@ -152,4 +152,26 @@ fn every_route_authorizes_every_role() {
         assert!(owner.get(&path).to_string().contains("private"));
         assert!(!former.get(&path).to_string().contains("private"), "{path} reveals later content");
     }
+}
+
+#[test]
+fn receipts_need_the_option_and_the_admin_credential() {
+    let environment = Environment::new();
+    let server = environment.start_without_receipts("up --profile profile.toml");
+    let mut user = User::sign_up(&server, "ada");
+    let body = json!({"member_ids": [User::sign_up(&server, "chidi").account_id]});
+    let id = get_text(&user.post("/v1/conversations", "", body), "conversation_id");
+    let list_receipts = |user: &User| {
+        ["/v1/posts".to_owned(), format!("/v1/conversations/{id}/messages")]
+            .map(|path| user.post(&path, "key", json!({"text": "text"})).get("receipt").is_some())
+    };
+    assert_eq!(list_receipts(&user), [false; 2]);
+    let terminal = environment.start_terminal(LAGOS);
+    user.set_terminal(&terminal);
+    assert_eq!(list_receipts(&user), [true; 2]);
+    std::fs::remove_file(environment.get_path("zimra-data/credentials/admin.pem")).unwrap();
+    environment.expect_error(
+        "terminal --latitude 0 --longitude 0 --http 127.0.0.1:0 --receipts",
+        "--receipts needs the admin credential",
+    );
 }

@@ -72,8 +72,12 @@ impl Environment {
         self.start_server(&format!("terminal --latitude {latitude} --longitude {longitude}"))
     }
 
-    /// Starts `up` or `terminal`, and waits for its `ready` line.
+    /// Starts `up` or `terminal` with receipts, and waits for its `ready` line.
     pub(crate) fn start_server(&self, arguments: &str) -> Server {
+        self.start_without_receipts(&format!("{arguments} --receipts"))
+    }
+
+    pub(crate) fn start_without_receipts(&self, arguments: &str) -> Server {
         let mut command = self.build_command(&format!("{arguments} --http 127.0.0.1:0"));
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         // The `ready` line and those after it are one write.

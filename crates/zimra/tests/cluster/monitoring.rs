@@ -26,14 +26,14 @@ fn console_needs_the_token_of_the_admin_credential() {
         assert_eq!(operator.send_raw_request("GET", path, &[], "").status(), 200);
     }
 
-    let terminal = environment.start_terminal("0,0");
+    let terminal = environment.start_without_receipts("terminal --latitude 0 --longitude 0");
     operator.set_terminal(&terminal);
     assert_eq!(
         operator.get("/admin/state")["cells"][0]["cell"],
         environment.get_lagos_status()["cell"]
     );
     fs::remove_file(environment.get_path("zimra-data/credentials/admin.pem")).unwrap();
-    let terminal = environment.start_terminal("0,0");
+    let terminal = environment.start_without_receipts("terminal --latitude 0 --longitude 0");
     operator.set_terminal(&terminal);
     assert_eq!(operator.send_raw_request("GET", "/admin/state", &[], "").status(), 404);
 }

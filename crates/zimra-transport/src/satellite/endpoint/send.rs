@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use serde::Serialize;
+use zimra_protocol::api::{Response, ServerFrame};
 use zimra_protocol::limits::MAX_FRAME_BYTES;
 use zimra_protocol::{Priority, WorkerAddress};
 
@@ -33,6 +34,18 @@ pub(super) struct ClientOutput {
 }
 
 impl Endpoint {
+    /// Like [`Self::send_to_client`], but removes a receipt, which reveals a cell, unless the
+    /// terminal has the admin credential.
+    pub fn send_to_terminal(&mut self, id: ConnectionId, frame: &mut ServerFrame) {
+        if let ServerFrame::Response { result: Ok(response), .. } = frame
+            && let Response::Post(_, receipt) | Response::Message(_, receipt) = response
+            && !self.connections.get(&id).is_some_and(|connection| connection.is_admin)
+        {
+            *receipt = None;
+        }
+        self.send_to_client(id, frame);
+    }
+
     /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.
     pub fn send_to_client(&mut self, id: ConnectionId, frame: &impl Serialize) {
         if let Some(previous) = self.client_output.last_client.replace(id)
