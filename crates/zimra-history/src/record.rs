@@ -135,6 +135,9 @@ pub enum Call {
     Unsubscribe,
     /// Declares that the account's later operations read all of its acknowledged appends.
     StartReadBack,
+    /// Declares that no cell has an undelivered change left. So an overdue post or message that the
+    /// device's later feed loads or conversation lists lack is lost, not late.
+    StartSettledReads,
 }
 
 impl Call {

@@ -31,6 +31,8 @@ pub enum ViolationKind {
     LostWrite,
     /// The final reads did not return an acknowledged message or post.
     UnverifiedWrite,
+    /// A post is not in a follower's feed although all deliveries have ended.
+    LostFeedEntry,
     /// An entry has a text or writer that no client sent.
     WrongText,
     /// A response has the wrong type or a foreign id.
@@ -49,6 +51,8 @@ pub enum ViolationKind {
     PageGap,
     /// An event stream skipped a message.
     DeliveryGap,
+    /// A message is not in a member's conversation list although all deliveries have ended.
+    LostDelivery,
     /// An event stream repeated a message or went backward.
     DuplicateDelivery,
     /// A read does not reflect the account's own acknowledged write.
@@ -61,9 +65,11 @@ pub enum ViolationKind {
     TwoHolders,
     /// A write went through a lease that had been superseded before it was sent.
     StaleLeaseWrite,
+    /// An open event stream had not delivered a message after the lag limit.
+    LateDelivery,
     /// A post reached a feed after the lag limit.
     LateFeedEntry,
-    /// A post had not reached a feed after the lag limit, and was never seen in it.
+    /// A post had not reached a feed after the lag limit, and no read shows whether it ever did.
     MissingFeedEntry,
     /// Paging returned a post twice.
     DuplicateFeedEntry,
@@ -79,13 +85,13 @@ impl ViolationKind {
         use ViolationKind::*;
         match self {
             LostWrite | UnverifiedWrite | WrongText | MalformedReply | RefusedWriteStored
-            | SingleCopy => Promise::P1,
+            | SingleCopy | LostFeedEntry => Promise::P1,
             DuplicateWrite | DivergentOrder | ReorderedWrite | PageGap | DeliveryGap
-            | DuplicateDelivery => Promise::P2,
+            | DuplicateDelivery | LostDelivery => Promise::P2,
             UnreadOwnWrite | BackwardRead | ReorderedFeed => Promise::P3,
             TwoHolders | StaleLeaseWrite => Promise::P4,
             LateFeedEntry | MissingFeedEntry | DuplicateFeedEntry | ForeignFeedEntry
-            | UnansweredWrite => Promise::P5,
+            | UnansweredWrite | LateDelivery => Promise::P5,
         }
     }
 }

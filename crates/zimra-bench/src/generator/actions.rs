@@ -124,6 +124,10 @@ impl Session {
                 _ => return None,
             },
         );
+        if kind == SampleKind::FirstLoad {
+            let mut readers = self.device.get_generator().readers.borrow_mut();
+            readers.add_reader(&self.device, self.feed_cursor.get());
+        }
         Some(())
     }
 

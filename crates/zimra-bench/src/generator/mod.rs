@@ -10,6 +10,7 @@ mod device;
 mod processes;
 mod read_back;
 mod session;
+mod settled_reads;
 mod sign_ins;
 mod terminal;
 mod workload;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio_util::task::TaskTracker;
 use zimra_history::{Record, Translator};
 use zimra_protocol::{AccountKey, IdCipher, Timestamp};
@@ -31,6 +33,7 @@ use zimra_protocol::{AccountKey, IdCipher, Timestamp};
 pub(crate) use self::assignment::select_generator_count;
 pub(crate) use self::processes::{run_generators, serve_coordinator};
 use self::read_back::WriteLog;
+use self::settled_reads::Readers;
 use self::terminal::Terminal;
 pub(crate) use self::workload::list_terminal_cells;
 use crate::clock;
@@ -74,13 +77,19 @@ struct Generator {
     last_account: Cell<Option<AccountKey>>,
     progress: Cell<Progress>,
     write_log: RefCell<WriteLog>,
+    readers: RefCell<Readers>,
     final_read_answered_at: Cell<Timestamp>,
     /// A fatal error replaces the outputs, which ends the generator.
     outputs: RefCell<Result<Outputs>>,
 }
 
 /// Runs the load and the final reads of generator `index`.
-async fn run_generator(plan: RunPlan, index: u16, report: impl Fn(Progress)) -> Result<()> {
+async fn run_generator(
+    plan: RunPlan,
+    index: u16,
+    is_settled: oneshot::Receiver<bool>,
+    report: impl Fn(Progress),
+) -> Result<()> {
     let generator = Rc::new(Generator::new(plan, index)?);
     let run_stages = async {
         let terminals = generator.start_terminals();
@@ -88,6 +97,7 @@ async fn run_generator(plan: RunPlan, index: u16, report: impl Fn(Progress)) -> 
         generator.tasks.close();
         generator.tasks.wait().await;
         read_back::read_back_writes(&generator, &terminals).await;
+        settled_reads::read_deliveries(&generator, &terminals, is_settled.await == Ok(true)).await;
         terminals.iter().for_each(|terminal| terminal.disconnect());
     };
     let report_progress = async {
@@ -128,6 +138,7 @@ impl Generator {
             last_account: Cell::default(),
             progress: Cell::default(),
             write_log: RefCell::default(),
+            readers: RefCell::default(),
             final_read_answered_at: Cell::default(),
             outputs: RefCell::new(Ok(Outputs {
                 history: create_history(&files.history)?,

@@ -1,7 +1,8 @@
 //! Both ends of the pipes between a coordinator and its generators.
 //!
 //! The coordinator writes one line of JSON with the plan, and a generator answers with one line of
-//! progress a second. A generator exits when its input closes, so none outlives its coordinator.
+//! progress a second. A second line says whether all deliveries have ended after the load.
+//! A generator exits when its input closes, so none outlives its coordinator.
 
 use std::cell::Cell;
 use std::io::{self, Write};
@@ -10,11 +11,14 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::runtime::{LocalOptions, LocalRuntime};
+use zimra_admin::AdminClient;
 
+use super::settled_reads::wait_until_settled;
 use super::{PROGRESS_INTERVAL, Progress, run_generator};
 use crate::plan::RunPlan;
 use crate::{clock, progress};
@@ -23,17 +27,25 @@ use crate::{clock, progress};
 const INTERVALS_PER_LINE: u64 = 10;
 
 /// Runs this part's generators as child processes, and shows their progress.
-pub(crate) async fn run_generators(plan: &RunPlan) -> Result<()> {
+pub(crate) async fn run_generators(plan: &RunPlan, admin: &AdminClient) -> Result<()> {
+    let is_settled = wait_until_settled(admin, plan.get_measurement().end).shared();
     let totals = vec![Cell::default(); plan.list_generators().count()];
-    let children =
-        plan.list_generators().zip(&totals).map(|(index, total)| run_child(plan, index, total));
+    let children = plan
+        .list_generators()
+        .zip(&totals)
+        .map(|(index, total)| run_child(plan, index, total, is_settled.clone()));
     tokio::select! {
         result = futures::future::try_join_all(children) => result.map(drop),
         never = show_progress(plan, &totals) => never,
     }
 }
 
-async fn run_child(plan: &RunPlan, index: u16, total: &Cell<Progress>) -> Result<()> {
+async fn run_child(
+    plan: &RunPlan,
+    index: u16,
+    total: &Cell<Progress>,
+    is_settled: impl Future<Output = bool>,
+) -> Result<()> {
     let mut child = Command::new(std::env::current_exe()?)
         .arg("generate")
         .stdin(Stdio::piped())
@@ -44,8 +56,20 @@ async fn run_child(plan: &RunPlan, index: u16, total: &Cell<Progress>) -> Result
     let mut input = child.stdin.take().expect("stdin is piped");
     input.write_all((serde_json::to_string(&(plan, index))? + "\n").as_bytes()).await?;
     let mut lines = BufReader::new(child.stdout.take().expect("stdout is piped")).lines();
-    while let Some(line) = lines.next_line().await? {
-        total.set(serde_json::from_str(&line)?);
+    let read_progress = async {
+        while let Some(line) = lines.next_line().await? {
+            total.set(serde_json::from_str(&line)?);
+        }
+        anyhow::Ok(())
+    };
+    let report_settlement = async {
+        // A generator that has exited reports its own failure.
+        let _ = input.write_all(format!("{}\n", is_settled.await).as_bytes()).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = read_progress => result?,
+        () = report_settlement => {}
     }
     let status = child.wait().await?;
     ensure!(status.success(), "generator {index} failed with {status}");
@@ -101,7 +125,10 @@ fn build_runtime() -> io::Result<LocalRuntime> {
 pub(crate) fn serve_coordinator() -> Result<()> {
     let line = io::stdin().lines().next().context("expected a plan on standard input")??;
     let (plan, index) = serde_json::from_str(&line)?;
+    let (sender, is_settled) = tokio::sync::oneshot::channel();
     std::thread::spawn(|| {
+        let line = io::stdin().lines().next().and_then(Result::ok);
+        let _ = sender.send(line.is_some_and(|line| line == "true"));
         // Both the end of the input and a read error mean that the coordinator has exited.
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         std::process::exit(1);
@@ -109,5 +136,5 @@ pub(crate) fn serve_coordinator() -> Result<()> {
     let report_progress = |progress| {
         let _ = writeln!(io::stdout(), "{}", serde_json::json!(progress));
     };
-    build_runtime()?.block_on(run_generator(plan, index, report_progress))
+    build_runtime()?.block_on(run_generator(plan, index, is_settled, report_progress))
 }

@@ -1,15 +1,14 @@
-//! The final reads: every acknowledged message and post, by its writer, and the feed of every
-//! follower of a celebrity. The checker judges the results, and notices a write that was not read.
+//! The final reads of every acknowledged message and post, by its writer. The checker judges the
+//! results, and notices a write that was not read.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::anyhow;
 use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
-use zimra_history::{Call, CheckOptions, Reply, StreamKey};
+use zimra_history::{Call, Reply, StreamKey};
 use zimra_protocol::api::{
     ConversationRequest, MessageRange, Operation, PageQuery, PostRequest, Response,
 };
@@ -17,19 +16,17 @@ use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
 
 use super::device::Device;
-use super::workload::Workload;
-use super::{Generator, Terminal, celebrities};
+use super::{Generator, Terminal};
 use crate::clock;
 
 /// For all generators of a part together.
 const MIN_CONCURRENT_WRITERS: usize = 2048;
 /// Most reads wait for the archive, so this is about a quarter of a generator's request rate.
-const CONCURRENT_WRITERS_PER_GENERATOR: usize = 256;
+pub(super) const CONCURRENT_READERS_PER_GENERATOR: usize = 256;
 const MAX_CONCURRENT_PRELOAD_READERS: usize = 256;
-const MAX_CONCURRENT_FOLLOWERS_PER_CELL: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The final reads end once none of them has been answered for this long.
-const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The sequence numbers of each account's acknowledged appends.
 #[derive(Default)]
@@ -46,7 +43,7 @@ impl WriteLog {
 pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Terminal>]) {
     let concurrency = MIN_CONCURRENT_WRITERS
         .div_ceil(generator.plan.list_generators().count())
-        .max(CONCURRENT_WRITERS_PER_GENERATOR);
+        .max(CONCURRENT_READERS_PER_GENERATOR);
     generator.final_read_answered_at.set(clock::get_time());
     stream::iter(generator.write_log.take().0.into_values())
         .map(|(device, streams)| generator.tasks.spawn_local(read_streams(device, streams)))
@@ -60,12 +57,10 @@ pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Term
             .count()
             .await;
     }
-    terminals.iter().for_each(|it| drop(generator.tasks.spawn_local(read_feeds(it.clone()))));
-    generator.tasks.wait().await;
 }
 
 /// Repeats a read after every retry signal, because a refusal under overload proves no loss.
-async fn read_until_answered(device: &Device, operation: Operation) -> Option<Response> {
+pub(super) async fn read_until_answered(device: &Device, operation: Operation) -> Option<Response> {
     let answered_at = &device.get_generator().final_read_answered_at;
     retry_while_progressing(answered_at, || device.execute_operation(None, operation.clone())).await
 }
@@ -157,22 +152,6 @@ async fn read_posts(device: &Device, first_sequence: u64) {
             return;
         }
     }
-}
-
-/// Loads the feeds of a terminal's followers, once the last post is due in all of them.
-async fn read_feeds(terminal: Rc<Terminal>) {
-    let Workload::Followers { celebrity_index, ref block, .. } = terminal.workload else { return };
-    clock::sleep_until(clock::get_time() + CheckOptions::default().lag_limit).await;
-    let load_feed = async |follower| {
-        let device = celebrities::create_follower_device(&terminal, celebrity_index, follower);
-        if read_until_answered(&device, celebrities::WHOLE_FEED.into()).await.is_none() {
-            // The checker judges only the feeds that were loaded.
-            terminal.generator.abort_run(anyhow!("the final read of a follower's feed failed"));
-        }
-    };
-    stream::iter(block.list_accounts())
-        .for_each_concurrent(MAX_CONCURRENT_FOLLOWERS_PER_CELL, load_feed)
-        .await;
 }
 
 #[cfg(test)]

@@ -24,7 +24,7 @@ use crate::samples::{Sample, SampleKind};
 
 /// Sessions outlast the measurement by this time. Otherwise closing all of them at once, and the
 /// final reads, would delay the last measured operations.
-const COOLDOWN_DURATION: Duration = Duration::from_secs(1);
+pub(super) const COOLDOWN_DURATION: Duration = Duration::from_secs(1);
 
 const RESUBSCRIBE_DELAY: Duration = Duration::from_secs(1);
 
@@ -108,6 +108,7 @@ impl Session {
     ) -> Rc<Self> {
         let device = Device::new(terminal, account);
         device.record_import(following.clone(), conversations.iter().map(|it| it.key).collect());
+        terminal.generator.readers.borrow_mut().add_reader(&device, None);
         let join = |it: &Conversation| Membership { key: it.key, is_local: it.is_local(account) };
         Rc::new(Self {
             device,

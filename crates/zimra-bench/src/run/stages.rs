@@ -42,14 +42,14 @@ pub(super) async fn run_stages(
     preload_cluster(&admin, population, parts, plan).await?;
     plan.load_start = parts.broadcast_value(clock::get_time() + GENERATOR_START_DELAY).await?;
     if parts.own.index > 0 {
-        generator::run_generators(plan).await?;
+        generator::run_generators(plan, &admin).await?;
         return Ok(ClusterResults::default());
     }
     let measurement = plan.get_measurement();
     let faults = faults::plan_faults(&plan.scenario, &measurement, population, &cluster.schedule)?;
     let monitor = Monitor::new(&admin, is_new);
     let ((), faults, ()) = tokio::try_join!(
-        generator::run_generators(plan),
+        generator::run_generators(plan, &admin),
         faults::inject_faults(faults, &admin, &monitor).map(Ok),
         monitor.poll_during(measurement).map(Ok),
     )?;

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, ConversationKey, Timestamp};
 
+use super::losses::find_lost_deliveries;
 use super::{AccountHistory, Relations, Streams};
 use crate::{Call, Findings, Operation, Reply, StreamKey, ViolationKind, Violations};
 
@@ -40,7 +41,10 @@ pub(super) fn check_delivery(
     findings: &mut Findings,
 ) {
     let check = DeliveryCheck { history, streams, relations };
-    let conversations = list_conversations(history);
+    let mut conversations = list_conversations(history);
+    let (keys, violations) = (conversations.iter().copied(), &mut findings.violations);
+    let lost_conversations = find_lost_deliveries(history, keys, streams, relations, violations);
+    conversations.retain(|conversation| !lost_conversations.contains(conversation));
     let mut subscriptions = FxHashMap::default();
     for operation in &history.operations {
         match (operation.call, &operation.reply) {
@@ -149,7 +153,7 @@ impl DeliveryCheck<'_> {
         {
             let wait = closing.start - acknowledged_at;
             let description = format_args!("{key} had not delivered #{sequence} after {wait:?}");
-            violations.push(ViolationKind::DeliveryGap, &[opening, closing], description);
+            violations.push(ViolationKind::LateDelivery, &[opening, closing], description);
         }
     }
 }

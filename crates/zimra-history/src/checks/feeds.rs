@@ -13,15 +13,15 @@
 //! The last fact also applies to a post's deadline. But a post that misses its deadline can push
 //! later ones off a page, so an absence that rests on a deadline shows only a late post.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{PostKey, Timestamp};
 
 use super::feed_expectations::{FeedExpectations, FeedPost, IMPORT_TIME};
+use super::losses::find_lost_posts;
 use super::{AccountHistory, Relations, Streams, Timing};
 use crate::display::format_post;
 use crate::{
-    Call, FeedLag, FeedPosition, Findings, Fingerprint, Operation, Promise, Reply, ViolationKind,
-    Violations,
+    Call, FeedLag, FeedPosition, Findings, Fingerprint, Operation, Reply, ViolationKind, Violations,
 };
 
 /// Consecutive pages of one device. Posts are indexes into [`FeedExpectations::posts`].
@@ -50,6 +50,8 @@ enum ViewEnd {
 
 struct FeedCheck<'a> {
     expectations: FeedExpectations<'a>,
+    /// They are reported already.
+    lost_posts: FxHashSet<PostKey>,
     timing: Timing,
     /// For each stable post, the next newer one and the load that showed it.
     successors: Vec<Option<(usize, &'a Operation)>>,
@@ -67,6 +69,7 @@ pub(super) fn check_feed(
     let expectations = FeedExpectations::new(history, streams, relations);
     let mut check = FeedCheck {
         successors: vec![None; expectations.posts.len()],
+        lost_posts: find_lost_posts(history, &expectations, &mut findings.violations),
         expectations,
         timing: history.global_timing,
         current_loads: Vec::new(),
@@ -180,8 +183,9 @@ impl<'a> FeedCheck<'a> {
         let successor = view.stable_ends.and_then(|(_, newest)| self.successors[newest]);
         let absence = (successor.map(|(index, _)| (index, true)).into_iter().chain(absent))
             .filter(|(index, _)| *index < due_count && !view.posts.contains_key(index))
+            .filter(|(index, _)| !self.lost_posts.contains(&posts[*index].key))
             .map(|(index, is_certain)| match posts[index].classify_absence(load) {
-                kind if is_certain || kind.get_promise() == Promise::P5 => (kind, false, index),
+                kind if is_certain => (kind, false, index),
                 _ => (ViolationKind::LateFeedEntry, true, index),
             })
             .min();
@@ -190,7 +194,7 @@ impl<'a> FeedCheck<'a> {
             let operations: Vec<_> = post.first_load.into_iter().chain([load]).collect();
             let (name, overdue) = (format_post(post.key), load.start - post.due_at);
             let description = if is_displaced {
-                format_args!("a feed has a post above {name} that was due before that was sent")
+                format_args!("a page lacks {name}, which is late or was displaced by a late post")
             } else {
                 format_args!("a feed lacks {name}, {overdue:?} after it was due")
             };

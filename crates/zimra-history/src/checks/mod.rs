@@ -5,6 +5,7 @@ mod delivery;
 mod feed_expectations;
 mod feeds;
 mod leases;
+mod losses;
 mod monotonic_reads;
 mod pages;
 mod relations;
@@ -18,7 +19,7 @@ pub(crate) use leases::Leases;
 pub(crate) use relations::Relations;
 pub(crate) use streams::{Streams, UnacknowledgedEntry};
 
-use crate::{CheckOptions, Entry, Findings, Operation, Reply, StreamKey};
+use crate::{Call, CheckOptions, Entry, Findings, Operation, Reply, StreamKey};
 
 /// A time after every time of a history.
 const END_OF_TIME: Timestamp = Timestamp(u64::MAX);
@@ -73,6 +74,15 @@ impl AccountHistory {
             global_timing,
             own_timing,
         }
+    }
+
+    /// Lists the operations that follow a [`Call::StartSettledReads`] of their device.
+    fn list_settled_reads(&self) -> impl Iterator<Item = &Operation> {
+        let mut devices = Vec::new();
+        self.operations.iter().filter(move |operation| {
+            devices.extend((operation.call == Call::StartSettledReads).then_some(operation.device));
+            devices.contains(&operation.device)
+        })
     }
 }
 

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use zimra_history::ViolationKind::*;
-use zimra_history::{Call, Record, Reply};
+use zimra_history::{Call, ConversationRow, Record, Reply};
 
 use crate::builder::*;
 
@@ -46,13 +46,29 @@ fn repeated_message_is_a_duplicate() {
 }
 
 #[test]
-fn undelivered_message_is_a_gap_after_the_lag_limit() {
+fn undelivered_message_is_late_after_the_lag_limit() {
     for sequences in [&[][..], &[2, 3]] {
-        for (wait_ms, expected) in [(9_000, &[][..]), (10_000, &[DeliveryGap])] {
+        for (wait_ms, expected) in [(9_000, &[][..]), (10_000, &[LateDelivery])] {
             let mut history = create_history(sequences);
             history.advance_ms(wait_ms);
             history.push(BOB, Call::Unsubscribe, Reply::Done);
             history.assert_violations(expected);
         }
+    }
+}
+
+#[test]
+fn settled_list_tells_a_late_message_from_a_lost_one() {
+    for (last_sequence, expected) in [(4, LateDelivery), (3, LostDelivery)] {
+        let mut history = create_history(&[2, 3]);
+        history.advance_ms(10_000);
+        history.push(BOB, Call::Unsubscribe, Reply::Done);
+        history.push(BOB, Call::StartSettledReads, Reply::Done);
+        let (conversation, last_entry) = (CONVERSATION, None);
+        let rows =
+            vec![ConversationRow { conversation, last_sequence, read_sequence: 0, last_entry }];
+        let reply = Reply::Conversations { rows, has_more: false };
+        history.push(BOB, Call::ListConversations { is_first_page: true }, reply);
+        history.assert_violations(&[expected]);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zimra_history::ViolationKind::*;
 use zimra_history::{Call, Digest, FeedPosition, Operation, Record, Relation, Reply, StreamKey};
-use zimra_protocol::{ErrorCode, PostKey};
+use zimra_protocol::{AccountKey, ErrorCode, PostKey};
 
 use crate::builder::*;
 
@@ -82,6 +82,46 @@ fn overdue_post_is_missing_or_late() {
     history.refresh_feed(1, &[]);
     history.assert_violations(&[MissingFeedEntry]);
     history.refresh_feed(1, &[2]);
+    history.assert_violations(&[LateFeedEntry]);
+}
+
+#[test]
+fn settled_load_tells_a_late_post_from_a_lost_one() {
+    for (page, expected) in [(&[2][..], LateFeedEntry), (&[], LostFeedEntry)] {
+        let mut history = create_history(1);
+        history.load_page(FeedPosition::Newest, &[1], true);
+        history.publish_post(2);
+        history.advance_ms(10_000);
+        history.refresh_feed(1, &[]);
+        history.push(BOB, Call::StartSettledReads, Reply::Done);
+        history.refresh_feed(1, page);
+        history.assert_violations(&[expected]);
+    }
+}
+
+#[test]
+fn full_feed_has_lost_its_newest_post_but_not_its_oldest() {
+    for (sequences, expected) in [(2..=201, &[][..]), (1..=200, &[LostFeedEntry])] {
+        let mut history = create_history(201);
+        history.advance_ms(10_000);
+        history.push(BOB, Call::StartSettledReads, Reply::Done);
+        history.load_feed(&Vec::from_iter(sequences.rev()));
+        history.assert_violations(expected);
+    }
+}
+
+/// Another author's post arrives in time, but Bob never sees it, because a late one is above it.
+#[test]
+fn post_that_a_late_post_pushes_off_the_page_is_neither_missing_nor_lost() {
+    let (mut history, author) = (History::default(), AccountKey { index: 1, ..ALICE });
+    let (following, conversations) = (vec![ALICE, author], Vec::new());
+    history.other_records.push(Record::ImportedAccount { account: BOB, following, conversations });
+    history.publish_post(1);
+    history.advance_ms(20_000);
+    history.append_text(author, StreamKey::Posts(author), 1, 1);
+    history.advance_ms(120_000);
+    history.push(BOB, Call::StartSettledReads, Reply::Done);
+    history.load_page(FeedPosition::Newest, &[1], true);
     history.assert_violations(&[LateFeedEntry]);
 }
 

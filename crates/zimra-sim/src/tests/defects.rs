@@ -72,7 +72,7 @@ fn dropping_idempotency_keys_is_caught() {
 #[test]
 fn dropping_outbox_entry_is_caught() {
     zimra_social::defects::set_defect(Some(SocialDefect::DropOutboxEntry));
-    assert_caught(&[FaultKind::Kill], &["DeliveryGap", "MissingFeedEntry"]);
+    assert_caught(&[FaultKind::Kill], &["LostDelivery", "LostFeedEntry"]);
 }
 
 #[test]

@@ -71,7 +71,9 @@ macro_rules! read_value {
 
 impl Session {
     async fn read_account(&self) -> Result<AccountView, String> {
-        self.record_operation(self.device.simulation.get_time(), Call::StartReadBack, Reply::Done);
+        for call in [Call::StartReadBack, Call::StartSettledReads] {
+            self.record_operation(self.device.simulation.get_time(), call, Reply::Done);
+        }
         // Lists come first, because reading a conversation or a post would bring them up to date.
         let (position, limit) = (SyncPosition::Newest, MAX_PAGE_ITEMS);
         let request = PostRequest::GetFeed { position, limit };

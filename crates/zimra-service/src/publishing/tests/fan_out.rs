@@ -7,6 +7,7 @@ use zimra_social::outbox::{ApplyNotices, Notice};
 use zimra_social::publishing::{self, AuthorHead, FeedRange};
 
 use super::*;
+use crate::testing::NetworkFaults;
 
 const AUTHOR: AccountKey = AccountKey { cell: CellId(1), index: 0 };
 const FOLLOWER_CELLS: [CellId; 2] = [CellId(2), CellId(3)];
@@ -18,7 +19,8 @@ fn import_accounts(
     cell: CellId,
     mut accounts: Vec<ImportedAccount>,
 ) -> Result<TestUser<'_>, ErrorCode> {
-    let (service, key) = (cluster.get_access_service(), AccountKey { cell, index: 0 });
+    let (service, key) =
+        (cluster.get_access_service(), AccountKey { cell, index: accounts[0].index });
     let session_id = service.shared.cipher.encrypt_session(SessionKey { account: key, number: 0 });
     let token = Token { session_id, secret: [7; 16] };
     accounts[0].token_hashes.push(token.hash_secret());
@@ -74,6 +76,53 @@ fn large_expansion_resumes_after_a_failover_and_waits_for_no_other_cell() {
     wait_for_delivery(&cluster);
     assert_eq!(count_complete_feeds(&cluster, unreachable_cell), FOLLOWERS_PER_CELL);
     assert_eq!(get_profile(author).follower_count, 2 * u64::from(FOLLOWERS_PER_CELL));
+}
+
+/// Half of all calls fail for two minutes, leases move, and notices and expansions pile up.
+#[test]
+fn no_post_is_lost_in_a_long_overload() {
+    const AUTHOR_COUNT: u32 = 40;
+    const ROUND_COUNT: u32 = 4;
+    // The first cell expands heads in separate commands, and the second within the notice's.
+    let follower_counts = [300, 3];
+    for seed in 0..4 {
+        let cluster = TestCluster::new();
+        cluster.set_seed(seed);
+        let keys = (0..AUTHOR_COUNT).map(|index| AccountKey { index, ..AUTHOR });
+        let follower_cells = Vec::from_iter(FOLLOWER_CELLS.into_iter().zip(follower_counts));
+        let authors = Vec::from_iter(keys.clone().map(|AccountKey { index, cell }| {
+            let follower_cells = follower_cells.clone();
+            let account = ImportedAccount { index, follower_cells, ..ImportedAccount::default() };
+            import_accounts(&cluster, cell, vec![account]).unwrap()
+        }));
+        for &(cell, count) in &follower_cells {
+            let accounts = (0..count).map(|index| ImportedAccount {
+                index,
+                following: keys.clone().map(|key| (key, 0)).collect(),
+                ..ImportedAccount::default()
+            });
+            import_accounts(&cluster, cell, accounts.collect()).unwrap();
+        }
+        let jitter = Duration::from_secs(2);
+        let faults = NetworkFaults { loss_probability: 0.3, duplication_probability: 0.2, jitter };
+        cluster.set_network_faults(faults);
+        for (step, &author) in (0..ROUND_COUNT).flat_map(|_| &authors).enumerate() {
+            create_post(author, "text");
+            cluster.advance_time(Duration::from_millis(750));
+            if let Some(&cell) = [AUTHOR.cell, FOLLOWER_CELLS[0], FOLLOWER_CELLS[1]].get(step % 7) {
+                cluster.move_lease(cell);
+            }
+        }
+        cluster.set_network_faults(NetworkFaults::default());
+        wait_for_delivery(&cluster);
+        for (cell, count) in follower_cells {
+            let feeds = &cluster.get_state(cell).publishing.feeds;
+            for index in 0..count {
+                let page = feeds.get_feed(index).select_page(FeedRange::Newest, 200).unwrap();
+                assert_eq!(page.items.len() as u32, AUTHOR_COUNT * ROUND_COUNT, "seed {seed}");
+            }
+        }
+    }
 }
 
 #[test]
