@@ -3,13 +3,17 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use bytes::Bytes;
 use zimra_protocol::{GroupId, LogOperation, LogRecord, SatelliteId};
-use zimra_storage::{Replay, SatelliteDirectory, Wal};
+use zimra_storage::{Replay, SatelliteDirectory, Wal, WalConfig};
 
 /// The position of the checksum that ends a segment's header.
 const HEADER_CHECKSUM_OFFSET: usize = 12;
+const VERSION_OFFSET: usize = 8;
+/// The size to which a batch is padded, except in a segment of version 1.
+const BLOCK_BYTES: usize = 4096;
 
 static FIRST_SEGMENT_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
     let record = LogRecord { group: GroupId::Directory(0), payload: Bytes::new() };
@@ -18,7 +22,9 @@ static FIRST_SEGMENT_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
 
 fn open_log(path: &Path) -> (Wal, Replay) {
     let directory = SatelliteDirectory::open(path, "fuzz", SatelliteId(0)).unwrap();
-    Wal::open(&directory, drop).expect("a damaged log opens")
+    let deleted_text_retention = Duration::from_secs(86_400);
+    let config = WalConfig { deleted_text_retention, may_erase_text: |_| true };
+    Wal::open(&directory, config, drop).expect("a damaged log opens")
 }
 
 /// Returns the relative path and the content of a segment that holds `operations`.
@@ -48,7 +54,9 @@ pub fn repair_checksums(segment: &mut [u8]) -> usize {
         Some(u32::from_le_bytes(*segment.get(offset..)?.first_chunk()?))
     };
     let mut checksum = read_field(segment, HEADER_CHECKSUM_OFFSET).unwrap_or_default();
+    let alignment = if read_field(segment, VERSION_OFFSET) == Some(1) { 1 } else { BLOCK_BYTES };
     let mut offset = HEADER_CHECKSUM_OFFSET + 4;
+    let mut used_bytes = offset;
     while let Some(length @ 1..) = read_field(segment, offset + 4)
         && let end = offset + 8 + length as usize
         && let Some(covered) = segment.get(offset + 4..end)
@@ -57,7 +65,7 @@ pub fn repair_checksums(segment: &mut [u8]) -> usize {
         hasher.update(covered);
         checksum = hasher.finalize();
         segment[offset..][..4].copy_from_slice(&checksum.to_le_bytes());
-        offset = end;
+        (used_bytes, offset) = (end, end.next_multiple_of(alignment));
     }
-    offset
+    used_bytes
 }

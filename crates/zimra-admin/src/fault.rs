@@ -50,6 +50,20 @@ pub enum FaultKind {
     },
     /// Report the disk as full
     FullDisk,
+    /// Fail syncs with an I/O error; a failed sync of the log ends the process
+    FailingSync {
+        /// The files whose syncs fail
+        #[arg(long, value_enum, default_value_t, ignore_case = true)]
+        #[serde(default)]
+        store: FaultStore,
+    },
+    /// Fail reads with an I/O error; the process is killed first if they are reads of the log
+    FailingRead {
+        /// The files whose reads fail
+        #[arg(long, value_enum, default_value_t, ignore_case = true)]
+        #[serde(default)]
+        store: FaultStore,
+    },
     /// Drop frames exchanged with other satellites; clients stay connected
     Cutoff {
         /// The frames to drop
@@ -77,6 +91,17 @@ pub enum FaultKind {
         #[arg(long, default_value_t = 50, allow_negative_numbers = true)]
         offset_ms: i64,
     },
+}
+
+/// The part of a satellite's disk on which syncs or reads fail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultStore {
+    /// The write-ahead log
+    #[default]
+    Log,
+    /// The archive store
+    Archive,
 }
 
 /// The frames that a cutoff drops.
@@ -140,7 +165,7 @@ impl AdminClient {
         match kind {
             FaultKind::Kill => injection.kill_process(None).await,
             FaultKind::Pause => injection.control_process(ProcessCommand::Pause(duration)).await,
-            FaultKind::PowerLoss => injection.cut_power().await,
+            FaultKind::PowerLoss => injection.send_fatal_fault(Fault::PowerLoss).await,
             FaultKind::EmptyDisk => injection.kill_process(Some(DiskDamage::Erase)).await,
             FaultKind::OldDisk { age_ms } => {
                 injection.control_process(ProcessCommand::SaveDisk).await?;
@@ -154,6 +179,18 @@ impl AdminClient {
                 injection.send_fault(Fault::SlowDisk { sync_delay_ms }).await
             }
             FaultKind::FullDisk => injection.send_fault(Fault::FullDisk).await,
+            FaultKind::FailingSync { store: FaultStore::Log } => {
+                injection.send_fatal_fault(Fault::FailingLogSync).await
+            }
+            FaultKind::FailingSync { store: FaultStore::Archive } => {
+                injection.send_fault(Fault::FailingArchiveSync).await
+            }
+            FaultKind::FailingRead { store: FaultStore::Log } => {
+                injection.kill_process(Some(DiskDamage::FailLogRead)).await
+            }
+            FaultKind::FailingRead { store: FaultStore::Archive } => {
+                injection.send_fault(Fault::FailingArchiveRead).await
+            }
             FaultKind::Cutoff { direction } => injection.cut_off(direction).await,
             FaultKind::LinkCut { neighbour } => injection.cut_link(neighbour).await,
             FaultKind::LinkThrottle { bytes_per_second } => {
@@ -179,9 +216,9 @@ impl Injection<'_> {
         self.announce_outage(Fault::RouterDown(self.satellite)).await
     }
 
-    async fn cut_power(&self) -> Result<()> {
+    async fn send_fatal_fault(&self, fault: Fault) -> Result<()> {
         self.control_process(ProcessCommand::ExpectExit { downtime: self.duration }).await?;
-        let request = self.build_request(Fault::PowerLoss);
+        let request = self.build_request(fault);
         match self.client.send_request(self.satellite, request, INJECTION_TIMEOUT).await {
             Err(error) if error.code != ErrorCode::OutcomeUnknown => Err(error.into()),
             // The process may exit before it replies.

@@ -15,7 +15,7 @@ mod status;
 
 pub use client::AdminClient;
 pub use cluster::Cluster;
-pub use fault::{CutoffDirection, FaultKind, FaultTarget};
+pub use fault::{CutoffDirection, FaultKind, FaultStore, FaultTarget};
 pub use launcher::{Launcher, list_pids, raise_descriptor_limit};
 pub use status::{
     CellState, CellStatus, ClusterStatus, GroupName, GroupStatus, SatelliteStatus, serialize_cell,

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
-use zimra_admin::{AdminClient, FaultKind};
+use zimra_admin::{AdminClient, FaultKind, FaultStore};
 use zimra_orbit::Schedule;
 use zimra_protocol::{CellId, SatelliteId, Timestamp};
 use zimra_service::select_first_archive_shard;
@@ -41,8 +41,16 @@ impl PlannedFault {
     }
 
     pub(crate) fn is_restart(&self) -> bool {
-        use FaultKind::{BitFlip, EmptyDisk, Kill, OldDisk, PowerLoss};
-        matches!(self.kind, Kill | PowerLoss | EmptyDisk | OldDisk { .. } | BitFlip { .. })
+        use FaultKind::{BitFlip, EmptyDisk, FailingRead, FailingSync, Kill, OldDisk, PowerLoss};
+        matches!(
+            self.kind,
+            Kill | PowerLoss
+                | EmptyDisk
+                | OldDisk { .. }
+                | BitFlip { .. }
+                | FailingSync { store: FaultStore::Log }
+                | FailingRead { store: FaultStore::Log }
+        )
     }
 
     /// Returns whether the fault takes a voter out of its groups.

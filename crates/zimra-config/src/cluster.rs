@@ -56,6 +56,8 @@ pub struct ClusterConfig {
     pub post_cache_mib: u32,
     /// The age at which a record leaves its cell for the archive.
     pub archive_tail_age_s: u32,
+    /// The time within which the text of a deleted post or message leaves every satellite's files.
+    pub deleted_text_retention_s: u32,
     /// The orbits.
     pub constellation: Constellation,
     /// Link emulation and fault injection. See [`ClusterConfig::get_emulation`].

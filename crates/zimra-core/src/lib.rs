@@ -43,4 +43,5 @@ mod worker;
 
 pub use io::{ConnectionId, FinishedJob, Input, Job, Outputs};
 pub use node::{CoreConfig, NodeCore};
+pub use zimra_replication::has_log_entries;
 pub use zimra_service::SharedState;

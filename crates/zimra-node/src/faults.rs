@@ -5,7 +5,7 @@ use std::time::Duration;
 use zimra_orbit::Link;
 use zimra_protocol::admin::Fault;
 use zimra_protocol::{Error, ErrorCode};
-use zimra_storage::DiskFault;
+use zimra_storage::{ArchiveFault, DiskFault};
 use zimra_transport::NetworkFault;
 
 use crate::satellite::Satellite;
@@ -42,6 +42,13 @@ pub(crate) fn inject_fault(
         }
         Fault::FullDisk => inject_disk_fault(DiskFault::Full),
         Fault::PowerLoss => inject_disk_fault(DiskFault::PowerLoss),
+        Fault::FailingLogSync => inject_disk_fault(DiskFault::FailingSync),
+        Fault::FailingArchiveSync => {
+            satellite.archive.inject_fault(ArchiveFault::FailingSync, duration)
+        }
+        Fault::FailingArchiveRead => {
+            satellite.archive.inject_fault(ArchiveFault::FailingRead, duration)
+        }
         Fault::ClockOffset { offset_ms } => {
             satellite.clock.step_offset(offset_ms.clamp(-MAX_FAULT_MS, MAX_FAULT_MS), duration);
         }

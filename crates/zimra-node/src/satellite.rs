@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use zimra_config::{ClusterConfig, DataDirectory};
-use zimra_core::{Input, NodeCore, SharedState};
+use zimra_core::{Input, NodeCore, SharedState, has_log_entries};
 use zimra_orbit::Schedule;
 use zimra_protocol::{IdCipher, LogRecord, SatelliteId, WorkerAddress};
-use zimra_storage::{ArchiveStore, SatelliteDirectory, Wal, WalEvent};
+use zimra_storage::{ArchiveStore, SatelliteDirectory, Wal, WalConfig, WalEvent};
 use zimra_transport::{Credential, Network, Role, Service};
 
 use crate::clock::Clock;
@@ -45,6 +45,7 @@ pub(crate) struct Satellite {
     pub(crate) directory: SatelliteDirectory,
     pub(crate) launcher_directory: PathBuf,
     pub(crate) wal: Wal,
+    pub(crate) archive: Arc<ArchiveStore>,
     pub(crate) clock: Clock,
     pub(crate) jobs: JobPools,
     pub(crate) threads: Threads,
@@ -70,11 +71,14 @@ impl Satellite {
         let cipher = IdCipher::new(id_key).with_restore_generation(cluster.restore_generation);
         let path = data_directory.get_satellite_directory(id);
         let directory = SatelliteDirectory::open(&path, &cluster.cluster_id, id)?;
-        let archive = Arc::new(ArchiveStore::new(directory.get_path().join(ARCHIVE_DIRECTORY)));
+        let deleted_text_retention = Duration::from_secs(cluster.deleted_text_retention_s.into());
+        let archive_path = directory.get_path().join(ARCHIVE_DIRECTORY);
+        let archive = Arc::new(ArchiveStore::open(&archive_path, deleted_text_retention)?);
 
         let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyThread::new()).collect();
         let is_disk_full = Arc::<AtomicBool>::default();
-        let (wal, replay) = Wal::open(&directory, {
+        let wal_config = WalConfig { deleted_text_retention, may_erase_text: has_log_entries };
+        let (wal, replay) = Wal::open(&directory, wal_config, {
             let (workers, is_disk_full, threads) =
                 (workers.clone(), is_disk_full.clone(), threads.clone());
             move |event| dispatch_wal_event(event, &workers, &is_disk_full, &threads)
@@ -83,7 +87,7 @@ impl Satellite {
 
         let satellite = Arc::new(Self {
             id,
-            shared: SharedState::new(cipher, archive),
+            shared: SharedState::new(cipher, archive.clone()),
             network: Arc::new(Network::new(&credential, cluster.clone(), schedule.clone(), id)),
             clock: Clock::new(cluster.get_emulation()),
             jobs: JobPools::new(threads.clone()),
@@ -95,6 +99,7 @@ impl Satellite {
             schedule,
             directory,
             wal,
+            archive,
             threads,
             is_disk_full,
             workers,

@@ -89,6 +89,12 @@ pub enum Fault {
     ClockOffset { offset_ms: i64 },
     /// Discards or tears the writes that are not synced, and exits.
     PowerLoss,
+    /// Fails a sync of the write-ahead log, and exits.
+    FailingLogSync,
+    /// Fails every sync of an archive batch.
+    FailingArchiveSync,
+    /// Fails every read of the archive store's present files.
+    FailingArchiveRead,
 }
 
 /// The replicas that a status lists.

@@ -13,6 +13,15 @@ pub enum StoreError {
     Unavailable(String),
 }
 
+/// What a write does to the values that it overwrites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteKind {
+    /// They may stay in the store's files.
+    Update,
+    /// They hold deleted text, which must leave the store's files within its time limit.
+    Erasure,
+}
+
 /// Receives the key and value of each entry of a range, and may end the scan.
 pub type EntryVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
@@ -30,7 +39,12 @@ pub trait KeyValueStore: Send + Sync {
     ) -> Result<(), StoreError>;
 
     /// Writes all `entries`, whose keys are distinct, atomically, and returns once they are synced.
-    fn write_batch(&self, entries: Vec<(Vec<u8>, Vec<u8>)>) -> Result<(), StoreError>;
+    /// After a failure, they may still appear later, but only once they are synced.
+    fn write_batch(
+        &self,
+        entries: Vec<(Vec<u8>, Vec<u8>)>,
+        kind: WriteKind,
+    ) -> Result<(), StoreError>;
 
     /// Replaces a corrupt store with an empty one.
     fn reset(&self) -> Result<(), StoreError>;

@@ -30,7 +30,7 @@ pub use cipher::{CursorKind, IdCipher};
 pub use error::{Error, ErrorCode};
 pub use idempotency_key::IdempotencyKey;
 pub use ids::{CellId, GroupId, LeaseNumber, SatelliteId, WorkerAddress};
-pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError};
+pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
 pub use public_ids::{AccountId, ConversationId, Cursor, ParseIdError, PostId, SessionId, Token};

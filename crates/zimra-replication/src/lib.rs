@@ -41,3 +41,4 @@ pub use defects::Defect;
 #[cfg(any(test, feature = "defects"))]
 pub use defects::set_defect;
 pub use engine::Engine;
+pub use record::has_log_entries;

@@ -52,6 +52,12 @@ impl Record {
     }
 }
 
+/// Returns whether the log record `payload` has commands, which may erase text of earlier records.
+pub fn has_log_entries(payload: &[u8]) -> bool {
+    const ENTRIES_VARIANT_INDEX: u8 = 1;
+    payload.starts_with(&[RECORD_VERSION, ENTRIES_VARIANT_INDEX])
+}
+
 /// A replica as found on disk.
 pub(crate) struct StoredReplica<M> {
     /// The state at the start of `log`.
@@ -145,4 +151,18 @@ fn load_replica<M: StateMachine>(
         }
     }
     Ok(replica)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_record_of_entries_has_log_entries() {
+        let previous = Position::default();
+        let entries = Record::Entries { previous, entries: Vec::new(), commit_index: 0 };
+        assert!(has_log_entries(&entries.encode()));
+        assert!(!has_log_entries(&Record::Term(1).encode()));
+        assert!(!has_log_entries(&Record::CheckpointChunk(entries.encode()).encode()));
+    }
 }

@@ -10,8 +10,12 @@ use std::path::{Path, PathBuf};
 
 use zimra_protocol::SatelliteId;
 
-use crate::error::IoContext;
+use crate::error::{IoContext, is_media_error};
 use crate::{FORMAT_VERSION, StorageError};
+
+/// The disk counts as full below this much free space, which is left for handing cells off, and
+/// until twice as much is free again.
+pub(crate) const RESERVED_BYTES: u64 = 128 * 1024 * 1024;
 
 /// A satellite's directory, locked until the value is dropped or the process ends.
 #[derive(Debug)]
@@ -51,6 +55,7 @@ impl SatelliteDirectory {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return write_identity(&identity_path, &owner);
             }
+            Err(error) if is_media_error(&error) => Vec::new(),
             result => result.describe_error("read", &identity_path)?,
         };
         let path = self.path.clone();
@@ -75,6 +80,8 @@ impl SatelliteDirectory {
 fn write_identity(path: &Path, owner: &str) -> Result<(), StorageError> {
     let body = format!("format {FORMAT_VERSION}\n{owner}\n");
     let content = format!("{body}crc32 {:08x}\n", crc32fast::hash(body.as_bytes()));
+    // A new file has new blocks, in case the old ones are unreadable.
+    remove_if_present(path)?;
     let mut file = File::create(path).describe_error("create", path)?;
     file.write_all(content.as_bytes()).describe_error("write", path)?;
     file.sync_all().describe_error("sync", path)?;
@@ -93,9 +100,24 @@ fn parse_identity(content: &[u8]) -> Option<(u32, &str)> {
 
 /// Durably creates the private directory at the absolute `path`, and its missing ancestors.
 pub(crate) fn create_directory(path: &Path) -> Result<(), StorageError> {
-    let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     DirBuilder::new().recursive(true).mode(0o700).create(path).describe_error("create", path)?;
-    missing.into_iter().try_for_each(sync_parent)
+    // An earlier process may have ended between creating `path` and syncing its parent.
+    path.ancestors().take(missing_count.max(1)).try_for_each(sync_parent)
+}
+
+/// Removes the file or the directory tree at `path`, without a sync.
+pub(crate) fn remove_if_present(path: &Path) -> Result<(), StorageError> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.describe_error("delete", path),
+    }
+}
+
+/// Returns the free space of the file system that holds `path`.
+pub(crate) fn measure_available_bytes(path: &Path) -> Result<u64, StorageError> {
+    let statistics = rustix::fs::statvfs(path).describe_error("measure the free space of", path)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 /// Makes the creation or removal of `path` durable.

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 use crate::FORMAT_VERSION;
 
 /// A failure that stops the satellite.
@@ -38,4 +40,10 @@ impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
     fn describe_error(self, action: &'static str, path: &Path) -> Result<T, StorageError> {
         self.map_err(|cause| StorageError::Io { action, path: path.into(), cause: cause.into() })
     }
+}
+
+/// Returns whether `error` says that the disk or the file system has lost data. An error of
+/// permissions or resources does not, and must never cause data to be discarded.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }

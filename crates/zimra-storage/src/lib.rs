@@ -4,15 +4,17 @@
 //! is the write-ahead log that all of the satellite's replication groups share. [`ArchiveStore`]
 //! holds its archive shards.
 
-mod archive_store;
+mod archive;
 mod directory;
 mod error;
+mod log;
+mod purge_timer;
 mod wal;
 
-pub use archive_store::ArchiveStore;
+pub use archive::{ArchiveFault, ArchiveStore};
 pub use directory::SatelliteDirectory;
 pub use error::StorageError;
-pub use wal::{DiskFault, Replay, Wal, WalEvent};
+pub use wal::{DiskFault, Replay, Wal, WalConfig, WalEvent};
 
 /// The version of a satellite's directory. Each version can read the records of all earlier ones.
 pub const FORMAT_VERSION: u32 = 4;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +12,8 @@ use walkdir::WalkDir;
 
 /// Bits are flipped in this prefix of a file, which bounds the memory that the choice takes.
 const MAX_SCANNED_BYTES: u64 = 64 << 20;
+/// Linux fails a read at offset 0 of this file with `EIO`, because that address is never mapped.
+const UNREADABLE_PATH: &str = "/proc/self/mem";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum DiskDamage {
@@ -19,6 +21,8 @@ pub(crate) enum DiskDamage {
     /// Restores the copy that [`save_disk`] made.
     RollBack,
     FlipBits(u16),
+    /// Makes every read of one file of the write-ahead log fail with `EIO`.
+    FailLogRead,
 }
 
 pub(super) fn save_disk(disk: &Path) -> Result<()> {
@@ -49,7 +53,16 @@ pub(super) fn damage_disk(disk: &Path, damage: DiskDamage) -> Result<()> {
             Ok(fs::rename(copy, disk)?)
         }
         DiskDamage::FlipBits(bit_count) => flip_bits(disk, bit_count),
+        DiskDamage::FailLogRead => fail_reads_of_one_file(&disk.join("wal")),
     }
+}
+
+fn fail_reads_of_one_file(directory: &Path) -> Result<()> {
+    let entry = fs::read_dir(directory)?.choose(&mut rand::rng());
+    let path = entry.with_context(|| format!("{} holds no data", directory.display()))??.path();
+    fs::remove_file(&path)?;
+    tracing::info!(path = %path.display(), "made a file unreadable");
+    Ok(symlink(UNREADABLE_PATH, path)?)
 }
 
 /// Flips bits of uniformly chosen non-zero bytes, because preallocated space is mostly zeros.

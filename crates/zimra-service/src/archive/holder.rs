@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{KeyValueStore, StoreError, codec};
+use zimra_protocol::{KeyValueStore, StoreError, WriteKind, codec};
 use zimra_social::streams::{Manifest, Record};
 
 use super::PartitionId;
@@ -102,7 +102,8 @@ impl Holder {
         };
         match error {
             HolderError::Damaged => {
-                lock_store().write_batch(vec![encode_entry(partition.build_version_key(), &0_u64)])
+                let entry = encode_entry(partition.build_version_key(), &0_u64);
+                lock_store().write_batch(vec![entry], WriteKind::Update)
             }
             HolderError::Store(StoreError::Corrupt(_)) => lock_store().reset(),
             _ => Ok(()),
@@ -175,7 +176,11 @@ impl StoredPartition<'_> {
         entries.extend(self.build_chunk_entries(batch));
         entries.extend(self.build_index_entries(batch));
         entries.extend(self.build_erased_entries(&manifest.erasures)?);
-        Ok(self.store.write_batch(entries)?)
+        // A batch that overwrites a lost one leaves that one's text to be purged.
+        let may_overwrite_text = stored_version > manifest.base_version;
+        let is_erasure = !manifest.erasures.is_empty() || may_overwrite_text;
+        let kind = if is_erasure { WriteKind::Erasure } else { WriteKind::Update };
+        Ok(self.store.write_batch(entries, kind)?)
     }
 
     /// Empties the manifests after `base_version`, whose batches the cell lost in a forced recovery.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use zimra_protocol::KeyValueStore;
 use zimra_service::MemoryStore;
 
 use crate::random::Random;
@@ -21,6 +22,7 @@ impl SimulatedArchive {
     }
 
     pub(crate) fn restore_backup(&mut self) {
+        self.store.reset().expect("a reset in memory succeeds");
         self.store.lock_entries().clone_from(&self.backup);
     }
 

@@ -135,7 +135,7 @@ pub(super) fn get_group(operation: &LogOperation) -> GroupId {
 #[cfg(test)]
 mod tests {
     use zimra_protocol::SatelliteId;
-    use zimra_storage::{SatelliteDirectory, Wal};
+    use zimra_storage::{SatelliteDirectory, Wal, WalConfig};
 
     use super::*;
 
@@ -156,7 +156,9 @@ mod tests {
         let directory = SatelliteDirectory::open(path.path(), "test", SatelliteId(0)).unwrap();
         let mut log = SimulatedLog::default();
         for _ in 0..40 {
-            let (real_log, replay) = Wal::open(&directory, drop).unwrap();
+            let deleted_text_retention = std::time::Duration::from_secs(86_400);
+            let config = WalConfig { deleted_text_retention, may_erase_text: |_| true };
+            let (real_log, replay) = Wal::open(&directory, config, drop).unwrap();
             assert_eq!(
                 Vec::from_iter(log.replay_records().into_values().flatten()),
                 replay.records

@@ -51,12 +51,16 @@ pub enum FaultKind {
     HostLoss,
     /// All satellites lose power, for a short time or for half an orbit.
     ClusterStop,
+    /// A sync of the log fails and ends the process, and the next syncs of the archive fail too.
+    FailingSync,
+    /// The process restarts with an unreadable log segment and an unreadable archive.
+    FailingRead,
 }
 
 impl FaultKind {
     /// Returns whether the fault destroys synced data.
     pub(super) fn damages_disk(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::BitFlip)
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::BitFlip | Self::FailingRead)
     }
 
     /// Returns whether other satellites must take over while the fault lasts. A satellite that is
@@ -98,11 +102,16 @@ impl FaultKind {
                 cluster.stop_all(duration);
                 return duration + Duration::from_secs(1);
             }
-            Self::Kill => {
+            // Replay finds the batch in a cache, and writes it again.
+            Self::Kill | Self::FailingSync => {
                 cluster.finish_sync(satellite);
                 Condition::Stopped
             }
-            Self::PowerLoss | Self::EmptyDisk | Self::OldDisk | Self::BitFlip => Condition::Stopped,
+            Self::PowerLoss
+            | Self::EmptyDisk
+            | Self::OldDisk
+            | Self::BitFlip
+            | Self::FailingRead => Condition::Stopped,
             Self::Pause => Condition::Paused,
             Self::CpuShortage => {
                 Condition::CpuShortage { run_queue_delay: random.draw_duration(3..40) }
@@ -149,6 +158,13 @@ impl FaultKind {
             Self::BitFlip => {
                 satellite.log.corrupt_batch(random);
                 satellite.archive.corrupt_values(random);
+            }
+            Self::FailingSync => {
+                satellite.archive.store.inject_sync_failures(random.draw_number(1..4))
+            }
+            Self::FailingRead => {
+                satellite.log.corrupt_batch(random);
+                satellite.archive.store.inject_read_failure();
             }
             _ => {}
         }

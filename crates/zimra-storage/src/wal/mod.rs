@@ -4,12 +4,9 @@
 //! it, and only then reports it. After a failed sync the state of the file is unknown, so the
 //! thread stops and reports nothing further as synced.
 
-mod appender;
-mod format;
 mod queue;
 mod replay;
 mod retention;
-mod segments;
 mod writer;
 
 use std::sync::Arc;
@@ -21,7 +18,6 @@ use zimra_protocol::{GroupId, LogOperation};
 
 use self::queue::{Queue, Submission};
 use self::writer::{Metrics, Writer};
-use crate::directory::create_directory;
 use crate::error::IoContext;
 use crate::{SatelliteDirectory, StorageError};
 
@@ -31,7 +27,8 @@ use crate::{SatelliteDirectory, StorageError};
 pub enum WalEvent {
     /// The submissions of `worker` up to `batch_number` are durable.
     Synced { worker: u8, batch_number: u64 },
-    /// The group's oldest records prevent the deletion of segments that are mostly garbage.
+    /// The group's oldest records prevent the deletion of segments that are mostly garbage, or that
+    /// may hold deleted text.
     CheckpointRequested(GroupId),
     /// The disk became nearly full, or stopped being so.
     DiskFull(bool),
@@ -48,6 +45,17 @@ pub enum DiskFault {
     Full,
     /// Writes a random prefix of the operations that are not synced, and fails the log.
     PowerLoss,
+    /// Writes the operations that are not synced, and fails their sync and thereby the log.
+    FailingSync,
+}
+
+/// How long the log may keep deleted text.
+#[derive(Clone, Copy, Debug)]
+pub struct WalConfig {
+    /// The time after which the log's files hold nothing that was discarded or overwritten.
+    pub deleted_text_retention: Duration,
+    /// Returns whether a record's payload may overwrite text of its group's earlier records.
+    pub may_erase_text: fn(&[u8]) -> bool,
 }
 
 /// The handle of a running log. Dropping it waits until everything submitted is written.
@@ -61,14 +69,14 @@ impl Wal {
     /// Replays the log in `directory` and starts its thread, which calls `on_event`.
     pub fn open(
         directory: &SatelliteDirectory,
+        config: WalConfig,
         on_event: impl Fn(WalEvent) + Send + 'static,
     ) -> Result<(Self, Replay), StorageError> {
         let path = directory.get_path().join("wal");
-        create_directory(&path)?;
-        let (segments, retention, replay) = replay::replay_log(&path)?;
+        let (log, retention, replay) = replay::replay_log(&path)?;
         let (queue, metrics) = (Arc::<Queue>::default(), Arc::<Metrics>::default());
         let writer =
-            Writer::new(segments, retention, queue.clone(), metrics.clone(), Box::new(on_event));
+            Writer::new(log, retention, config, queue.clone(), metrics.clone(), Box::new(on_event));
         let thread = thread::Builder::new().name("wal".into()).spawn(|| writer.run());
         let thread = thread.describe_error("start the thread that writes", &path)?;
         Ok((Self { queue, metrics, thread: Some(thread) }, replay))

@@ -24,6 +24,14 @@ pub(super) struct Faults {
     sync_delay: Option<(Duration, Instant)>,
     pub(super) full_until: Option<Instant>,
     pub(super) has_lost_power: bool,
+    pub(super) is_sync_failing: bool,
+}
+
+impl Faults {
+    /// Returns whether the next batch is the last, and is written without waiting for a submission.
+    pub(super) fn is_fatal(&self) -> bool {
+        self.has_lost_power || self.is_sync_failing
+    }
 }
 
 #[derive(Default)]
@@ -68,6 +76,7 @@ impl Queue {
             DiskFault::Slow(delay) => state.faults.sync_delay = Some((delay, end)),
             DiskFault::Full => state.faults.full_until = Some(end),
             DiskFault::PowerLoss => state.faults.has_lost_power = true,
+            DiskFault::FailingSync => state.faults.is_sync_failing = true,
         }
         state.has_new_fault = true;
         self.has_work.notify_one();
@@ -113,7 +122,7 @@ impl Queue {
     fn emulate_slow_disk<'a>(&self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
         let start = Instant::now();
         while let Some((delay, end)) = state.faults.sync_delay
-            && !(state.submissions.is_empty() || state.faults.has_lost_power)
+            && !(state.submissions.is_empty() || state.faults.is_fatal())
             && let Some(timeout) = end.min(start + delay).checked_duration_since(Instant::now())
         {
             state = self.has_work.wait_timeout(state, timeout).expect(NOT_POISONED).0;

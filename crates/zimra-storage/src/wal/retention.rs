@@ -1,12 +1,28 @@
 //! [`Retention`]: which part of the log each group still needs.
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::{GroupId, LogOperation, LogRecord};
 
-use super::format::Entry;
-
-/// An upper bound on what a record takes beside its payload, even alone in a batch.
+/// An upper bound on what a record takes beside its payload and the padding of its batch.
 const RECORD_OVERHEAD_BYTES: u64 = 40;
+
+/// An operation as it is stored. `index` counts a group's records from its first one, which lets
+/// replay notice that the beginning of a group is missing.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Entry {
+    Append {
+        group: GroupId,
+        index: u64,
+        payload: Bytes,
+    },
+    /// Discards the group's records before `index`.
+    Truncate {
+        group: GroupId,
+        index: u64,
+    },
+}
 
 /// A position in one group's sequence of records.
 #[derive(Clone, Copy, Debug)]
@@ -25,19 +41,32 @@ struct Extent {
     start: Position,
     end: Position,
     /// Not stored, because a checkpoint in progress does not survive a restart either.
-    mark: Option<Position>,
+    mark: Option<Mark>,
+}
+
+#[derive(Debug)]
+struct Mark {
+    position: Position,
+    /// The segment of the last record before `position`.
+    previous_segment: u64,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Retention {
     extents: FxHashMap<GroupId, Extent>,
     live_bytes: u64,
+    newest_garbage_segment: Option<u64>,
 }
 
 impl Retention {
     /// Returns the size of all retained records.
     pub(super) fn get_live_bytes(&self) -> u64 {
         self.live_bytes
+    }
+
+    /// Returns the newest segment in which a truncation has discarded a record since start-up.
+    pub(super) fn get_newest_garbage_segment(&self) -> Option<u64> {
+        self.newest_garbage_segment
     }
 
     /// Returns the groups that need `segment` or an older one, each with its live bytes.
@@ -65,12 +94,15 @@ impl Retention {
             }
             LogOperation::Mark(group) => {
                 let extent = self.extents.get_mut(&group)?;
-                extent.mark = Some(Position { segment, ..extent.end });
+                let position = Position { segment, ..extent.end };
+                extent.mark = Some(Mark { position, previous_segment: extent.end.segment });
                 None
             }
             LogOperation::TruncateToMark(group) => {
                 let extent = self.extents.get_mut(&group)?;
-                let mark = extent.mark.take()?;
+                let Mark { position: mark, previous_segment } = extent.mark.take()?;
+                self.newest_garbage_segment =
+                    self.newest_garbage_segment.max(Some(previous_segment));
                 self.live_bytes -= mark.offset_bytes - extent.start.offset_bytes;
                 extent.start = mark;
                 if mark.index == extent.end.index {

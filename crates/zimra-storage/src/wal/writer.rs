@@ -1,6 +1,10 @@
 //! [`Writer`]: the log's thread. It commits batches and, between them, reclaims space.
 //!
 //! A segment is deleted only after the truncations that freed it are synced.
+//!
+//! A purge removes deleted text: it seals the current segment, and asks every group with a record
+//! in a sealed one for a checkpoint. Only a record that may erase text, or garbage in a later
+//! segment, starts the timer again, so an idle log is purged once.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,12 +13,13 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use zimra_protocol::GroupId;
 
-use super::WalEvent;
-use super::format::Entry;
 use super::queue::{Faults, Queue, Submission};
-use super::retention::Retention;
-use super::segments::Segments;
+use super::retention::{Entry, Retention};
+use super::{WalConfig, WalEvent};
 use crate::StorageError;
+use crate::directory::{RESERVED_BYTES, measure_available_bytes};
+use crate::log::SegmentLog;
+use crate::purge_timer::PurgeTimer;
 
 const MIB: u64 = 1024 * 1024;
 /// A segment is sealed at a quarter of the live bytes, within these bounds.
@@ -26,9 +31,6 @@ const MAX_SPACE_AMPLIFICATION: u64 = 3;
 /// No further checkpoint is requested while those of groups of this total size are outstanding.
 const MAX_REQUESTED_BYTES: u64 = 4 * MIB;
 const CHECKPOINT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// The disk counts as full below this much free space, which is left for handing cells off, and
-/// until twice as much is free again.
-const RESERVED_BYTES: u64 = 128 * MIB;
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -56,7 +58,7 @@ impl Metrics {
 }
 
 pub(super) struct Writer {
-    segments: Segments,
+    log: SegmentLog,
     retention: Retention,
     queue: Arc<Queue>,
     metrics: Arc<Metrics>,
@@ -65,6 +67,10 @@ pub(super) struct Writer {
     may_have_garbage: bool,
     /// The groups that were asked to free the oldest segment, and when to ask each again.
     checkpoint_requests: FxHashMap<GroupId, Instant>,
+    may_erase_text: fn(&[u8]) -> bool,
+    purge_timer: PurgeTimer,
+    /// The latest purge deletes the segments below this number.
+    purge_end_segment: u64,
     next_space_check: Instant,
     is_space_low: bool,
     is_reported_full: bool,
@@ -72,20 +78,26 @@ pub(super) struct Writer {
 
 impl Writer {
     pub(super) fn new(
-        segments: Segments,
+        log: SegmentLog,
         retention: Retention,
+        config: WalConfig,
         queue: Arc<Queue>,
         metrics: Arc<Metrics>,
         on_event: Box<dyn Fn(WalEvent) + Send>,
     ) -> Self {
+        let mut purge_timer = PurgeTimer::new(config.deleted_text_retention);
+        purge_timer.resume_from_file(&log.get_oldest_path());
         Self {
-            segments,
+            log,
             retention,
             queue,
             metrics,
             on_event,
             may_have_garbage: true,
             checkpoint_requests: FxHashMap::default(),
+            may_erase_text: config.may_erase_text,
+            purge_timer,
+            purge_end_segment: 0,
             next_space_check: Instant::now(),
             is_space_low: false,
             is_reported_full: false,
@@ -93,7 +105,7 @@ impl Writer {
     }
 
     pub(super) fn run(mut self) {
-        if let Err(error) = self.serve_queue().and(self.segments.finish_deletion()) {
+        if let Err(error) = self.serve_queue().and(self.log.finish_deletion()) {
             (self.on_event)(WalEvent::Failed(error));
         }
     }
@@ -105,17 +117,24 @@ impl Writer {
             submissions.clear();
             self.reclaim_space()?;
             self.check_free_space(faults)?;
-            self.metrics.total_bytes.store(self.segments.get_total_bytes(), Relaxed);
+            self.metrics.total_bytes.store(self.log.get_total_bytes(), Relaxed);
             self.metrics.live_bytes.store(self.retention.get_live_bytes(), Relaxed);
         }
         Ok(())
     }
 
     fn get_timeout(&self) -> Option<Duration> {
-        if self.may_have_garbage {
-            return Some(DELETION_POLL_INTERVAL);
-        }
-        self.is_reported_full.then_some(SPACE_CHECK_INTERVAL)
+        let timeouts = [
+            self.may_have_garbage.then_some(DELETION_POLL_INTERVAL),
+            self.is_reported_full.then_some(SPACE_CHECK_INTERVAL),
+            self.is_purging().then_some(CHECKPOINT_REQUEST_TIMEOUT),
+            self.purge_timer.get_remaining_time(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    fn is_purging(&self) -> bool {
+        self.log.get_oldest_sealed().is_some_and(|oldest| oldest.number < self.purge_end_segment)
     }
 
     fn commit_submissions(
@@ -123,21 +142,28 @@ impl Writer {
         submissions: &mut [Submission],
         faults: Faults,
     ) -> Result<(), StorageError> {
-        if submissions.is_empty() && !faults.has_lost_power {
+        if submissions.is_empty() && !faults.is_fatal() {
             return Ok(());
         }
-        let segment = self.segments.get_current().number;
+        let segment = self.log.get_current().number;
         let operations = submissions.iter_mut().flat_map(|each| each.operations.drain(..));
         let entries: Vec<_> = operations
             .filter_map(|operation| self.retention.apply_operation(operation, segment))
             .collect();
         self.may_have_garbage |=
             entries.iter().any(|entry| matches!(entry, Entry::Truncate { .. }));
+        if !self.purge_timer.is_running() && self.may_have_deleted_text(&entries) {
+            self.purge_timer.start();
+        }
 
-        // A batch without entries is written too, so that a worker can probe the disk with one.
-        let batch_bytes = self.segments.encode_batch(&entries);
+        // A worker probes the disk with a batch without entries.
+        let is_probe = entries.is_empty() && self.log.can_probe();
+        let batch_bytes = if is_probe { 0 } else { self.log.encode_batch(&entries) };
+        if faults.is_sync_failing {
+            self.log.inject_sync_failure();
+        }
         if faults.has_lost_power {
-            self.segments.tear_batch();
+            self.log.tear_batch();
             self.write_batch()?;
             return Err(StorageError::PowerLoss);
         }
@@ -152,11 +178,22 @@ impl Writer {
         Ok(())
     }
 
+    /// Returns whether the log has deleted text that the latest purge misses, after `entries`.
+    fn may_have_deleted_text(&self, entries: &[Entry]) -> bool {
+        let may_erase_text = |entry: &Entry| match entry {
+            Entry::Append { payload, .. } => (self.may_erase_text)(payload),
+            Entry::Truncate { .. } => false,
+        };
+        self.retention.get_newest_garbage_segment() >= Some(self.purge_end_segment)
+            || entries.iter().any(may_erase_text)
+    }
+
     fn write_batch(&mut self) -> Result<(), StorageError> {
-        self.segments.write_batch(|| {
+        self.log.write_batch(|| {
             if !std::mem::replace(&mut self.is_reported_full, true) {
                 (self.on_event)(WalEvent::DiskFull(true));
             }
+            true
         })
     }
 
@@ -166,21 +203,26 @@ impl Writer {
             0 => 0,
             _ => (live_bytes / 4).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
         };
-        if self.segments.get_current().length_bytes > limit_bytes {
-            self.segments.seal_current();
+        if self.log.get_current().length_bytes > limit_bytes {
+            self.log.seal_current();
             self.may_have_garbage = true;
         }
-        if self.segments.is_deleting() || !std::mem::take(&mut self.may_have_garbage) {
+        if self.purge_timer.take_expiry() {
+            self.log.seal_current();
+            self.purge_end_segment = self.log.get_current().number;
+        }
+        self.may_have_garbage |= self.is_purging();
+        if self.log.is_deleting() || !std::mem::take(&mut self.may_have_garbage) {
             return Ok(());
         }
-        let Some(oldest) = self.segments.get_oldest_sealed() else { return Ok(()) };
+        let Some(oldest) = self.log.get_oldest_sealed() else { return Ok(()) };
         if self.retention.list_groups_needing(oldest.number).next().is_none() {
             self.checkpoint_requests.clear();
             self.may_have_garbage = true;
-            return self.segments.start_deletion(self.retention.get_oldest_needed_segment());
+            return self.log.start_deletion(self.retention.get_oldest_needed_segment());
         }
-        if self.segments.get_total_bytes()
-            > MAX_SPACE_AMPLIFICATION * live_bytes + MIN_SEGMENT_BYTES
+        if self.is_purging()
+            || self.log.get_total_bytes() > MAX_SPACE_AMPLIFICATION * live_bytes + MIN_SEGMENT_BYTES
         {
             self.request_checkpoints(oldest.number);
         }
@@ -209,7 +251,7 @@ impl Writer {
         if now >= self.next_space_check {
             self.next_space_check = now + SPACE_CHECK_INTERVAL;
             let required_bytes = RESERVED_BYTES * if self.is_space_low { 2 } else { 1 };
-            self.is_space_low = self.segments.measure_available_bytes()? < required_bytes;
+            self.is_space_low = measure_available_bytes(self.log.get_directory())? < required_bytes;
         }
         let is_full = self.is_space_low || faults.full_until.is_some_and(|end| now < end);
         if std::mem::replace(&mut self.is_reported_full, is_full) != is_full {

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
 use zimra_protocol::{GroupId, LogOperation, LogRecord, SatelliteId};
-use zimra_storage::{Replay, SatelliteDirectory, Wal, WalEvent};
+use zimra_storage::{Replay, SatelliteDirectory, Wal, WalConfig, WalEvent};
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+use crate::files::TIMEOUT;
+pub(crate) use crate::files::wait_until;
 
 pub(crate) type Contents = BTreeMap<GroupId, Vec<Bytes>>;
 
@@ -25,10 +26,17 @@ pub(crate) struct TestLog {
 
 impl TestLog {
     pub(crate) fn open(path: &Path) -> Self {
+        Self::open_with_retention(path, Duration::from_secs(86_400))
+    }
+
+    /// Opens a log in which a record erases text if its payload starts with "entry".
+    pub(crate) fn open_with_retention(path: &Path, deleted_text_retention: Duration) -> Self {
+        let may_erase_text = |payload: &[u8]| payload.starts_with(b"entry");
+        let config = WalConfig { deleted_text_retention, may_erase_text };
         let directory = SatelliteDirectory::open(path, "test", SatelliteId(0)).unwrap();
         let (sender, events) = mpsc::channel();
         let (wal, replay) =
-            Wal::open(&directory, move |event| sender.send(event).unwrap()).unwrap();
+            Wal::open(&directory, config, move |event| sender.send(event).unwrap()).unwrap();
         Self { wal, replay, events, checkpoint_requests: Vec::new(), batch_count: 0 }
     }
 
@@ -114,12 +122,4 @@ pub(crate) fn list_segment_paths(path: &Path) -> Vec<PathBuf> {
         fs::read_dir(path.join("wal")).unwrap().map(|entry| entry.unwrap().path()).collect();
     paths.sort();
     paths
-}
-
-pub(crate) fn wait_until(condition: impl Fn() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "the condition is still false after {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(2));
-    }
 }

@@ -3,5 +3,8 @@
 mod damage;
 mod directory;
 mod faults;
+#[path = "../support/files.rs"]
+mod files;
 mod harness;
+mod purge;
 mod retention;

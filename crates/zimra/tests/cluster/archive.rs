@@ -9,6 +9,12 @@ use rustix::process::Signal;
 use crate::harness::{Environment, copy_directory, wait_until};
 use crate::http::{Conversation, User, resume_cluster};
 
+fn list_satellite_directories(environment: &Environment) -> Vec<PathBuf> {
+    let status = environment.get_status("");
+    let satellites = status["satellites"].as_array().unwrap().iter();
+    satellites.map(|it| environment.get_path(it["data_dir"].as_str().unwrap())).collect()
+}
+
 /// Returns the archive directories whose files contain `text`.
 fn find_archives(satellite_directories: &[PathBuf], text: &str) -> Vec<PathBuf> {
     let has_text = |directory: &PathBuf| {
@@ -27,11 +33,7 @@ fn r27_wiped_and_rolled_back_archives_are_not_believed_and_are_repaired() {
     let environment = Environment::new();
     environment.extend_profile("archive_tail_age_s = 0");
     let mut server = environment.start_cluster("");
-    let status = environment.get_status("");
-    let satellites = status["satellites"].as_array().unwrap().iter();
-    let directories: Vec<_> = satellites
-        .map(|satellite| environment.get_path(satellite["data_dir"].as_str().unwrap()))
-        .collect();
+    let directories = list_satellite_directories(&environment);
     let mut user = User::sign_up(&server, "alice");
     let mut conversation = Conversation::create(&user, &User::sign_up(&server, "bob"));
     let archive_more_messages = |conversation: &mut Conversation, user: &User| {
@@ -64,5 +66,41 @@ fn r27_wiped_and_rolled_back_archives_are_not_believed_and_are_repaired() {
     server.stop(Signal::TERM);
     fs::remove_dir_all(&archives[2]).unwrap();
     let _server = resume_cluster(&environment, &mut user);
+    conversation.check_history(&user);
+}
+
+#[test]
+fn archive_holders_whose_syncs_or_reads_fail_are_repaired() {
+    let environment = Environment::new();
+    environment.extend_profile("archive_tail_age_s = 0");
+    let server = environment.start_cluster("--time-scale 0.001");
+    let directories = list_satellite_directories(&environment);
+    let user = User::sign_up(&server, "alice");
+    let mut conversation = Conversation::create(&user, &User::sign_up(&server, "bob"));
+    let mut send_until = |description: &str, condition: &dyn Fn() -> bool| {
+        wait_until(description, || {
+            (0..20).for_each(|_| conversation.send_message_with_retries(&user));
+            condition()
+        });
+    };
+    let has_three_copies = || find_archives(&directories, "message-19").len() == 3;
+    send_until("three holders have a message", &has_three_copies);
+    let archive = find_archives(&directories, "message-19").remove(0);
+    let satellite = archive.parent().unwrap().file_name().unwrap().display().to_string();
+    let inject_fault = |kind: &str, duration_ms: u32| {
+        let target = format!("--store archive --satellite {satellite}");
+        environment.expect_success(&format!("fault {kind} {target} --duration-ms {duration_ms}"));
+    };
+    let is_under_replicated =
+        || environment.get_status("")["metrics"]["archive_under_replicated_partitions"] != 0;
+
+    inject_fault("failing-sync", 600_000);
+    send_until("the holder misses a batch", &is_under_replicated);
+    inject_fault("failing-sync", 0);
+    send_until("the holder has every batch", &|| !is_under_replicated());
+
+    inject_fault("failing-read", 600_000);
+    send_until("the store is replaced", &|| archive.with_extension("corrupt").exists());
+    send_until("the holder is repaired", &has_three_copies);
     conversation.check_history(&user);
 }

@@ -68,6 +68,16 @@ fn r9_owner_restarts_with_flipped_bits() {
 }
 
 #[test]
+fn owner_whose_log_sync_fails_fails_over() {
+    check_failover("failing-sync");
+}
+
+#[test]
+fn owner_restarts_with_an_unreadable_log_segment() {
+    check_failover("failing-read --store log");
+}
+
+#[test]
 fn owners_restart_on_an_empty_and_an_old_disk() {
     let mut fixture = Fixture::new();
     let owner = &fixture.environment.get_lagos_status()["owner"];

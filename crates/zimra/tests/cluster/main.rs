@@ -4,6 +4,7 @@ mod archive;
 mod authorization;
 mod bad_input;
 mod compatibility;
+mod deleted_text;
 mod events;
 mod faults;
 mod handoffs;

@@ -1,0 +1,130 @@
+//! [`Database`]: the open files of an archive store, a journal and sorted tables.
+//!
+//! A batch is synced in the journal before it enters the memtable, where reads see it. A journal
+//! segment is deleted only after its batches are synced in a table.
+
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use lsm_tree::{AbstractTree, AnyTree};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::error::Failure;
+use super::tables::{self, LATEST};
+use crate::directory::create_directory;
+use crate::log::SegmentLog;
+
+pub(super) const TREE_DIRECTORY: &str = "tree";
+const MEMTABLE_BYTES: u64 = 768 * 1024;
+/// While the maintenance thread is busy with a long compaction, a write flushes at this size.
+const MAX_MEMTABLE_BYTES: u64 = 32 * 1024 * 1024;
+/// Writes are refused while this many flushes wait for a compaction. `lsm_tree` allows 255.
+const MAX_UNCOMPACTED_RUN_COUNT: usize = 128;
+
+#[derive(Serialize, Deserialize)]
+struct JournalBatch {
+    /// Consecutive from 1. Of two values of a key, that with the higher number counts.
+    number: u64,
+    entries: Vec<(ByteBuf, ByteBuf)>,
+}
+
+struct Journal {
+    log: SegmentLog,
+    last_number: u64,
+}
+
+pub(super) struct Database {
+    pub(super) tree: AnyTree,
+    journal: Mutex<Journal>,
+}
+
+impl Database {
+    pub(super) fn open(directory: &Path) -> Result<Self, Failure> {
+        create_directory(directory)?;
+        let tree = tables::open_tables(&directory.join(TREE_DIRECTORY))?;
+        let mut last_number = tree.get_highest_persisted_seqno().unwrap_or(0);
+        let mut has_gap = false;
+        let replay_batch = |_, batch: JournalBatch| {
+            has_gap |= batch.number > last_number + 1;
+            if batch.number == last_number + 1 {
+                last_number = batch.number;
+                insert_batch(&tree, batch);
+            }
+        };
+        let (log, _) = SegmentLog::open(&directory.join("journal"), || false, replay_batch)?;
+        if has_gap {
+            return Err(Failure::Damage(format!("the journal lacks batch {}", last_number + 1)));
+        }
+        Ok(Self { tree, journal: Mutex::new(Journal { log, last_number }) })
+    }
+
+    fn lock_journal(&self) -> MutexGuard<'_, Journal> {
+        self.journal.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn write_batch(
+        &self,
+        entries: Vec<(Vec<u8>, Vec<u8>)>,
+        is_sync_failing: bool,
+    ) -> Result<(), Failure> {
+        // The tables could not record the number of an empty batch.
+        if entries.is_empty() {
+            return Ok(());
+        }
+        if self.tree.l0_run_count() >= MAX_UNCOMPACTED_RUN_COUNT {
+            return Err(Failure::Temporary("compaction is too far behind".to_owned()));
+        }
+        if self.tree.active_memtable().size() > MAX_MEMTABLE_BYTES {
+            self.flush_memtable()?;
+        }
+        let entries = entries.into_iter().map(|(key, value)| (key.into(), value.into())).collect();
+        let mut journal = self.lock_journal();
+        let batch = JournalBatch { number: journal.last_number + 1, entries };
+        journal.log.encode_batch(&batch);
+        if is_sync_failing {
+            journal.log.inject_sync_failure();
+        }
+        journal.log.write_batch(|| false)?;
+        journal.last_number = batch.number;
+        insert_batch(&self.tree, batch);
+        Ok(())
+    }
+
+    pub(super) fn needs_flush(&self) -> bool {
+        self.tree.active_memtable().size() > MEMTABLE_BYTES
+    }
+
+    /// Moves all batches from the journal to a table.
+    pub(super) fn flush_memtable(&self) -> Result<(), Failure> {
+        let flush_lock = self.tree.get_flush_lock();
+        let end_segment = {
+            let mut journal = self.lock_journal();
+            self.tree.rotate_memtable();
+            journal.log.seal_current();
+            journal.log.get_current().number
+        };
+        self.tree.flush(&flush_lock, LATEST)?;
+        Ok(self.lock_journal().log.start_deletion(end_segment)?)
+    }
+
+    /// Removes from the files every value that was overwritten before this call.
+    pub(super) fn purge_overwritten_values(&self) -> Result<(), Failure> {
+        self.flush_memtable()?;
+        self.lock_journal().log.finish_deletion()?;
+        tables::rewrite_tables(&self.tree)
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        // The next opening must not list a segment that then disappears. It deletes any that remain.
+        let _ = self.lock_journal().log.finish_deletion();
+    }
+}
+
+fn insert_batch(tree: &AnyTree, batch: JournalBatch) {
+    for (key, value) in batch.entries {
+        tree.insert(key.as_slice(), value.as_slice(), batch.number);
+    }
+}

@@ -1,0 +1,223 @@
+//! [`ArchiveStore`]: the archive's [`KeyValueStore`], a log-structured merge tree with a journal.
+//!
+//! Damage that any operation finds, in the background too, makes every further one fail until the
+//! store is reset. Its holder then copies its partitions from the other holders.
+
+mod database;
+mod error;
+mod maintenance;
+mod migration;
+mod tables;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard};
+use std::time::{Duration, Instant};
+
+use lsm_tree::{AbstractTree, Guard};
+use rustix::io::Errno;
+use zimra_protocol::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
+
+use self::database::Database;
+use self::error::Failure;
+use self::maintenance::Maintenance;
+use self::tables::LATEST;
+use crate::StorageError;
+use crate::error::IoContext;
+
+/// An emulated fault of the archive's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArchiveFault {
+    /// Every sync of a batch fails, after the batch is written.
+    FailingSync,
+    /// Every read of the present files fails with `EIO`.
+    FailingRead,
+}
+
+/// A satellite's archive shards. It opens no file and starts no thread until it is used, or until
+/// deleted text is due to be purged.
+pub struct ArchiveStore(Arc<Store>);
+
+struct Store {
+    directory: PathBuf,
+    /// Each operation holds the read lock, so that no two openings use the files at once.
+    database: RwLock<Option<Database>>,
+    health: Mutex<Health>,
+    maintenance: Maintenance,
+}
+
+#[derive(Default)]
+struct Health {
+    damage: Option<String>,
+    /// The times at which the emulated faults end.
+    failing_sync_until: Option<Instant>,
+    failing_read_until: Option<Instant>,
+}
+
+fn is_active(fault_end: Option<Instant>) -> bool {
+    fault_end.is_some_and(|end| Instant::now() < end)
+}
+
+impl ArchiveStore {
+    /// Returns the store in the absolute `directory`, which is created on first use. An erased
+    /// value leaves its files within `deleted_text_retention`.
+    pub fn open(directory: &Path, deleted_text_retention: Duration) -> Result<Self, StorageError> {
+        let store = Arc::new(Store {
+            directory: directory.into(),
+            database: RwLock::default(),
+            health: Mutex::default(),
+            maintenance: Maintenance::new(directory, deleted_text_retention),
+        });
+        Maintenance::wake_thread(&store)?;
+        Ok(Self(store))
+    }
+
+    /// Emulates `fault` for `duration`, in place of an earlier fault of the same kind.
+    pub fn inject_fault(&self, fault: ArchiveFault, duration: Duration) {
+        let (mut health, end) = (self.0.lock_health(), Some(Instant::now() + duration));
+        match fault {
+            ArchiveFault::FailingSync => health.failing_sync_until = end,
+            ArchiveFault::FailingRead => health.failing_read_until = end,
+        }
+    }
+
+    fn run_read<T>(
+        &self,
+        read: impl FnOnce(&lsm_tree::AnyTree) -> lsm_tree::Result<T>,
+    ) -> Result<T, StoreError> {
+        self.0.run_operation(|database| {
+            if is_active(self.0.lock_health().failing_read_until) {
+                return Err(lsm_tree::Error::Io(Errno::IO.into()).into());
+            }
+            Ok(read(&database.tree)?)
+        })
+    }
+}
+
+impl Drop for ArchiveStore {
+    fn drop(&mut self) {
+        self.0.maintenance.stop_thread();
+    }
+}
+
+impl Store {
+    fn lock_health(&self) -> MutexGuard<'_, Health> {
+        self.health.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn lock_database(&self) -> RwLockWriteGuard<'_, Option<Database>> {
+        self.database.write().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn close_database(&self) {
+        *self.lock_database() = None;
+    }
+
+    fn run_operation<T>(
+        &self,
+        operation: impl FnOnce(&Database) -> Result<T, Failure>,
+    ) -> Result<T, StoreError> {
+        // Damage is recorded under the lock, so that it never refers to files that were replaced.
+        let mut guard = self.database.read().unwrap_or_else(PoisonError::into_inner);
+        if guard.is_none() {
+            drop(guard);
+            let mut database = self.lock_database();
+            if database.is_none() {
+                *database = Some(self.run_unless_damaged(|| self.open_database())?);
+            }
+            guard = RwLockWriteGuard::downgrade(database);
+        }
+        self.run_unless_damaged(|| operation(guard.as_ref().expect("the database is open")))
+    }
+
+    fn run_unless_damaged<T>(
+        &self,
+        operation: impl FnOnce() -> Result<T, Failure>,
+    ) -> Result<T, StoreError> {
+        if let Some(detail) = &self.lock_health().damage {
+            return Err(StoreError::Corrupt(detail.clone()));
+        }
+        operation().map_err(|failure| match failure {
+            Failure::Damage(cause) => {
+                let detail = format!("{}: {cause}", self.directory.display());
+                StoreError::Corrupt(self.lock_health().damage.insert(detail).clone())
+            }
+            Failure::Temporary(cause) => {
+                StoreError::Unavailable(format!("{}: {cause}", self.directory.display()))
+            }
+        })
+    }
+
+    fn open_database(&self) -> Result<Database, Failure> {
+        let old_path = self.directory.join(migration::KEYSPACES_DIRECTORY);
+        if old_path.try_exists().describe_error("find", &old_path)? {
+            return self.maintenance.run_erasure(|| {
+                migration::migrate_store(&self.directory)?;
+                Database::open(&self.directory)
+            });
+        }
+        Database::open(&self.directory)
+    }
+}
+
+impl KeyValueStore for ArchiveStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.run_read(|tree| Ok(tree.get(key, LATEST)?.map(|value| value.to_vec())))
+    }
+
+    fn scan_range(
+        &self,
+        first: &[u8],
+        last: &[u8],
+        visit: &mut EntryVisitor<'_>,
+    ) -> Result<(), StoreError> {
+        self.run_read(|tree| {
+            for entry in tree.range(first..=last, LATEST, None) {
+                let (key, value) = entry.into_inner()?;
+                if visit(&key, &value).is_break() {
+                    break;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn write_batch(
+        &self,
+        entries: Vec<(Vec<u8>, Vec<u8>)>,
+        kind: WriteKind,
+    ) -> Result<(), StoreError> {
+        let Store { maintenance, .. } = &*self.0;
+        self.0.run_operation(|database| {
+            let is_sync_failing = is_active(self.0.lock_health().failing_sync_until);
+            let write = || database.write_batch(entries, is_sync_failing);
+            let is_erasure = kind == WriteKind::Erasure;
+            let result = if is_erasure { maintenance.run_erasure(write) } else { write() };
+            let needs_flush = database.needs_flush();
+            if needs_flush {
+                maintenance.request_flush();
+            }
+            if needs_flush || is_erasure {
+                Maintenance::wake_thread(&self.0)?;
+            }
+            result
+        })
+    }
+
+    /// Does nothing unless the store is corrupt, so that two reports of one fault reset it once.
+    fn reset(&self) -> Result<(), StoreError> {
+        let store = &self.0;
+        if store.lock_health().damage.is_none() {
+            return Ok(());
+        }
+        let mut database = store.lock_database();
+        if store.lock_health().damage.is_some() {
+            *database = None;
+            (store.maintenance.move_corrupt_files())
+                .and_then(|()| Maintenance::wake_thread(store))
+                .map_err(|error| StoreError::Unavailable(error.to_string()))?;
+            let mut health = store.lock_health();
+            (health.damage, health.failing_read_until) = (None, None);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,249 @@
+//! [`SegmentLog`]: checksummed batches in numbered files. The write-ahead log and the archive's
+//! journal are each one.
+//!
+//! Files are created at the new end and deleted at the old end, and the directory is synced after
+//! each change. So the files that survive a crash have no gap. No batch is appended to a file of an
+//! earlier process or after a failed write, because the tail of such a file is unknown.
+
+mod appender;
+mod format;
+mod recovery;
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, mem, thread};
+
+use rustix::io::Errno;
+use serde::Serialize;
+
+use self::appender::Appender;
+use self::format::{BLOCK_BYTES, Checksum};
+use crate::StorageError;
+use crate::directory::{remove_if_present, sync_parent};
+use crate::error::IoContext;
+
+const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const RETAINED_BUFFER_BYTES: usize = 256 * 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Segment {
+    pub(crate) number: u64,
+    pub(crate) length_bytes: u64,
+}
+
+pub(crate) struct SegmentLog {
+    directory: PathBuf,
+    /// The segments that are complete, oldest first.
+    sealed: VecDeque<Segment>,
+    /// The segment that receives the next batch. Its file is created with its first batch.
+    current: Segment,
+    appender: Option<Appender>,
+    /// The checksum of the last batch that was synced.
+    last_checksum: Checksum,
+    total_bytes: u64,
+    encoded_batch: Vec<u8>,
+    encoded_checksum: Checksum,
+    is_sync_failure_injected: bool,
+    deletion: Option<thread::JoinHandle<Result<(), StorageError>>>,
+}
+
+impl SegmentLog {
+    fn new(directory: &Path, sealed: VecDeque<Segment>, last_checksum: Checksum) -> Self {
+        let number = sealed.back().map_or(0, |segment| segment.number) + 1;
+        Self {
+            directory: directory.to_owned(),
+            total_bytes: sealed.iter().map(|segment| segment.length_bytes).sum(),
+            sealed,
+            current: Segment { number, length_bytes: 0 },
+            appender: None,
+            last_checksum,
+            encoded_batch: Vec::new(),
+            encoded_checksum: last_checksum,
+            is_sync_failure_injected: false,
+            deletion: None,
+        }
+    }
+
+    pub(crate) fn get_current(&self) -> Segment {
+        self.current
+    }
+
+    pub(crate) fn get_oldest_sealed(&self) -> Option<Segment> {
+        self.sealed.front().copied()
+    }
+
+    pub(crate) fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    pub(crate) fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the path of the oldest segment, which does not exist in an empty log.
+    pub(crate) fn get_oldest_path(&self) -> PathBuf {
+        get_segment_path(&self.directory, self.sealed.front().unwrap_or(&self.current).number)
+    }
+
+    /// Encodes the next batch, and returns its length in bytes.
+    pub(crate) fn encode_batch(&mut self, batch: &impl Serialize) -> usize {
+        if self.appender.is_none() {
+            format::append_header(&mut self.encoded_batch, self.last_checksum);
+        }
+        self.encoded_checksum =
+            format::append_batch(&mut self.encoded_batch, self.last_checksum, batch);
+        self.encoded_batch.len()
+    }
+
+    /// Returns whether [`Self::write_batch`] may be called without an encoded batch. It then writes
+    /// and syncs a block of zeros, which tests the disk and takes no space.
+    pub(crate) fn can_probe(&self) -> bool {
+        self.appender.is_some()
+    }
+
+    /// Cuts the encoded batch at a random length, as a power loss might.
+    pub(crate) fn tear_batch(&mut self) {
+        self.encoded_batch.truncate(rand::random_range(0..=self.encoded_batch.len()));
+    }
+
+    /// Makes the next sync fail, after its write has succeeded.
+    pub(crate) fn inject_sync_failure(&mut self) {
+        self.is_sync_failure_injected = true;
+    }
+
+    /// Writes and syncs the encoded batch. On a full disk it waits for as long as
+    /// `should_wait_for_space` returns true. After a failure, the next batch supersedes this one.
+    pub(crate) fn write_batch(
+        &mut self,
+        should_wait_for_space: impl FnMut() -> bool,
+    ) -> Result<(), StorageError> {
+        let result = self.write_and_sync(should_wait_for_space);
+        if result.is_ok() {
+            let padded_bytes = self.encoded_batch.len().next_multiple_of(BLOCK_BYTES) as u64;
+            self.current.length_bytes += padded_bytes;
+            self.total_bytes += padded_bytes;
+            self.last_checksum = self.encoded_checksum;
+        } else {
+            self.seal_current();
+        }
+        self.encoded_batch.clear();
+        self.encoded_batch.shrink_to(RETAINED_BUFFER_BYTES);
+        result
+    }
+
+    fn write_and_sync(
+        &mut self,
+        mut should_wait: impl FnMut() -> bool,
+    ) -> Result<(), StorageError> {
+        let path = get_segment_path(&self.directory, self.current.number);
+        let appender = match &mut self.appender {
+            Some(appender) => appender,
+            None => {
+                // The file exists if the write of its first batch failed.
+                remove_if_present(&path)?;
+                let appender = wait_for_space(&mut should_wait, || Appender::create(&path));
+                self.appender.insert(appender.describe_error("create", &path)?)
+            }
+        };
+        let mut bytes = &self.encoded_batch[..];
+        loop {
+            let byte_count = wait_for_space(&mut should_wait, || appender.append_prefix(bytes))
+                .describe_error("write", &path)?;
+            bytes = &bytes[byte_count..];
+            if bytes.is_empty() {
+                break;
+            }
+        }
+        if mem::take(&mut self.is_sync_failure_injected) {
+            return Err(Errno::IO).describe_error("sync", &path);
+        }
+        appender.sync_data().describe_error("sync", &path)?;
+        if self.current.length_bytes == 0 {
+            sync_parent(&path)?;
+        }
+        Ok(())
+    }
+
+    /// Completes the current segment, unless it is empty.
+    pub(crate) fn seal_current(&mut self) {
+        if self.appender.take().is_some() && self.current.length_bytes > 0 {
+            self.sealed.push_back(self.current);
+            self.current = Segment { number: self.current.number + 1, length_bytes: 0 };
+        }
+    }
+
+    fn delete_newest_sealed(&mut self) -> Result<(), StorageError> {
+        let Some(segment) = self.sealed.pop_back() else { return Ok(()) };
+        self.total_bytes -= segment.length_bytes;
+        delete_segment(&self.directory, segment.number)
+    }
+
+    pub(crate) fn is_deleting(&self) -> bool {
+        self.deletion.as_ref().is_some_and(|thread| !thread.is_finished())
+    }
+
+    /// Starts to delete the sealed segments below `end_number`. Another thread does it, because
+    /// each can take tens of milliseconds.
+    pub(crate) fn start_deletion(&mut self, end_number: u64) -> Result<(), StorageError> {
+        self.finish_deletion()?;
+        let count = self.sealed.partition_point(|segment| segment.number < end_number);
+        let segments = Vec::from_iter(self.sealed.drain(..count));
+        self.total_bytes -= segments.iter().map(|segment| segment.length_bytes).sum::<u64>();
+        let directory = self.directory.clone();
+        let thread = thread::Builder::new().name("log-deletion".into()).spawn(move || {
+            segments.iter().try_for_each(|segment| delete_segment(&directory, segment.number))
+        });
+        self.deletion =
+            Some(thread.describe_error("start a thread that deletes from", &self.directory)?);
+        Ok(())
+    }
+
+    /// Waits for the last deletion, and returns its result.
+    pub(crate) fn finish_deletion(&mut self) -> Result<(), StorageError> {
+        self.deletion
+            .take()
+            .map_or(Ok(()), |thread| thread.join().expect("deletion does not panic"))
+    }
+}
+
+/// Repeats `operation` while it fails for lack of space and `should_wait` returns true.
+fn wait_for_space<T>(
+    mut should_wait: impl FnMut() -> bool,
+    mut operation: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    loop {
+        match operation() {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+                    && should_wait() =>
+            {
+                thread::sleep(NO_SPACE_RETRY_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
+
+fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(format!("{number:012}.log"))
+}
+
+/// Returns the numbers of the segment files in `directory`, in ascending order.
+fn list_segment_numbers(directory: &Path) -> Result<Vec<u64>, StorageError> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(directory).describe_error("list", directory)? {
+        let path = entry.describe_error("list", directory)?.path();
+        let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+        numbers.extend(number.filter(|number| get_segment_path(directory, *number) == path));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+fn delete_segment(directory: &Path, number: u64) -> Result<(), StorageError> {
+    let path = get_segment_path(directory, number);
+    fs::remove_file(&path).describe_error("delete", &path)?;
+    sync_parent(&path)
+}

@@ -1,0 +1,69 @@
+//! [`Fixture`]: an archive store in a temporary directory.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use zimra_protocol::{KeyValueStore, StoreError, WriteKind};
+use zimra_storage::ArchiveStore;
+
+use crate::files::{Snapshot, wait_until};
+
+pub(crate) const DAY: Duration = Duration::from_secs(86_400);
+
+pub(crate) struct Fixture {
+    store: Option<ArchiveStore>,
+    pub(crate) directory: PathBuf,
+    pub(crate) retention: Duration,
+    pub(crate) root: TempDir,
+}
+
+impl Fixture {
+    pub(crate) fn new() -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("archive");
+        let mut fixture = Self { store: None, directory, retention: DAY, root };
+        fixture.restart_store();
+        fixture
+    }
+
+    pub(crate) fn get_store(&self) -> &ArchiveStore {
+        self.store.as_ref().unwrap()
+    }
+
+    /// The new store opens its files when it is first used.
+    pub(crate) fn restart_store(&mut self) {
+        self.store = None;
+        self.store = Some(ArchiveStore::open(&self.directory, self.retention).unwrap());
+    }
+
+    pub(crate) fn write_value(&self, key: &str, value: &str) -> Result<(), StoreError> {
+        self.get_store().write_batch(vec![(key.into(), value.into())], WriteKind::Update)
+    }
+
+    pub(crate) fn erase_value(&self, key: &str) {
+        let entries = vec![(key.into(), "tombstone".into())];
+        self.get_store().write_batch(entries, WriteKind::Erasure).unwrap();
+    }
+
+    pub(crate) fn read_value(&self, key: &str) -> Result<Option<String>, StoreError> {
+        Ok(self.get_store().get(key.as_bytes())?.map(|value| String::from_utf8(value).unwrap()))
+    }
+
+    /// Writes a batch that exceeds the memtable.
+    pub(crate) fn write_filler(&self, round: usize) -> Result<(), StoreError> {
+        let build_entry =
+            |index| (format!("filler {index}").into(), round.to_string().repeat(10_000).into());
+        self.get_store().write_batch((0..100).map(build_entry).collect(), WriteKind::Update)
+    }
+
+    /// Moves all batches so far into a table.
+    pub(crate) fn fill_table(&self, round: usize) {
+        self.write_filler(round).unwrap();
+        wait_until(|| Snapshot::take(&self.directory.join("journal")).0.is_empty());
+    }
+
+    pub(crate) fn take_snapshot(&self) -> Snapshot {
+        Snapshot::take(self.root.path())
+    }
+}

@@ -1,0 +1,69 @@
+//! Erased values leave the store's files.
+
+use std::time::Duration;
+
+use zimra_protocol::KeyValueStore;
+use zimra_storage::ArchiveFault;
+
+use crate::files::wait_until;
+use crate::harness::{DAY, Fixture};
+
+pub(crate) const SHORT_RETENTION: Duration = Duration::from_millis(200);
+
+pub(crate) fn wait_for_purge(fixture: &Fixture) {
+    wait_until(|| {
+        let files = fixture.take_snapshot();
+        let is_marker = |name: &std::ffi::OsStr| name.to_string_lossy().starts_with("purge");
+        !files.contains_text("secret")
+            && !files.0.keys().any(|it| is_marker(it.file_name().unwrap()))
+    });
+}
+
+#[test]
+fn erased_values_leave_the_journal_and_the_tables_and_the_store_is_then_idle() {
+    let mut fixture = Fixture::new();
+    fixture.retention = SHORT_RETENTION;
+    fixture.restart_store();
+    fixture.write_value("flushed", "secret 1").unwrap();
+    fixture.write_value("kept", "public").unwrap();
+    fixture.fill_table(0);
+    for key in ["flushed", "recent"] {
+        fixture.write_value(key, "secret 2").unwrap();
+        fixture.erase_value(key);
+        wait_for_purge(&fixture);
+        assert_eq!(fixture.read_value(key), Ok(Some("tombstone".into())));
+    }
+    let files = fixture.take_snapshot();
+    fixture.restart_store();
+    std::thread::sleep(3 * SHORT_RETENTION);
+    assert!(fixture.take_snapshot() == files);
+    assert_eq!(fixture.read_value("kept"), Ok(Some("public".into())));
+}
+
+#[test]
+fn purge_survives_a_restart_of_a_store_that_is_not_used_again() {
+    let mut fixture = Fixture::new();
+    fixture.write_value("key", "secret").unwrap();
+    fixture.erase_value("key");
+    assert!(fixture.take_snapshot().contains_text("secret"));
+    fixture.retention = SHORT_RETENTION;
+    fixture.restart_store();
+    wait_for_purge(&fixture);
+}
+
+#[test]
+fn files_of_a_corrupt_store_are_deleted_in_time() {
+    let mut fixture = Fixture::new();
+    // The first deletion follows a restart.
+    for _ in 0..2 {
+        fixture.write_value("key", "secret").unwrap();
+        fixture.get_store().inject_fault(ArchiveFault::FailingRead, DAY);
+        fixture.read_value("key").unwrap_err();
+        fixture.get_store().reset().unwrap();
+        if std::mem::replace(&mut fixture.retention, SHORT_RETENTION) != SHORT_RETENTION {
+            assert!(fixture.take_snapshot().contains_text("secret"));
+            fixture.restart_store();
+        }
+        wait_for_purge(&fixture);
+    }
+}

@@ -1,0 +1,58 @@
+//! Inspection of a store's files, and damage to them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The content of every file below a directory.
+#[derive(PartialEq)]
+pub(crate) struct Snapshot(pub(crate) BTreeMap<PathBuf, Vec<u8>>);
+
+impl Snapshot {
+    /// Omits files that are deleted meanwhile.
+    pub(crate) fn take(directory: &Path) -> Self {
+        let mut files = BTreeMap::new();
+        for path in fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()) {
+            files.extend(Self::take(&path).0);
+            files.extend(fs::read(&path).map(|content| (path, content)));
+        }
+        Self(files)
+    }
+
+    pub(crate) fn contains_text(&self, text: &str) -> bool {
+        self.0.values().any(|content| content.windows(text.len()).any(|it| it == text.as_bytes()))
+    }
+
+    /// Undoes the writes between `earlier` and this snapshot, as a power loss does if they were
+    /// only ever in a cache.
+    pub(crate) fn revert_changes_since(&self, earlier: &Self) {
+        for (path, cached_content) in &self.0 {
+            let Ok(mut content) = fs::read(path) else { continue };
+            for (offset, (byte, cached_byte)) in content.iter_mut().zip(cached_content).enumerate()
+            {
+                let earlier_byte = earlier.0.get(path).and_then(|it| it.get(offset)).unwrap_or(&0);
+                if cached_byte != earlier_byte {
+                    *byte = *earlier_byte;
+                }
+            }
+            fs::write(path, content).unwrap();
+        }
+    }
+}
+
+/// Replaces the file at `path` with one whose first read fails with `EIO`.
+pub(crate) fn make_unreadable(path: &Path) {
+    fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+}
+
+pub(crate) fn wait_until(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < TIMEOUT, "the condition is still false after {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
