@@ -9,7 +9,7 @@ use zimra_protocol::{CellId, Cursor, Error, MonotonicTime, Priority, SatelliteId
 use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
 use crate::{CallOptions, CellCall, CellReply, Service, WorkerCall, WorkerReply};
-use crate::{accounts, archive, messaging, outbox, publishing};
+use crate::{accounts, archive, clock, messaging, outbox, publishing};
 
 const IMPORT_OPTIONS: CallOptions = CallOptions {
     timeout: Duration::from_secs(10),
@@ -179,6 +179,7 @@ impl Service {
 
     /// Starts the background work of `cell` at the first readable moment of a lease.
     pub fn handle_lease_acquired(&self, cell: CellId) {
+        clock::handle_lease_acquired(self, cell);
         messaging::handle_lease_acquired(self, cell);
         publishing::handle_lease_acquired(self, cell);
         outbox::handle_lease_acquired(self, cell);
@@ -193,6 +194,7 @@ impl Service {
     /// Drops the volatile state of `cell`. For `drain_duration`, the core expects to go on calling
     /// [`Self::handle_follower_effects`] for it.
     pub fn handle_lease_released(&self, cell: CellId, drain_duration: Duration) {
+        clock::handle_lease_released(self, cell);
         messaging::handle_lease_released(self, cell, drain_duration);
         publishing::handle_lease_released(self, cell);
         outbox::handle_lease_released(self, cell);
@@ -201,6 +203,7 @@ impl Service {
 
     /// Prepares for handing `cell` to `successor` at the time `at`.
     pub fn prepare_handoff(&self, cell: CellId, successor: SatelliteId, at: MonotonicTime) {
+        clock::prepare_handoff(self, cell, at);
         publishing::prepare_handoff(self, cell, successor, at);
         outbox::prepare_handoff(self, cell);
     }

@@ -14,6 +14,7 @@ mod accounts;
 mod archive;
 mod batching;
 mod calls;
+mod clock;
 mod dispatch;
 mod host;
 mod messaging;

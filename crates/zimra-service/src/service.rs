@@ -20,7 +20,7 @@ use zimra_social::{Command, KeyedWrite, Outcome, TypedRequest};
 
 use crate::reachability::UnreachableCells;
 use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
-use crate::{accounts, archive, messaging, outbox, publishing};
+use crate::{accounts, archive, clock, messaging, outbox, publishing};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -51,6 +51,7 @@ pub struct ServiceState {
     pub(crate) shared: SharedState,
     next_expiry_time: Cell<MonotonicTime>,
     pub(crate) unreachable_cells: UnreachableCells,
+    pub(crate) clock: clock::WorkerState,
     pub(crate) accounts: accounts::WorkerState,
     pub(crate) messaging: messaging::WorkerState,
     pub(crate) publishing: publishing::WorkerState,
@@ -84,6 +85,7 @@ impl Service {
             shared,
             next_expiry_time: Cell::default(),
             unreachable_cells: UnreachableCells::default(),
+            clock: clock::WorkerState::default(),
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),
             publishing,

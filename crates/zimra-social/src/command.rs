@@ -5,7 +5,9 @@ use smallvec::SmallVec;
 use zimra_protocol::import::ImportBatch;
 use zimra_protocol::{ConversationKey, Error, codec};
 
-use crate::{KeyedWrite, TypedRequest, accounts, messaging, outbox, publishing, streams};
+use crate::{
+    AdvanceClock, KeyedWrite, TypedRequest, accounts, messaging, outbox, publishing, streams,
+};
 
 /// An entry of a cell's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +22,7 @@ pub enum Command {
     /// The first command after a forced recovery.
     SkipLostNumbers,
     Keyed(KeyedWrite),
+    AdvanceClock(AdvanceClock),
 }
 
 /// What a command of a send accesses.
@@ -56,6 +59,7 @@ pub enum Outcome {
     Outbox(outbox::Outcome),
     Imported,
     Skipped,
+    ClockAdvanced,
     /// The command violates a rule of its module.
     Refused(Error),
 }

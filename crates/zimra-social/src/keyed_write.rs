@@ -37,11 +37,17 @@ impl KeyedWrite {
         let command = self.command.decode().ok().filter(|it| !matches!(it, Command::Keyed(_)));
         let command = command
             .ok_or_else(|| Error::new(ErrorCode::Internal, "the wrapped command is invalid"))?;
-        state.streams.refusals.check_earlier_copies(StreamId::NONE, &self.request)?;
+        let now = state.clock.resolve_time(self.request.created_at);
+        state.streams.refusals.check_earlier_copies(StreamId::NONE, &self.request, now)?;
         state.dispatch_command(command, effects).inspect_err(|error| {
             // The write that used the key first keeps refusing this one.
             if error.code != ErrorCode::IdempotencyConflict {
-                state.streams.refusals.insert_refusal(StreamId::NONE, &self.request, error.code);
+                state.streams.refusals.insert_refusal(
+                    StreamId::NONE,
+                    &self.request,
+                    error.code,
+                    now,
+                );
             }
         })
     }

@@ -4,10 +4,12 @@
 //!   [`Effects`] for the holder. [`accounts`], [`messaging`] and [`publishing`] hold the rules.
 //! - [`streams`] stores the numbered records of conversations, posts and reply lists.
 //! - [`outbox`] records what other cells have yet to learn.
+//! - [`CellClock`] is the only time by which stored state expires.
 //! - All state is in a [`Table`] or [`DenseTable`], whose pages a checkpoint shares.
 
 pub mod accounts;
 mod checkpoint;
+mod clock;
 mod command;
 #[cfg(feature = "defects")]
 pub mod defects;
@@ -20,9 +22,11 @@ mod state;
 pub mod streams;
 mod table;
 mod typed_request;
+mod upgrade;
 
 use zimra_protocol::prefetch;
 
+pub use clock::{AdvanceClock, CellClock};
 pub use command::{Applied, Command, Effect, Effects, Outcome};
 pub use keyed_write::KeyedWrite;
 pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_value, prefetch_values};

@@ -81,7 +81,7 @@ pub struct BacklogEntry {
     pub versions: Versions,
     /// Changes whenever more is deferred, so that an earlier delivery cannot remove the entry.
     pub position: u64,
-    /// The time of the first deferral.
+    /// The time of the first deferral, on the cell's clock.
     pub deferred_at: Timestamp,
 }
 
@@ -151,6 +151,12 @@ impl Outbox {
         match class {
             DeliveryClass::Interactive => &self.interactive,
             DeliveryClass::Bulk => &self.bulk,
+        }
+    }
+
+    pub(crate) fn reset_times(&mut self) {
+        for queue in [&mut self.interactive, &mut self.bulk] {
+            queue.backlog.update_values(|entry| entry.deferred_at = Timestamp(0));
         }
     }
 
@@ -261,7 +267,8 @@ pub(crate) fn apply_command(
             publishing::apply_notices(state, publishing_notices, effects);
             Outcome::ApplyNotices(())
         }
-        Command::Settle(command) => {
+        Command::Settle(mut command) => {
+            command.now = state.clock.resolve_time(command.now);
             state.outbox.get_queue_mut(command.class).settle_entries(command);
             Outcome::Settle(())
         }

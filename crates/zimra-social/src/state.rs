@@ -11,7 +11,7 @@ use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
 use crate::streams::Streams;
-use crate::{Applied, Command, Effect, Effects, Outcome, recovery};
+use crate::{Applied, CellClock, Command, Effect, Effects, Outcome, clock, recovery};
 
 /// Marks the chunks of [`crate::Gaps`], and is no format version. They come first, because a table
 /// by account index stores no keys.
@@ -33,6 +33,8 @@ pub struct CellState {
     pub outbox: Outbox,
     /// The sends to other cells that the inboxes may not reflect yet.
     pub send_intents: SendIntents,
+    /// The time by which stored state expires.
+    pub clock: CellClock,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -47,7 +49,8 @@ checkpoint_fields!(CellState {
     messaging.applied_deletions_v2,
     messaging.applied_deletions,
     messaging.inboxes.rules_version,
-    messaging.inboxes.exclusions
+    messaging.inboxes.exclusions,
+    clock,
 });
 
 impl CellState {
@@ -61,6 +64,7 @@ impl CellState {
             streams: Streams::new(cell),
             outbox: Outbox::default(),
             send_intents: SendIntents::default(),
+            clock: CellClock::default(),
         }
     }
 
@@ -113,6 +117,10 @@ impl CellState {
                 Ok(Outcome::Skipped)
             }
             Command::Keyed(write) => write.apply_command(self, effects),
+            Command::AdvanceClock(command) => {
+                clock::advance_clock(self, command);
+                Ok(Outcome::ClockAdvanced)
+            }
         }
     }
 }

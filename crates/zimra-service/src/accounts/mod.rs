@@ -65,6 +65,7 @@ pub(crate) async fn handle_cell_call(
             CellReply::CreateAccount(service.propose_command(cell, command.clone()).await?)
         }
         CellCall::OpenSession(command) => {
+            service.advance_clock(cell);
             CellReply::OpenSession(service.propose_command(cell, command.clone()).await?)
         }
         CellCall::SetSuspended(command) => {
@@ -74,7 +75,8 @@ pub(crate) async fn handle_cell_call(
             let state = read_cell()?;
             // The handle of an account that a forced recovery lost stays taken.
             let account = state.accounts.get(*index).ok_or(ErrorCode::InvalidCredentials)?;
-            let hash = passwords::get_password_hash(service, account, &account.failed_logins)?;
+            let hash =
+                passwords::get_password_hash(service, &state, account, &account.failed_logins)?;
             CellReply::GetPasswordHash(hash)
         }
         CellCall::GetProfile(GetProfile(index)) => {

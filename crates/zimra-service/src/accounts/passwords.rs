@@ -7,6 +7,7 @@ use zimra_protocol::api::Password;
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::limits::PASSWORD_BYTES;
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey, JobPool, SessionKey};
+use zimra_social::CellState;
 use zimra_social::accounts::{
     Account, ChangePassword, PasswordCheck, PasswordHash, TokenBucket, WriteFingerprint,
 };
@@ -65,11 +66,12 @@ async fn run_argon2(
 /// hashing.
 pub(super) fn get_password_hash(
     service: &Service,
+    state: &CellState,
     account: &Account,
     failures: &TokenBucket,
 ) -> Result<PasswordHash, Error> {
     let rate = to_bucket_rate(service.cluster.limits.account_failed_logins);
-    failures.check_token(rate, service.host.get_time().wall.0)?;
+    failures.check_token(rate, service.get_cell_time(state).0)?;
     Ok(*account.password.as_deref().ok_or(ErrorCode::InvalidCredentials)?)
 }
 
@@ -86,7 +88,7 @@ pub(super) async fn change_password(
         let state = service.host.read_cell(account.cell)?;
         let account = state.accounts.require_account(account.index)?;
         let session = account.get_session(session_number).ok_or(ErrorCode::Unauthenticated)?;
-        get_password_hash(service, account, &session.failed_password_changes)?
+        get_password_hash(service, &state, account, &session.failed_password_changes)?
     };
     // A retry derives the same salt, so the fingerprint can cover the Argon2id output. A fast hash
     // of the password itself would speed up an offline attack.
@@ -96,5 +98,6 @@ pub(super) async fn change_password(
     let check = verify_password(service, current_password, current_hash).await?;
     let write = key.map(|key| WriteFingerprint::new(key, &"password", &password));
     let command = ChangePassword { index: account.index, session_number, check, password, write };
+    service.advance_clock(account.cell);
     service.propose_command(account.cell, command).await
 }

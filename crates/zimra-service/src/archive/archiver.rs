@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp};
+use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime};
 use zimra_social::streams::{EvictReplyLists, Manifest, Partition, SealBatch, TrimBatch};
 
 use super::PartitionId;
@@ -227,14 +227,16 @@ async fn plan_due_batch(
     Inspection { partition: id, is_audit, is_continuation }: Inspection,
 ) -> Result<Option<(Manifest, bool)>, Error> {
     let now = service.host.get_time().wall;
-    let cutoff = if get_partition(service, id)?.tail_bytes > MAX_TAIL_BYTES {
-        Timestamp(u64::MAX)
+    let age = if get_partition(service, id)?.tail_bytes > MAX_TAIL_BYTES {
+        Duration::ZERO
     } else {
-        now - Duration::from_secs(service.cluster.archive_tail_age_s.into())
+        Duration::from_secs(service.cluster.archive_tail_age_s.into())
     };
+    // A record from the future comes from a wrong clock, and must not hold back its stream.
+    let recent = now - age..now + age;
     let read_cell = || service.host.read_cell(id.cell);
     let mut plan = read_cell()?.streams.start_plan(id.number, now);
-    while read_cell()?.streams.extend_plan(&mut plan, cutoff) {
+    while read_cell()?.streams.extend_plan(&mut plan, &recent) {
         service.sleep_for(Duration::ZERO).await;
     }
     let account_bytes = read_cell()?.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;

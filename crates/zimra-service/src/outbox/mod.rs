@@ -94,7 +94,7 @@ pub(crate) fn get_backlog_age(service: &Service, cell: CellId) -> Duration {
     let Some(state) = service.host.peek_cell(cell) else { return Duration::ZERO };
     let queues = DeliveryClass::ALL.map(|class| state.outbox.get_queue(class));
     let oldest_time = queues.iter().filter_map(|queue| queue.find_oldest_deferral()).min();
-    oldest_time.map_or(Duration::ZERO, |time| service.host.get_time().wall - time)
+    oldest_time.map_or(Duration::ZERO, |time| service.get_cell_time(&state) - time)
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {

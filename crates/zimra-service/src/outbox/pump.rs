@@ -225,6 +225,10 @@ async fn commit_settlement(
     source: Weak<RefCell<Source>>,
     command: Settle,
 ) {
+    if !command.deferred.is_empty() {
+        // The age of a backlog is measured on the cell's clock.
+        service.advance_clock(cell);
+    }
     while source.strong_count() > 0
         && service.propose_in_background(cell, command.clone()).await.is_err()
     {

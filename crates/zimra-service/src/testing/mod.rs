@@ -74,6 +74,11 @@ impl TestCluster {
         self.block_on(self.world.sleep_for(duration));
     }
 
+    /// Steps every wall clock to `offset_hours` from the true time.
+    pub(crate) fn set_clock_offset(&self, offset_hours: i64) {
+        self.world.wall_offset_us.set(offset_hours * 3_600_000_000);
+    }
+
     /// Returns a worker that holds no cell.
     pub(crate) fn get_access_service(&self) -> Service {
         self.world.get_service(WorkerAddress { satellite: SatelliteId(0), worker: 0 })

@@ -73,6 +73,8 @@ pub(super) struct World {
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
     pub(super) background_delay: Cell<Duration>,
     pub(super) expedited_round_count: Cell<u32>,
+    /// The error of every wall clock.
+    pub(super) wall_offset_us: Cell<i64>,
     pub(super) random: RefCell<ChaCha8Rng>,
     config: Arc<ClusterConfig>,
     schedule: Arc<Schedule>,
@@ -92,6 +94,7 @@ impl World {
             faults: Cell::default(),
             background_delay: Cell::default(),
             expedited_round_count: Cell::default(),
+            wall_offset_us: Cell::default(),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),
             schedule: Arc::new(config.build_schedule().unwrap()),
             config: Arc::new(config),
@@ -110,7 +113,8 @@ impl World {
 
     pub(super) fn get_time(&self) -> Now {
         let monotonic = self.time.get();
-        Now { monotonic, wall: Timestamp(START_TIME.0 + monotonic.0) }
+        let wall_us = (START_TIME.0 + monotonic.0).saturating_add_signed(self.wall_offset_us.get());
+        Now { monotonic, wall: Timestamp(wall_us) }
     }
 
     pub(super) fn schedule_event(&self, delay: Duration, event: impl FnOnce() + 'static) {

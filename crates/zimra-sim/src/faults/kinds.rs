@@ -43,7 +43,7 @@ pub enum FaultKind {
     LinkThrottle,
     /// The wall clock moves to a limit of its tolerance.
     ClockOffset,
-    /// The wall clock steps by up to two tenures, and later steps back.
+    /// The wall clock steps by up to two tenures, six hours or a week, and later steps back.
     ClockStep,
     /// An operator drains the satellite.
     Drain,
@@ -133,7 +133,10 @@ impl FaultKind {
                 Condition::ClockOffset { offset_us: random.choose_item(&[-50_000, 50_000]) }
             }
             Self::ClockStep => {
-                let limit_us = 2 * cluster.schedule.get_tenure_length().as_micros() as i64;
+                let (tenure, hour) =
+                    (cluster.schedule.get_tenure_length(), Duration::from_secs(3600));
+                let limit_us =
+                    random.choose_item(&[2 * tenure, 6 * hour, 168 * hour]).as_micros() as i64;
                 Condition::ClockOffset { offset_us: random.draw_number(-limit_us..=limit_us) }
             }
             Self::Drain => Condition::Draining,

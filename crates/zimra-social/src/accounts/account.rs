@@ -61,7 +61,7 @@ pub struct Account {
     pub sessions: SmallVec<[Session; 1]>,
     /// The number of sessions ever opened.
     pub next_session_number: u32,
-    /// Uses the wall clock. It is replicated, so a handoff grants no further guesses.
+    /// It is replicated, so a handoff grants no further guesses.
     pub failed_logins: TokenBucket,
     /// Identifies the last failed login, so that a repeated command takes no second token.
     pub(super) last_failed_attempt: u32,
@@ -87,6 +87,14 @@ impl Account {
     /// Returns an open session.
     pub fn get_session(&self, number: u32) -> Option<&Session> {
         self.sessions.iter().find(|session| session.number == number)
+    }
+
+    pub(super) fn reset_times(&mut self) {
+        self.recent_writes.reset_times();
+        self.failed_logins = TokenBucket::default();
+        for session in &mut self.sessions {
+            session.failed_password_changes = TokenBucket::default();
+        }
     }
 
     pub(super) fn check_not_suspended(&self) -> Result<(), Error> {

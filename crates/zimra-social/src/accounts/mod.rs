@@ -25,7 +25,7 @@ pub use recent_writes::WriteFingerprint;
 pub use token_bucket::{BucketRate, TokenBucket};
 
 use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, DenseTable, Effects, publishing};
+use crate::{CellClock, CellState, DenseTable, Effects, publishing};
 
 /// The newest accounts among which a repeated [`CreateAccount`] is recognized. A later repeat only
 /// adds an unreachable account.
@@ -68,6 +68,10 @@ impl Accounts {
         if let Some(account) = self.accounts.get_mut(index) {
             account.next_session_number = account.next_session_number.saturating_add(count);
         }
+    }
+
+    pub(crate) fn reset_times(&mut self, index: u32) {
+        self.accounts.get_mut(index).map(Account::reset_times);
     }
 
     /// Returns the account with `index`.
@@ -121,13 +125,14 @@ impl Accounts {
         })
     }
 
-    fn open_session(&mut self, command: &OpenSession) -> Result<u32, Error> {
+    fn open_session(&mut self, command: &OpenSession, clock: CellClock) -> Result<u32, Error> {
+        let check = PasswordCheck { now: clock.resolve_time(command.check.now), ..command.check };
         let account = self.require_account_mut(command.index)?;
         let is_correct = is_password_correct(account, command.check);
         // The losers of a race for a handle fail to sign in, which must not lock out the winner.
         if !is_correct || account.next_session_number > 0 {
             let Account { failed_logins, last_failed_attempt, .. } = account;
-            apply_verdict(failed_logins, last_failed_attempt, command.check, is_correct)?;
+            apply_verdict(failed_logins, last_failed_attempt, check, is_correct)?;
         }
         account.check_not_suspended()?;
         Ok(account.open_session(command.token_hash, command.check.now))
@@ -139,21 +144,22 @@ impl Accounts {
         Ok(())
     }
 
-    fn change_password(&mut self, command: &ChangePassword) -> Result<(), Error> {
+    fn change_password(&mut self, command: &ChangePassword, clock: CellClock) -> Result<(), Error> {
+        let check = PasswordCheck { now: clock.resolve_time(command.check.now), ..command.check };
         let account = self.require_account_mut(command.index)?;
         let is_correct = is_password_correct(account, command.check);
         let session =
             account.sessions.iter_mut().find(|session| session.number == command.session_number);
         let failures = &mut session.ok_or(ErrorCode::Unauthenticated)?.failed_password_changes;
         // A reused key tests a guess at the new password, so a conflict counts as a failure.
-        let PasswordCheck { rate, now, .. } = command.check;
+        let PasswordCheck { rate, now, .. } = check;
         failures.check_token(rate, now.0)?;
         match account.recent_writes.is_repeat(command.write) {
             Ok(false) => {}
             Ok(true) => return Ok(()),
             Err(conflict) => return failures.take_token(rate, now.0).and(Err(conflict)),
         }
-        apply_verdict(failures, &mut account.last_failed_attempt, command.check, is_correct)
+        apply_verdict(failures, &mut account.last_failed_attempt, check, is_correct)
             .map_err(|error| error.with_field("current_password"))?;
         account.password = Some(Box::new(command.password));
         account.sessions.retain(|session| session.number == command.session_number);
@@ -161,11 +167,13 @@ impl Accounts {
         Ok(())
     }
 
-    fn set_suspended(&mut self, command: &SetSuspended) -> Result<(), Error> {
+    fn set_suspended(&mut self, command: &SetSuspended, clock: CellClock) -> Result<(), Error> {
         let account = self.require_account_mut(command.index)?;
         if !account.recent_writes.is_repeat(Some(command.write))? {
             account.is_suspended = command.is_suspended;
-            account.recent_writes.record_write(Some(command.write), command.now);
+            account
+                .recent_writes
+                .record_write(Some(command.write), clock.resolve_time(command.now));
         }
         Ok(())
     }
@@ -202,7 +210,7 @@ fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), E
     if account.recent_writes.is_repeat(command.write)? {
         return Ok(());
     }
-    account.recent_writes.record_write(command.write, command.now);
+    account.recent_writes.record_write(command.write, state.clock.resolve_time(command.now));
     if let Some(bio) = command.bio {
         account.bio = bio.into();
     }
@@ -226,17 +234,21 @@ pub(crate) fn apply_command(
     {
         effects.push(crate::Effect::Accounts(Effect::AccessChanged(index)));
     }
-    let accounts = &mut state.accounts;
+    let (accounts, clock) = (&mut state.accounts, state.clock);
     Ok(match command {
         Command::CreateAccount(command) => Outcome::CreateAccount(accounts.create_account(command)),
-        Command::OpenSession(command) => Outcome::OpenSession(accounts.open_session(&command)?),
+        Command::OpenSession(command) => {
+            Outcome::OpenSession(accounts.open_session(&command, clock)?)
+        }
         Command::RevokeSession(command) => {
             Outcome::RevokeSession(accounts.revoke_session(&command)?)
         }
         Command::ChangePassword(command) => {
-            Outcome::ChangePassword(accounts.change_password(&command)?)
+            Outcome::ChangePassword(accounts.change_password(&command, clock)?)
         }
-        Command::SetSuspended(command) => Outcome::SetSuspended(accounts.set_suspended(&command)?),
+        Command::SetSuspended(command) => {
+            Outcome::SetSuspended(accounts.set_suspended(&command, clock)?)
+        }
         Command::UpdateProfile(command) => Outcome::UpdateProfile(update_profile(state, command)?),
     })
 }

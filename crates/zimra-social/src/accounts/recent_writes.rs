@@ -12,8 +12,9 @@ use zimra_protocol::{Error, ErrorCode, IdempotencyKey, Timestamp};
 /// The writes of an account that are remembered at any age.
 const MIN_ACCOUNT_WRITE_COUNT: usize = 64;
 const MAX_ACCOUNT_WRITE_COUNT: usize = 16_384;
-/// The least time for which an account's write is remembered, up to `MAX_ACCOUNT_WRITE_COUNT`.
-const RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// The least time for which an account's write is remembered, up to `MAX_ACCOUNT_WRITE_COUNT`. The
+/// hour beyond the promised 24 covers the lag of the committed clock.
+const RETENTION: Duration = Duration::from_secs(25 * 3600);
 
 /// The hashes of a write's scoped idempotency key and of its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +72,10 @@ pub(super) struct AccountWrites {
 impl AccountWrites {
     pub(super) fn is_repeat(&self, write: Option<WriteFingerprint>) -> Result<bool, Error> {
         self.writes.is_repeat(write)
+    }
+
+    pub(super) fn reset_times(&mut self) {
+        self.period_start = Timestamp(0);
     }
 
     /// Once per `RETENTION`, also forgets the writes before the period that has just ended.

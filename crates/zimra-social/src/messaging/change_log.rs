@@ -155,6 +155,10 @@ impl ChangeLog {
         (self.period_start, self.period_entry_count) = (now, 0);
     }
 
+    pub(super) fn reset_times(&mut self) {
+        self.period_start = Timestamp(0);
+    }
+
     /// Adjusts the entries after a row was inserted at `row_index`.
     pub(super) fn shift_row_indexes(&mut self, row_index: u32) {
         for entry in &mut self.entries {

@@ -124,6 +124,7 @@ pub(super) fn deliver_topic(
     effects: &mut Effects,
 ) {
     let Messaging { conversations, inboxes, .. } = &mut state.messaging;
+    let now = state.clock.resolve_time(now);
     let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
     let excluded_sequence = matches!(topic, Topic::GroupChange(..)).then_some(sequence);
     let mut has_remote_recipient = false;
@@ -206,6 +207,7 @@ pub(crate) fn apply_notice(
     excluded_sequences: &[u64],
     effects: &mut Effects,
 ) {
+    let update = &Update { now: state.clock.resolve_time(update.now), ..*update };
     for &(index, ref spans) in recipients {
         let account = AccountKey { cell: state.cell, index };
         if state.accounts.get(index).is_some() {

@@ -191,6 +191,12 @@ impl Inboxes {
         Some(OldChanges { keys, log })
     }
 
+    pub(crate) fn reset_times(&mut self, index: u32) {
+        if let Some(inbox) = self.inboxes.get_mut(index) {
+            inbox.log.reset_times();
+        }
+    }
+
     pub(crate) fn set_index_gaps(&mut self, gaps: &[Range<u32>]) {
         self.inboxes.set_gaps(gaps);
     }

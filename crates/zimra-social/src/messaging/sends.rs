@@ -40,7 +40,7 @@ pub(super) fn append_message(
     };
     let Record { sender, created_at, .. } = append.record;
     let permission = check_sender(state, conversation, sender);
-    let outcome = state.streams.append_record(append, permission)?;
+    let outcome = state.streams.append_record(append, permission, state.clock)?;
     if let AppendOutcome::Appended(sequence) = outcome {
         let topic = Topic::Records(conversation);
         deliver_topic(state, topic, sequence, Some(sender), created_at, effects);

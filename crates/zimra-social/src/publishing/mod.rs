@@ -139,7 +139,7 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
     Ok(match command {
         Command::CreatePost(command) => Outcome::CreatePost(posts::create_post(state, command)?),
         Command::AppendReplyLink(AppendReplyLink(append)) => {
-            Outcome::AppendReplyLink(state.streams.append_record(append, Ok(()))?)
+            Outcome::AppendReplyLink(state.streams.append_record(append, Ok(()), state.clock)?)
         }
         Command::SetFollowing(command) => {
             Outcome::SetFollowing(follows::set_following(state, command, FormerEntries::Replace)?)

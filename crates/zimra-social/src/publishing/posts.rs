@@ -97,7 +97,7 @@ pub(super) fn create_post(
         }
         _ => Ok(()),
     };
-    let outcome = state.streams.append_record(append, permission)?;
+    let outcome = state.streams.append_record(append, permission, state.clock)?;
     if let AppendOutcome::Appended(sequence) = outcome {
         let reply = PostKey { author: sender, sequence: sequence as u32 };
         update_author(state, sender.index, |author| {
@@ -145,7 +145,9 @@ fn update_author(state: &mut CellState, index: u32, change_author: impl FnOnce(&
 pub(super) fn record_reply_link(state: &mut CellState, link: ReplyLink, effects: &mut Effects) {
     let stream = StreamKey::Replies(link.parent);
     let append = Append { stream, record: link.to_record(), checked_sequence: 0 };
-    if state.streams.append_record(append, Ok(())) == Ok(AppendOutcome::NeedsArchiveCheck) {
+    if state.streams.append_record(append, Ok(()), state.clock)
+        == Ok(AppendOutcome::NeedsArchiveCheck)
+    {
         state.publishing.pending_reply_links.insert(link, ());
         effects.push(crate::Effect::Publishing(Effect::ReplyLinkPending));
     }

@@ -30,7 +30,7 @@ pub use reply_lists::{EvictReplyLists, RestoreReplyList, build_header_record};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::table::FlatTable;
-use crate::{Gaps, Table};
+use crate::{CellClock, Gaps, Table};
 use refusals::Refusals;
 use tail::{Tail, Tails};
 
@@ -155,6 +155,7 @@ impl Streams {
         &mut self,
         append: Append,
         permission: Result<(), Error>,
+        clock: CellClock,
     ) -> Result<AppendOutcome, Error> {
         let Append { stream, record, checked_sequence } = append;
         let id = self.require_local_stream(stream)?;
@@ -171,7 +172,8 @@ impl Streams {
         } else if self.may_be_evicted(stream) {
             return Ok(AppendOutcome::NeedsArchiveCheck);
         }
-        self.refusals.check_permission(id, &record, permission)?;
+        let now = clock.resolve_time(record.created_at);
+        self.refusals.check_permission(id, &record, permission, now)?;
         Ok(AppendOutcome::Appended(self.push_record(stream, &record)))
     }
 

@@ -4,7 +4,7 @@
 //! the same records under one version. A record deleted after sealing may reach one archive holder
 //! as a payload and another as a tombstone; its erasure in the next batch makes them equal.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Timestamp, codec};
@@ -16,6 +16,8 @@ use crate::{PREFETCH_BATCH_LENGTH, Shared, define_requests};
 /// Bounds the time for which trimming a batch occupies a worker.
 const MAX_BATCH_RECORDS: usize = 2048;
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
+/// Microseconds since the Unix epoch fit in this many bits until the year 2540.
+const VERSION_TIME_BITS: u32 = 54;
 /// Bounds one step of planning to about a millisecond. A partition has about 100,000 streams.
 pub(super) const PLAN_STEP_STREAMS: usize = 4096;
 
@@ -42,8 +44,8 @@ impl RecordRange {
 pub struct Manifest {
     /// The version that an archive holder must have before it accepts the batch.
     pub base_version: u64,
-    /// The new version. It is at least the time of sealing in microseconds, so that a cell that
-    /// lost state in a forced recovery reuses no version. Nothing else depends on that clock.
+    /// The new version. Its high bits count the cell's forced recoveries, so it is above every
+    /// version that one of them lost. The time of sealing does the same for a restored backup.
     pub version: u64,
     /// The new records, in stream order, with one range for each stream.
     pub ranges: Vec<RecordRange>,
@@ -132,7 +134,8 @@ impl Streams {
         let erasures = self.erasures.range((first, 0)..=(last, u64::MAX)).map(|(id, ())| *id);
         let erasures: Vec<_> = erasures.take(MAX_BATCH_RECORDS).collect();
         let base_version = self.get_partition(partition).map_or(0, |partition| partition.version);
-        let version = now.0.max(base_version + 1);
+        let recovery_floor = u64::from(self.gaps.count_recoveries()) << VERSION_TIME_BITS;
+        let version = (recovery_floor + now.0).max(base_version + 1);
         let is_full = erasures.len() == MAX_BATCH_RECORDS;
         BatchPlan {
             is_full,
@@ -143,9 +146,9 @@ impl Streams {
         }
     }
 
-    /// Adds to `plan` the records of its next streams that were created by `cutoff`. Returns whether
-    /// further streams remain. The state may change between two calls.
-    pub fn extend_plan(&self, plan: &mut BatchPlan, cutoff: Timestamp) -> bool {
+    /// Adds to `plan` the records of its next streams that were not created within `recent`. Returns
+    /// whether further streams remain. The state may change between two calls.
+    pub fn extend_plan(&self, plan: &mut BatchPlan, recent: &Range<Timestamp>) -> bool {
         let Some(streams) = plan.remaining_streams.take() else { return false };
         let mut tails = self.tails.list_tails(streams.clone());
         let step = Vec::from_iter(tails.by_ref().take(PLAN_STEP_STREAMS).filter(Tail::has_records));
@@ -155,7 +158,7 @@ impl Streams {
             // leaves, and a range cannot span the gap of a forced recovery.
             let mut next_sequence = None;
             let old_records = tail.list_records(0..=u64::MAX).take_while(|(sequence, record)| {
-                record.created_at <= cutoff
+                !recent.contains(&record.created_at)
                     && next_sequence.replace(sequence + 1).is_none_or(|next| next == *sequence)
             });
             for (sequence, record) in old_records {

@@ -12,13 +12,15 @@ use super::{Record, StreamId};
 use crate::Table;
 use crate::checkpoint::checkpoint_fields;
 
-/// Far longer than a copy stays in flight.
-const RETENTION: Duration = Duration::from_secs(600);
+/// Far longer than a copy stays in flight. With the lag of the committed clock, it ends within
+/// 10 minutes.
+const RETENTION: Duration = Duration::from_secs(500);
 const MAX_REFUSAL_COUNT: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Refusal {
     stream: StreamId,
+    /// Its `created_at` is on the cell's clock.
     tombstone: Record,
     code: ErrorCode,
 }
@@ -45,9 +47,12 @@ impl Refusals {
         stream: StreamId,
         record: &Record,
         permission: Result<(), Error>,
+        now: Timestamp,
     ) -> Result<(), Error> {
-        match self.check_earlier_copies(stream, record) {
-            Ok(()) => permission.inspect_err(|it| self.insert_refusal(stream, record, it.code)),
+        match self.check_earlier_copies(stream, record, now) {
+            Ok(()) => {
+                permission.inspect_err(|it| self.insert_refusal(stream, record, it.code, now))
+            }
             refusal => permission.and(refusal),
         }
     }
@@ -57,6 +62,7 @@ impl Refusals {
         &self,
         stream: StreamId,
         record: &Record,
+        now: Timestamp,
     ) -> Result<(), Error> {
         if self.refusals.is_empty() {
             return Ok(());
@@ -66,22 +72,32 @@ impl Refusals {
             refusal.stream == stream
                 && refusal.tombstone.has_same_key(record)
                 && refusal.tombstone.check_retry(record).is_ok()
-                && !refusal.is_expired(record.created_at)
+                && !refusal.is_expired(now)
         });
         let detail = "a request with this Idempotency-Key was refused; use a new key";
         refusal.map_or(Ok(()), |(_, refusal)| Err(Error::new(refusal.code, detail)))
     }
 
-    pub(crate) fn insert_refusal(&mut self, stream: StreamId, record: &Record, code: ErrorCode) {
+    pub(crate) fn reset_times(&mut self) {
+        self.refusals.update_values(|refusal| refusal.tombstone.created_at = Timestamp(0));
+    }
+
+    pub(crate) fn insert_refusal(
+        &mut self,
+        stream: StreamId,
+        record: &Record,
+        code: ErrorCode,
+        now: Timestamp,
+    ) {
         self.last_number += 1;
         let obsolete = self.refusals.iter().filter(|((_, number), refusal)| {
             self.last_number.saturating_sub(*number) >= MAX_REFUSAL_COUNT as u64
-                || refusal.is_expired(record.created_at)
+                || refusal.is_expired(now)
         });
         for key in Vec::from_iter(obsolete.map(|(key, _)| *key)) {
             self.refusals.remove(&key);
         }
-        let mut tombstone = record.clone();
+        let mut tombstone = Record { created_at: now, ..record.clone() };
         tombstone.erase_payload();
         self.refusals
             .insert((record.sender, self.last_number), Refusal { stream, tombstone, code });

@@ -27,7 +27,7 @@ fn append_text(
     text: &'static str,
 ) -> Result<AppendOutcome, ErrorCode> {
     let append = build_append(sender, build_key(time_ms), text);
-    streams.append_record(append, Ok(())).map_err(|error| error.code)
+    streams.append_record(append, Ok(()), CellClock::default()).map_err(|error| error.code)
 }
 
 fn seal_batch(streams: &mut Streams) -> Manifest {
@@ -36,7 +36,7 @@ fn seal_batch(streams: &mut Streams) -> Manifest {
 
 fn seal_records(streams: &mut Streams, cutoff: Timestamp) -> Manifest {
     let mut plan = streams.start_plan(0, Timestamp(0));
-    while streams.extend_plan(&mut plan, cutoff) {}
+    while streams.extend_plan(&mut plan, &(Timestamp(cutoff.0 + 1)..Timestamp(u64::MAX))) {}
     let manifest = plan.manifest;
     streams
         .apply_command(Command::SealBatch(SealBatch { partition: 0, manifest: manifest.clone() }));
@@ -65,8 +65,11 @@ fn r11_retry_after_later_appends_and_a_checkpoint_is_a_duplicate() {
     assert_eq!(append_text(&mut streams, ALICE, 5, "a"), Ok(AppendOutcome::Appended(1)));
     assert_eq!(append_text(&mut streams, BOB, 5, "b"), Ok(AppendOutcome::Appended(2)));
     let retry = build_append(ALICE, build_key(5), "a");
-    let outcome =
-        copy_by_checkpoint(&streams).append_record(retry.clone(), Err(ErrorCode::Forbidden.into()));
+    let outcome = copy_by_checkpoint(&streams).append_record(
+        retry.clone(),
+        Err(ErrorCode::Forbidden.into()),
+        CellClock::default(),
+    );
     assert_eq!(outcome, Ok(AppendOutcome::Duplicate(1, retry.record)));
 }
 
@@ -94,9 +97,15 @@ fn r24_append_is_checked_again_when_the_archive_boundary_passed_its_check() {
         append_text(&mut streams, ALICE, 5, "a").unwrap();
         archive_tail(&mut streams);
         let append = Append { checked_sequence: 1, ..build_append(ALICE, key, "b") };
-        assert_eq!(streams.append_record(append.clone(), Ok(())), Ok(AppendOutcome::Appended(2)));
+        assert_eq!(
+            streams.append_record(append.clone(), Ok(()), CellClock::default()),
+            Ok(AppendOutcome::Appended(2))
+        );
         archive_tail(&mut streams);
-        assert_eq!(streams.append_record(append, Ok(())), Ok(AppendOutcome::NeedsArchiveCheck));
+        assert_eq!(
+            streams.append_record(append, Ok(()), CellClock::default()),
+            Ok(AppendOutcome::NeedsArchiveCheck)
+        );
     }
 }
 
@@ -180,7 +189,9 @@ fn tail_of_many_blocks_matches_a_vector() {
             append.record.body = Body::Payload(vec![step as u8; length_bytes].into());
             (append.record.created_at, append.checked_sequence) = (Timestamp(step), u64::MAX);
             let record = append.record.clone();
-            let outcome = streams.append_record(append, Ok(())).map_err(|error| error.code);
+            let outcome = streams
+                .append_record(append, Ok(()), CellClock::default())
+                .map_err(|error| error.code);
             if expected[archived_count..].iter().any(|other| other.has_same_key(&record)) {
                 assert_eq!(outcome, Err(ErrorCode::IdempotencyConflict), "seed {seed}");
             } else {

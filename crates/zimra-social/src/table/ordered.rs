@@ -72,6 +72,13 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         self.len
     }
 
+    /// Changes every value.
+    pub(crate) fn update_values(&mut self, update_value: impl Fn(&mut V)) {
+        for key in Vec::from_iter(self.iter().map(|(key, _)| key.clone())) {
+            self.get_mut(&key).map(&update_value);
+        }
+    }
+
     /// Returns whether there are no entries.
     pub fn is_empty(&self) -> bool {
         self.len == 0

@@ -1,0 +1,82 @@
+//! Runs the [`zimra_social::CellClock`] of each held cell on this worker's monotonic clock.
+//!
+//! The time is committed before each planned handoff, so that the next holder continues from it, at
+//! intervals during a long lease, and before a command that needs it exactly.
+
+#[cfg(test)]
+mod tests;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zimra_protocol::{CellId, MonotonicTime, Timestamp};
+use zimra_social::{AdvanceClock, CellState};
+
+use crate::Service;
+
+/// The committed time lags by about this much at most. The shortest expiry is far longer.
+const MAX_LAG: Duration = Duration::from_secs(60);
+/// A background command commits within this time, so that it does not travel with the transfer.
+const HANDOFF_LEAD: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(crate) struct WorkerState {
+    /// For each held cell, both clocks at the start of the lease.
+    lease_starts: RefCell<BTreeMap<CellId, (Timestamp, MonotonicTime)>>,
+    is_ticking: Cell<bool>,
+}
+
+impl Service {
+    /// Returns the current time on the clock of the cell of `state`.
+    pub(crate) fn get_cell_time(&self, state: &CellState) -> Timestamp {
+        let (committed_time, now) = (state.clock.get_time(), self.host.get_time().monotonic);
+        let start = self.clock.lease_starts.borrow().get(&state.cell).copied();
+        start.map_or(committed_time, |(time, start)| committed_time.max(time + (now - start)))
+    }
+
+    /// Proposes the current time of `cell`, which later commands of this worker then see.
+    pub(crate) fn advance_clock(&self, cell: CellId) {
+        if let Some(time) = self.host.peek_cell(cell).map(|state| self.get_cell_time(&state)) {
+            // The next command of this kind makes up for one that fails.
+            drop(self.propose_in_background(cell, AdvanceClock(time)));
+        }
+    }
+}
+
+pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
+    let Some(clock) = service.host.peek_cell(cell).map(|state| state.clock) else { return };
+    let start = (clock.get_time(), service.host.get_time().monotonic);
+    service.clock.lease_starts.borrow_mut().insert(cell, start);
+    if !clock.is_running() {
+        service.advance_clock(cell);
+    }
+    if !service.clock.is_ticking.replace(true) {
+        service.spawn_task(advance_lagging_clocks);
+    }
+}
+
+pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
+    service.clock.lease_starts.borrow_mut().remove(&cell);
+}
+
+pub(crate) fn prepare_handoff(service: &Service, cell: CellId, at: MonotonicTime) {
+    service.spawn_task(async move |service| {
+        service.host.sleep_until(at - HANDOFF_LEAD).await;
+        service.advance_clock(cell);
+    });
+}
+
+async fn advance_lagging_clocks(service: Service) {
+    let WorkerState { lease_starts, is_ticking } = &service.clock;
+    while !lease_starts.borrow().is_empty() {
+        service.wait_for_expiry_tick().await;
+        for state in lease_starts.borrow().keys().filter_map(|&cell| service.host.peek_cell(cell)) {
+            let lag = service.get_cell_time(&state) - state.clock.get_time();
+            if lag >= MAX_LAG || !state.clock.is_running() {
+                service.advance_clock(state.cell);
+            }
+        }
+    }
+    is_ticking.set(false);
+}
