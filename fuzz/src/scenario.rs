@@ -50,7 +50,7 @@ fn sign_up(
     longitude: f64,
 ) -> Option<Credentials> {
     let (handle, password) = (handle.into(), Password(PASSWORD.into()));
-    let request = AccountRequest::SignUp { handle, password, latitude, longitude };
+    let request = AccountRequest::SignUp { handle, password, latitude, longitude, source: 0 };
     match execute_operation(cluster, None, request)? {
         Response::Credentials(credentials) => Some(credentials),
         _ => None,
@@ -111,7 +111,7 @@ fn use_conversations(cluster: &mut Cluster, admin: Credentials, member: Credenti
 fn use_account(cluster: &mut Cluster, user: Credentials) -> Option<()> {
     use AccountRequest::*;
     let password = Password(PASSWORD.into());
-    let sign_in = SignIn { handle: "amara".into(), password: password.clone() };
+    let sign_in = SignIn { handle: "amara".into(), password: password.clone(), source: 0 };
     execute_operation(cluster, None, sign_in)?;
     let operations = [
         UpdateProfile { display_name: Some("Amara".into()), bio: Some("bio".into()) },

@@ -1,6 +1,7 @@
 //! [`Client`]: the handle through which applications reach a client's task.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, Credentials, Operation, Password, Request, Response};
+use zimra_protocol::hash::hash_value;
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
 use zimra_protocol::{Cursor, Error, ErrorCode, Token, codec};
 
@@ -101,6 +103,7 @@ impl Client {
             password: Password(password.to_owned()),
             latitude: home.latitude,
             longitude: home.longitude,
+            source: self.compute_source(None),
         })
         .await
     }
@@ -108,7 +111,22 @@ impl Client {
     /// Signs in as a new device.
     pub async fn sign_in(&self, handle: &str, password: &str) -> Result<Credentials, Error> {
         let (handle, password) = (handle.to_owned(), Password(password.to_owned()));
-        self.request_credentials(AccountRequest::SignIn { handle, password }).await
+        self.request_credentials(AccountRequest::SignIn {
+            handle,
+            password,
+            source: self.compute_source(None),
+        })
+        .await
+    }
+
+    /// Returns the `source` of a sign-up or sign-in that a user at `address` makes through this
+    /// client. One subscriber has a whole IPv6 prefix of 64 bits, so that is one source.
+    pub fn compute_source(&self, address: Option<IpAddr>) -> u64 {
+        let prefix = address.map(|address| match address.to_canonical() {
+            IpAddr::V4(address) => u128::from(address.to_bits()),
+            IpAddr::V6(address) => address.to_bits() >> 64 << 64,
+        });
+        u64::from_le_bytes(hash_value(&(self.shared.location.to_cell(), prefix)))
     }
 
     /// Returns a session that sends `token`, which may come from any client. It does no I/O.

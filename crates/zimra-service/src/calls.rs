@@ -41,6 +41,7 @@ pub enum WorkerCall {
     Publishing(publishing::WorkerCall),
     Outbox(outbox::WorkerCall),
     Archive(archive::WorkerCall),
+    Accounts(accounts::WorkerCall),
 }
 
 /// The reply to a [`WorkerCall`].
@@ -49,6 +50,7 @@ pub enum WorkerReply {
     Publishing(publishing::WorkerReply),
     Outbox(outbox::WorkerReply),
     Archive(archive::WorkerReply),
+    Accounts(accounts::WorkerReply),
 }
 
 impl WorkerReply {

@@ -126,6 +126,9 @@ impl Service {
     /// Answers a call to this worker.
     pub async fn handle_worker_call(&self, call: &WorkerCall) -> Result<WorkerReply, Error> {
         match call {
+            WorkerCall::Accounts(call) => {
+                Ok(WorkerReply::Accounts(accounts::handle_worker_call(self, call)))
+            }
             WorkerCall::Publishing(call) => {
                 Ok(WorkerReply::Publishing(publishing::handle_worker_call(self, call)))
             }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 
-use crate::accounts::{self, Accounts};
+use crate::accounts::{self, Accounts, SignInLimits};
 use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
 use crate::messaging::{self, Messaging, SendIntents};
@@ -35,6 +35,8 @@ pub struct CellState {
     pub send_intents: SendIntents,
     /// The time by which stored state expires.
     pub clock: CellClock,
+    /// The failed and successful sign-ins of each account, by source.
+    pub sign_in_limits: SignInLimits,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -51,6 +53,7 @@ checkpoint_fields!(CellState {
     messaging.inboxes.rules_version,
     messaging.inboxes.exclusions,
     clock,
+    sign_in_limits,
 });
 
 impl CellState {
@@ -65,6 +68,7 @@ impl CellState {
             outbox: Outbox::default(),
             send_intents: SendIntents::default(),
             clock: CellClock::default(),
+            sign_in_limits: SignInLimits::default(),
         }
     }
 

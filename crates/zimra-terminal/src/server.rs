@@ -101,7 +101,8 @@ impl Terminal {
 
     /// Accepts connections until the future is dropped.
     pub async fn serve(self) -> io::Result<()> {
-        let service = add_middleware(self.router, Monitor::new(self.client)).into_make_service();
+        let service = add_middleware(self.router, Monitor::new(self.client))
+            .into_make_service_with_connect_info::<SocketAddr>();
         let mut server: Server<_, _> = axum_server::from_tcp(self.listener)?
             .acceptor(NoDelayAcceptor::new())
             .first_request_timeout(READ_TIMEOUT);

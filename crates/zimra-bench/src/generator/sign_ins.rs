@@ -16,11 +16,12 @@ pub(super) async fn run_sign_ins(terminal: Rc<Terminal>, phase_index: usize) {
     let phase = &plan.scenario.load.phases[phase_index];
     let (handle, password) =
         (format!("phase_{phase_index}"), Password("benchmark password".into()));
-    let sign_in = AccountRequest::SignIn { handle: handle.clone(), password: password.clone() };
+    let sign_in =
+        AccountRequest::SignIn { handle: handle.clone(), password: password.clone(), source: 0 };
     let zimra_orbit::Location { latitude, longitude, .. } = get_centre(terminal.cell);
+    let sign_up = AccountRequest::SignUp { handle, password, latitude, longitude, source: 0 };
     // If this fails, so does every sign-in, which the report shows.
-    execute_request(&terminal, AccountRequest::SignUp { handle, password, latitude, longitude })
-        .await;
+    execute_request(&terminal, sign_up).await;
 
     let interval = phase.get_interval(measurement.start);
     let (mut time, mut random) = (interval.start, terminal.create_rng("sign-ins"));

@@ -39,7 +39,7 @@ async fn measure_credentials(fixture: &Fixture, timer: &mut RouteTimer) -> Resul
     let create_password = || Password(PASSWORD.to_owned());
     let sign_up = async || {
         let (handle, password) = (generate_text(NAME_BYTES), create_password());
-        Ok(SignUp { handle, password, latitude, longitude })
+        Ok(SignUp { handle, password, latitude, longitude, source: 0 })
     };
     timer.measure_write(user, sign_up).await?;
     timer.measure_read(user, LookUpHandle { handle: HANDLE.to_owned() }, None).await?;
@@ -56,7 +56,8 @@ async fn measure_credentials(fixture: &Fixture, timer: &mut RouteTimer) -> Resul
         Ok(RevokeSession { session_id: client.sign_in(HANDLE, PASSWORD).await?.token.session_id })
     };
     timer.measure_write(user, revoke_session).await?;
-    let sign_in = async || Ok(SignIn { handle: HANDLE.to_owned(), password: create_password() });
+    let sign_in =
+        async || Ok(SignIn { handle: HANDLE.to_owned(), password: create_password(), source: 0 });
     timer.measure_write(user, sign_in).await
 }
 

@@ -109,7 +109,7 @@ impl From<&AccountRequest> for HttpRequest {
         match request {
             SignUp { handle, password, .. } => Self::new("POST", "/accounts", &[])
                 .with_body(json!({"handle": handle, "password": password})),
-            SignIn { handle, password } => Self::new("POST", "/sessions", &[])
+            SignIn { handle, password, .. } => Self::new("POST", "/sessions", &[])
                 .with_body(json!({"handle": handle, "password": password})),
             ListSessions => Self::new("GET", "/sessions", &[]),
             RevokeSession { session_id } => Self::new("DELETE", "/sessions/*", &[session_id]),

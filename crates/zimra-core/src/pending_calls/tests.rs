@@ -173,6 +173,7 @@ fn unanswered_sign_ins_at_their_limit_are_refused_as_unavailable() {
         let sign_in = AccountRequest::SignIn {
             handle: format!("user_{id}"),
             password: Password("password".into()),
+            source: 0,
         };
         let request = Request { token: None, idempotency_key: None, operation: sign_in.into() };
         let frame = ClientFrame::Request { id, request, elapsed_ms: 0 };

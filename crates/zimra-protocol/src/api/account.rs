@@ -11,9 +11,10 @@ use crate::{AccountId, SessionId, Timestamp, Token};
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum AccountRequest {
     /// Creates an account whose home is the cell at the location. Returns `Credentials`.
-    SignUp { handle: String, password: Password, latitude: f64, longitude: f64 },
-    /// Opens a session. Returns `Credentials`.
-    SignIn { handle: String, password: Password },
+    SignUp { handle: String, password: Password, latitude: f64, longitude: f64, source: u64 },
+    /// Opens a session. Returns `Credentials`. `source`, here and in a sign-up, tells the sender's
+    /// users apart, so that the wrong passwords of one do not throttle the others.
+    SignIn { handle: String, password: Password, source: u64 },
     /// Returns the account's `Sessions`.
     ListSessions,
     /// Revokes a session and closes its event streams. Returns `Done`.

@@ -5,15 +5,16 @@ mod passwords;
 mod profiles;
 mod rate_limiter;
 mod sessions;
+mod sign_up_limit;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{AccountRequest, AccountSummary, Profile, Request, Response};
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, IdempotencyKey};
+use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey};
 use zimra_social::accounts::{
-    CreateAccount, Effect, OpenSession, PasswordHash, SetSuspended, WriteFingerprint,
+    CreateAccount, Effect, OpenSession, PasswordHash, SetSuspended, SourceHash, WriteFingerprint,
 };
 use zimra_social::define_requests;
 
@@ -21,19 +22,20 @@ pub(crate) use authentication::{
     admit_request, authenticate_request, check_session, decrypt_session, find_home_cell,
 };
 pub(crate) use rate_limiter::RateLimiter;
+use sessions::SignInSource;
+use sign_up_limit::{CountSignUp, SignUpBuckets};
 
 use crate::{Service, messaging};
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
     writes: RateLimiter<AccountKey>,
-    /// By terminal.
-    sign_ups: RateLimiter<u64>,
+    sign_ups: SignUpBuckets,
 }
 
-/// Asks for the password hash of the account with this index.
+/// Asks for the password hash of the account with this index, for a sign-in from this source.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetPasswordHash(u32);
+pub struct GetPasswordHash(u32, SourceHash);
 
 /// Asks for the profile of the account with this index.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,12 +73,8 @@ pub(crate) async fn handle_cell_call(
         CellCall::SetSuspended(command) => {
             CellReply::SetSuspended(service.propose_command(cell, command.clone()).await?)
         }
-        CellCall::GetPasswordHash(GetPasswordHash(index)) => {
-            let state = read_cell()?;
-            // The handle of an account that a forced recovery lost stays taken.
-            let account = state.accounts.get(*index).ok_or(ErrorCode::InvalidCredentials)?;
-            let hash =
-                passwords::get_password_hash(service, &state, account, &account.failed_logins)?;
+        CellCall::GetPasswordHash(GetPasswordHash(index, source)) => {
+            let hash = passwords::get_sign_in_hash(service, &*read_cell()?, *index, *source)?;
             CellReply::GetPasswordHash(hash)
         }
         CellCall::GetProfile(GetProfile(index)) => {
@@ -91,6 +89,17 @@ pub(crate) async fn handle_cell_call(
     })
 }
 
+define_requests! {
+    Accounts: WorkerCall -> WorkerReply {
+        CountSignUp -> Result<(), Error>,
+    }
+}
+
+pub(crate) fn handle_worker_call(service: &Service, call: &WorkerCall) -> WorkerReply {
+    let WorkerCall::CountSignUp(call) = call;
+    WorkerReply::CountSignUp(sign_up_limit::count_sign_up(service, call))
+}
+
 pub(crate) async fn handle_request(
     service: &Service,
     request: &Request,
@@ -100,13 +109,15 @@ pub(crate) async fn handle_request(
     let admit_session = || admit_request(service, request);
     let key = request.idempotency_key.as_ref();
     match operation {
-        AccountRequest::SignUp { handle, password, latitude, longitude } => {
+        AccountRequest::SignUp { handle, password, latitude, longitude, source } => {
             let cell = sessions::select_home_cell(service, *latitude, *longitude)?;
-            let credentials = sessions::sign_up(service, terminal, handle, password, cell);
+            let source = SignInSource { terminal, client: *source };
+            let credentials = sessions::sign_up(service, source, handle, password, cell);
             credentials.await.map(Response::Credentials)
         }
-        AccountRequest::SignIn { handle, password } => {
-            sessions::sign_in(service, handle, password).await.map(Response::Credentials)
+        AccountRequest::SignIn { handle, password, source } => {
+            let source = SignInSource { terminal, client: *source };
+            sessions::sign_in(service, source, handle, password).await.map(Response::Credentials)
         }
         AccountRequest::ListSessions => {
             sessions::list_sessions(service, admit_session()?).map(Response::Sessions)

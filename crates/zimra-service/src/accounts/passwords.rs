@@ -1,7 +1,10 @@
 //! Password hashing on background threads, and password changes.
+//!
+//! Keyboards encode the same accented text in different Unicode forms, so a password is hashed in NFC.
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use subtle::ConstantTimeEq;
+use unicode_normalization::UnicodeNormalization;
 use zimra_config::PasswordHashConfig;
 use zimra_protocol::api::Password;
 use zimra_protocol::hash::hash_value;
@@ -9,21 +12,35 @@ use zimra_protocol::limits::PASSWORD_BYTES;
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey, JobPool, SessionKey};
 use zimra_social::CellState;
 use zimra_social::accounts::{
-    Account, ChangePassword, PasswordCheck, PasswordHash, TokenBucket, WriteFingerprint,
+    Account, BucketRate, ChangePassword, PasswordCheck, PasswordHash, SignInAttempt, SourceHash,
+    WriteFingerprint,
 };
 
 use super::rate_limiter::to_bucket_rate;
 use crate::Service;
 
-/// Hashes a new password at the configured cost.
+/// Returns `password` in NFC, or an error if that has an invalid length.
+pub(super) fn normalize_new_password(password: &Password) -> Result<Password, Error> {
+    // Composition divides a length by 3.5 at most, so a longer input need not occupy the worker.
+    let normalized = match password.0.len() <= 4 * PASSWORD_BYTES.end() {
+        true => password.0.nfc().collect(),
+        false => password.0.clone(),
+    };
+    Error::check_length("password", &normalized, PASSWORD_BYTES)?;
+    Ok(Password(normalized))
+}
+
+/// Hashes a result of [`normalize_new_password`] at the configured cost.
 pub(super) async fn hash_password(
     service: &Service,
-    password: &Password,
+    password: Password,
     salt: [u8; 16],
 ) -> Result<PasswordHash, Error> {
     let PasswordHashConfig { memory_kib, iteration_count } = service.cluster.password_hash;
     let parameters = PasswordHash { memory_kib, iteration_count, salt, output: [0; 32] };
-    Ok(PasswordHash { output: run_argon2(service, password, parameters).await?, ..parameters })
+    let job =
+        service.run_job(JobPool::PasswordHash, move || compute_output(&password.0, parameters));
+    Ok(PasswordHash { output: job.await??, ..parameters })
 }
 
 /// Compares `password` with `expected`. The state machine acts on the result.
@@ -32,47 +49,74 @@ pub(super) async fn verify_password(
     password: &Password,
     expected: PasswordHash,
 ) -> Result<PasswordCheck, Error> {
-    let is_correct = run_argon2(service, password, expected).await?.ct_eq(&expected.output);
-    Ok(create_check(service, bool::from(is_correct).then_some(expected.salt)))
+    let password = password.clone();
+    let job =
+        service.run_job(JobPool::PasswordHash, move || is_any_form_correct(&password.0, expected));
+    Ok(create_check(service, job.await??.then_some(expected.salt)))
 }
 
 pub(super) fn create_check(service: &Service, matched_salt: Option<[u8; 16]>) -> PasswordCheck {
     PasswordCheck {
         matched_salt,
         attempt: u32::from_le_bytes(service.generate_random_bytes()),
-        rate: to_bucket_rate(service.cluster.limits.account_failed_logins),
+        rate: get_failure_rate(service),
         now: service.host.get_time().wall,
     }
 }
 
-async fn run_argon2(
-    service: &Service,
-    password: &Password,
-    parameters: PasswordHash,
-) -> Result<[u8; 32], Error> {
-    let password = password.clone();
-    let compute_output = move || -> argon2::Result<_> {
-        let cost = Params::new(parameters.memory_kib, parameters.iteration_count, 1, None)?;
-        let hasher = Argon2::new(Algorithm::Argon2id, Version::V0x13, cost);
-        let mut output = [0; 32];
-        hasher.hash_password_into(password.0.as_bytes(), &parameters.salt, &mut output)?;
-        Ok(output)
-    };
-    let output = service.run_job(JobPool::PasswordHash, compute_output).await?;
-    output.map_err(|error| Error::new(ErrorCode::Internal, format!("Argon2id failed: {error}")))
+fn compute_output(password: &str, parameters: PasswordHash) -> Result<[u8; 32], Error> {
+    let mut output = [0; 32];
+    Params::new(parameters.memory_kib, parameters.iteration_count, 1, None)
+        .map(|cost| Argon2::new(Algorithm::Argon2id, Version::V0x13, cost))
+        .and_then(|it| it.hash_password_into(password.as_bytes(), &parameters.salt, &mut output))
+        .map_err(|error| Error::new(ErrorCode::Internal, format!("Argon2id failed: {error}")))?;
+    Ok(output)
 }
 
-/// Returns the hash to verify against. An empty bucket of `failures` is refused here, before any
-/// hashing.
-pub(super) fn get_password_hash(
+/// Versions up to 0.3.0 hashed a password as it was sent, so a stored hash can be of any form.
+fn is_any_form_correct(password: &str, expected: PasswordHash) -> Result<bool, Error> {
+    let forms = [password.nfc().collect(), password.to_owned(), password.nfd().collect()];
+    for (index, form) in forms.iter().enumerate() {
+        if !forms[..index].contains(form)
+            && compute_output(form, expected)?.ct_eq(&expected.output).into()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the hash for a sign-in from `source`. A throttled one is refused here, before any hashing.
+pub(super) fn get_sign_in_hash(
     service: &Service,
     state: &CellState,
-    account: &Account,
-    failures: &TokenBucket,
+    index: u32,
+    source: SourceHash,
 ) -> Result<PasswordHash, Error> {
-    let rate = to_bucket_rate(service.cluster.limits.account_failed_logins);
-    failures.check_token(rate, service.get_cell_time(state).0)?;
+    // The handle of an account that a forced recovery lost stays taken.
+    let account = state.accounts.get(index).ok_or(ErrorCode::InvalidCredentials)?;
+    let (rate, now) = (get_failure_rate(service), service.get_cell_time(state));
+    let attempt = SignInAttempt { index, source, rate, now };
+    state.sign_in_limits.check_attempt(attempt, &account.failed_logins)?;
+    require_hash(account)
+}
+
+/// Like [`get_sign_in_hash`], for a request of `session` that confirms the password.
+fn get_confirmation_hash(service: &Service, session: SessionKey) -> Result<PasswordHash, Error> {
+    let state = service.host.read_cell(session.account.cell)?;
+    let account = state.accounts.require_account(session.account.index)?;
+    let session = account.get_session(session.number).ok_or(ErrorCode::Unauthenticated)?;
+    let now = service.get_cell_time(&state);
+    session.failed_password_changes.check_token(get_failure_rate(service), now.0)?;
+    require_hash(account)
+}
+
+fn require_hash(account: &Account) -> Result<PasswordHash, Error> {
     Ok(*account.password.as_deref().ok_or(ErrorCode::InvalidCredentials)?)
+}
+
+fn get_failure_rate(service: &Service) -> BucketRate {
+    to_bucket_rate(service.cluster.limits.account_failed_logins)
 }
 
 pub(super) async fn change_password(
@@ -82,14 +126,9 @@ pub(super) async fn change_password(
     current_password: &Password,
     password: &Password,
 ) -> Result<(), Error> {
-    Error::check_length("password", &password.0, PASSWORD_BYTES)?;
+    let password = normalize_new_password(password)?;
     let SessionKey { account, number: session_number } = session;
-    let current_hash = {
-        let state = service.host.read_cell(account.cell)?;
-        let account = state.accounts.require_account(account.index)?;
-        let session = account.get_session(session_number).ok_or(ErrorCode::Unauthenticated)?;
-        get_password_hash(service, &state, account, &session.failed_password_changes)?
-    };
+    let current_hash = get_confirmation_hash(service, session)?;
     // A retry derives the same salt, so the fingerprint can cover the Argon2id output. A fast hash
     // of the password itself would speed up an offline attack.
     let derive_salt = |key| hash_value(&(service.shared.cipher.encrypt_account(account), key));

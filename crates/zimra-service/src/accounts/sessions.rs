@@ -5,39 +5,59 @@
 
 use zimra_orbit::{Location, LocationError};
 use zimra_protocol::api::{Credentials, Password, SessionInfo};
-use zimra_protocol::limits::PASSWORD_BYTES;
+use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SessionId, SessionKey, Token};
-use zimra_social::accounts::{CreateAccount, OpenSession, PasswordCheck, RevokeSession};
+use zimra_social::accounts::{
+    CreateAccount, OpenSession, OpenSessionV1, PasswordCheck, RevokeSession, SourceHash,
+};
 
 use super::GetPasswordHash;
-use super::passwords::{create_check, hash_password, verify_password};
+use super::passwords::{create_check, hash_password, normalize_new_password, verify_password};
+use super::sign_up_limit::admit_sign_up;
 use crate::Service;
 use crate::validation::{create_field_error, normalize_handle};
+
+/// Where a password was entered.
+#[derive(Clone, Copy)]
+pub(super) struct SignInSource {
+    /// The sender, as its connection authenticates it.
+    pub(super) terminal: u64,
+    /// The client of that terminal, as the terminal reports it.
+    pub(super) client: u64,
+}
+
+impl SignInSource {
+    /// The hash covers the account's id, so stored hashes link no accounts and reveal no address to
+    /// someone without the id key.
+    fn to_hash(self, service: &Service, account: AccountKey) -> SourceHash {
+        hash_value(&(service.shared.cipher.encrypt_account(account), self.terminal, self.client))
+    }
+}
 
 /// Creates an account. If the handle's owner has the same password, signs in to that account.
 pub(super) async fn sign_up(
     service: &Service,
-    terminal: u64,
+    source: SignInSource,
     handle: &str,
     password: &Password,
     cell: CellId,
 ) -> Result<Credentials, Error> {
     let handle = normalize_handle(handle)?;
-    Error::check_length("password", &password.0, PASSWORD_BYTES)?;
-    let (limit, now) = (service.cluster.limits.terminal_sign_ups, service.host.get_time());
-    service.accounts.sign_ups.take_token(terminal, limit, now.monotonic)?;
+    let new_password = normalize_new_password(password)?;
+    admit_sign_up(service, source.terminal).await?;
     if let Some(owner) = service.host.look_up_handle(&handle).await? {
-        return repeat_sign_up(service, owner, password).await;
+        return repeat_sign_up(service, source, owner, password).await;
     }
-    let hash = hash_password(service, password, service.generate_random_bytes());
+    let hash = hash_password(service, new_password, service.generate_random_bytes());
     let (hash, ()) = futures::try_join!(hash, service.host.create_cell(cell))?;
-    let command = CreateAccount { handle: handle.clone(), password: hash, now: now.wall };
+    let now = service.host.get_time().wall;
+    let command = CreateAccount { handle: handle.clone(), password: hash, now };
     let account = AccountKey { cell, index: service.call_cell(cell, command).await? };
     let owner = service.host.claim_handle(&handle, account).await?;
     if owner != account {
-        return repeat_sign_up(service, owner, password).await;
+        return repeat_sign_up(service, source, owner, password).await;
     }
-    open_session(service, account, create_check(service, Some(hash.salt))).await
+    open_session(service, source, account, create_check(service, Some(hash.salt))).await
 }
 
 /// Returns the home cell of an account that signs up at the coordinates.
@@ -61,10 +81,11 @@ pub(super) fn select_home_cell(
 /// This tests a password like a sign-in, so it counts towards the same limit.
 async fn repeat_sign_up(
     service: &Service,
+    source: SignInSource,
     owner: AccountKey,
     password: &Password,
 ) -> Result<Credentials, Error> {
-    sign_in_to_account(service, owner, password).await.map_err(|error| match error.code {
+    sign_in_to_account(service, source, owner, password).await.map_err(|error| match error.code {
         ErrorCode::InvalidCredentials | ErrorCode::RateLimited => {
             Error::from(ErrorCode::HandleTaken).with_field("handle")
         }
@@ -75,31 +96,36 @@ async fn repeat_sign_up(
 /// An unknown handle is refused without hashing: any user can look handles up anyway.
 pub(super) async fn sign_in(
     service: &Service,
+    source: SignInSource,
     handle: &str,
     password: &Password,
 ) -> Result<Credentials, Error> {
     let owner = service.host.look_up_handle(&normalize_handle(handle)?).await?;
-    sign_in_to_account(service, owner.ok_or(ErrorCode::InvalidCredentials)?, password).await
+    sign_in_to_account(service, source, owner.ok_or(ErrorCode::InvalidCredentials)?, password).await
 }
 
 async fn sign_in_to_account(
     service: &Service,
+    source: SignInSource,
     account: AccountKey,
     password: &Password,
 ) -> Result<Credentials, Error> {
-    let hash = service.call_cell(account.cell, GetPasswordHash(account.index)).await?;
-    open_session(service, account, verify_password(service, password, hash).await?).await
+    let call = GetPasswordHash(account.index, source.to_hash(service, account));
+    let hash = service.call_cell(account.cell, call).await?;
+    open_session(service, source, account, verify_password(service, password, hash).await?).await
 }
 
 async fn open_session(
     service: &Service,
+    source: SignInSource,
     account: AccountKey,
     check: PasswordCheck,
 ) -> Result<Credentials, Error> {
     let cipher = &service.shared.cipher;
     let mut token =
         Token { session_id: SessionId([0; 16]), secret: service.generate_random_bytes() };
-    let command = OpenSession { index: account.index, check, token_hash: token.hash_secret() };
+    let sign_in = OpenSessionV1 { index: account.index, check, token_hash: token.hash_secret() };
+    let command = OpenSession { sign_in, source: source.to_hash(service, account) };
     let number = service.call_cell(account.cell, command).await?;
     token.session_id = cipher.encrypt_session(SessionKey { account, number });
     Ok(Credentials { account_id: cipher.encrypt_account(account), token })

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use argon2::Argon2;
 use futures::future::join_all;
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{AccountRequest, Password, Profile, Request, Response, SessionInfo};
 use zimra_protocol::limits::MAX_SESSIONS;
-use zimra_protocol::{ErrorCode, Token};
+use zimra_protocol::{AccountKey, CellId, ErrorCode, Timestamp, Token};
+use zimra_social::accounts::{CreateAccount, PasswordHash};
 
+use crate::Service;
 use crate::testing::user::{DHAKA, LAGOS, PASSWORD, TestUser, build_sign_in, build_sign_up};
 use crate::testing::{NetworkFaults, TestCluster};
 
@@ -260,4 +263,92 @@ fn wrong_passwords_of_others_do_not_throttle_a_password_change() {
     let change = build_password_change(PASSWORD, "second password");
     assert_eq!(laptop.execute(change.clone()), Err(ErrorCode::RateLimited));
     assert_eq!(phone.execute(change), Ok(Response::Done));
+}
+
+/// Executes a sign-up or sign-in of `terminal` on `worker`, and returns its error.
+fn execute_from(
+    cluster: &TestCluster,
+    worker: &Service,
+    terminal: u64,
+    request: &Request,
+) -> Option<ErrorCode> {
+    cluster.block_on(worker.handle_request(request, terminal)).err().map(|error| error.code)
+}
+
+#[test]
+fn wrong_passwords_of_other_terminals_do_not_lock_the_owner_out() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let worker = cluster.get_access_service();
+    let sign_in_from = |terminal, password| {
+        execute_from(&cluster, &worker, terminal, &build_sign_in("amara", password))
+    };
+    let count_guesses = |terminal| {
+        let errors = (0..12).map(|_| sign_in_from(terminal, "wrong one"));
+        errors.filter(|error| *error == Some(ErrorCode::InvalidCredentials)).count()
+    };
+    assert_eq!(count_guesses(100), 10);
+    assert_eq!(sign_in_from(100, PASSWORD), Some(ErrorCode::RateLimited));
+    assert_eq!(sign_in_from(1, PASSWORD), None);
+
+    let start = cluster.get_time().monotonic;
+    let guess_count: usize = (101..130).map(count_guesses).sum();
+    let refill_count = (cluster.get_time().monotonic - start).as_secs() as usize / 10 + 1;
+    assert!((90..=90 + refill_count).contains(&guess_count), "guess_count is {guess_count}");
+    cluster.move_lease(user.key.cell);
+    count_guesses(130);
+    assert_eq!(sign_in_from(2, PASSWORD), Some(ErrorCode::RateLimited));
+    assert_eq!([0, 1].map(|terminal| sign_in_from(terminal, PASSWORD)), [None; 2]);
+}
+
+#[test]
+fn sign_up_limit_of_a_terminal_spans_workers_and_satellites() {
+    let cluster = TestCluster::with_config(|config| {
+        config.limits.terminal_sign_ups = zimra_config::RateLimit { per_second: 0.01, burst: 2 };
+    });
+    let workers = [0, 1, 2, 3].map(|number| cluster.get_holder(CellId(number)));
+    let sign_up_from = |terminal, number: usize| {
+        let request = build_sign_up(&format!("user_{terminal}_{number}"), PASSWORD, LAGOS);
+        execute_from(&cluster, &workers[number], terminal, &request)
+    };
+    let refusal = Some(ErrorCode::RateLimited);
+    assert_eq!([0, 1, 2, 3].map(|number| sign_up_from(7, number)), [None, None, refusal, refusal]);
+    assert_eq!(sign_up_from(8, 0), None);
+}
+
+const COMPOSED_PASSWORD: &str = "\u{1ecd}\u{300}r\u{1ecd}\u{300} a\u{1e63}\u{ed}r\u{ed}";
+const DECOMPOSED_PASSWORD: &str = "o\u{323}\u{300}ro\u{323}\u{300} as\u{323}i\u{301}ri\u{301}";
+const MIXED_PASSWORD: &str = "\u{f2}\u{323}r\u{f2}\u{323} a\u{1e63}i\u{301}r\u{ed}";
+const PASSWORD_FORMS: [&str; 3] = [COMPOSED_PASSWORD, DECOMPOSED_PASSWORD, MIXED_PASSWORD];
+
+#[test]
+fn password_works_in_every_unicode_form() {
+    for password in PASSWORD_FORMS {
+        let cluster = TestCluster::new();
+        let user = TestUser::open_session(&cluster, &build_sign_up("amara", password, LAGOS));
+        assert_eq!(PASSWORD_FORMS.map(|form| sign_in(&cluster, form).err()), [None; 3]);
+        assert_eq!(sign_in(&cluster, "oro asiri").err(), Some(ErrorCode::InvalidCredentials));
+        user.unwrap().execute(build_password_change(DECOMPOSED_PASSWORD, password)).unwrap();
+        assert!(sign_in(&cluster, COMPOSED_PASSWORD).is_ok());
+    }
+}
+
+#[test]
+fn password_that_was_stored_without_normalization_still_works() {
+    let [composed, decomposed, _] = PASSWORD_FORMS;
+    for (stored, forms) in
+        [(decomposed, [composed, decomposed]), (MIXED_PASSWORD, [MIXED_PASSWORD; 2])]
+    {
+        let cluster = TestCluster::new();
+        let (cell, service) = (CellId(1), cluster.get_holder(CellId(1)));
+        let mut password =
+            PasswordHash { memory_kib: 8, iteration_count: 1, salt: [1; 16], output: [0; 32] };
+        Argon2::from(argon2::Params::new(8, 1, 1, None).unwrap())
+            .hash_password_into(stored.as_bytes(), &password.salt, &mut password.output)
+            .unwrap();
+        let command = CreateAccount { handle: "amara".into(), password, now: Timestamp(0) };
+        let index = cluster.block_on(service.propose_command(cell, command)).unwrap();
+        cluster.block_on(service.host.claim_handle("amara", AccountKey { cell, index })).unwrap();
+        assert_eq!(forms.map(|form| sign_in(&cluster, form).err()), [None; 2]);
+    }
 }

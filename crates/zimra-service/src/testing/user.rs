@@ -31,13 +31,17 @@ pub(crate) fn generate_key() -> IdempotencyKey {
 
 pub(crate) fn build_sign_up(handle: &str, password: &str, home: Coordinates) -> Request {
     let (handle, password) = (handle.into(), Password(password.into()));
-    let sign_up = AccountRequest::SignUp { handle, password, latitude: home.0, longitude: home.1 };
+    let sign_up =
+        AccountRequest::SignUp { handle, password, latitude: home.0, longitude: home.1, source: 0 };
     Request { token: None, idempotency_key: None, operation: sign_up.into() }
 }
 
 pub(crate) fn build_sign_in(handle: &str, password: &str) -> Request {
-    let sign_in =
-        AccountRequest::SignIn { handle: handle.into(), password: Password(password.into()) };
+    let sign_in = AccountRequest::SignIn {
+        handle: handle.into(),
+        password: Password(password.into()),
+        source: 0,
+    };
     Request { token: None, idempotency_key: None, operation: sign_in.into() }
 }
 

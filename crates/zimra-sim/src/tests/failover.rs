@@ -49,6 +49,7 @@ fn call_from_a_satellite_without_a_replica_is_answered_just_after_the_election()
         let sign_in = AccountRequest::SignIn {
             handle: "unknown".into(),
             password: Password("password".into()),
+            source: 0,
         };
         let request = Request { token: None, idempotency_key: None, operation: sign_in.into() };
         let address = WorkerAddress { satellite: SatelliteId(2), worker: 0 };

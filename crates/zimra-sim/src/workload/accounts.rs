@@ -37,13 +37,14 @@ pub(super) async fn race_for_handle(
 async fn sign_up(device: &Device, login: &Login, home: Location) -> Result<Response, Error> {
     let (handle, password) = (login.handle.clone(), login.password.clone());
     let Location { latitude, longitude, .. } = home;
-    device.execute_operation(AccountRequest::SignUp { handle, password, latitude, longitude }).await
+    let request = AccountRequest::SignUp { handle, password, latitude, longitude, source: 0 };
+    device.execute_operation(request).await
 }
 
 /// Returns `device` with a new session.
 pub(super) async fn sign_in(device: &Device, login: &Login) -> Result<Device, String> {
     let (handle, password) = (login.handle.clone(), login.password.clone());
-    match device.execute_operation(AccountRequest::SignIn { handle, password }).await {
+    match device.execute_operation(AccountRequest::SignIn { handle, password, source: 0 }).await {
         Ok(Response::Credentials(credentials)) => Ok(device.with_token(credentials.token)),
         result => Err(format!("signing in as {} returned {result:?}", login.handle)),
     }

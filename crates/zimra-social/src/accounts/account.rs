@@ -61,7 +61,7 @@ pub struct Account {
     pub sessions: SmallVec<[Session; 1]>,
     /// The number of sessions ever opened.
     pub next_session_number: u32,
-    /// It is replicated, so a handoff grants no further guesses.
+    /// The shared bucket of [`super::SignInLimits`].
     pub failed_logins: TokenBucket,
     /// Identifies the last failed login, so that a repeated command takes no second token.
     pub(super) last_failed_attempt: u32,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::Timestamp;
 
-use super::{BucketRate, PasswordHash, TokenHash, WriteFingerprint};
+use super::{BucketRate, PasswordHash, SourceHash, TokenHash, WriteFingerprint};
 use crate::define_requests;
 
 /// Adds an account and returns its index. Nobody can reach it until its handle is claimed.
@@ -33,6 +33,15 @@ pub struct PasswordCheck {
 /// Opens a session and returns its number.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenSession {
+    /// The account, the verdict and the token.
+    pub sign_in: OpenSessionV1,
+    /// Where the sign-in comes from.
+    pub source: SourceHash,
+}
+
+/// [`OpenSession`] as versions up to 0.3.0 logged it, with one limit for all sources.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSessionV1 {
     /// The account.
     pub index: u32,
     /// The verification of the account's password.
@@ -96,10 +105,11 @@ pub struct SetSuspended {
 define_requests! {
     Accounts: Command -> Outcome {
         CreateAccount -> u32,
-        OpenSession -> u32,
+        OpenSessionV1 -> u32,
         RevokeSession -> (),
         ChangePassword -> (),
         UpdateProfile -> (),
         SetSuspended -> (),
+        OpenSession -> u32,
     }
 }

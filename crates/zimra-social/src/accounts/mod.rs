@@ -8,6 +8,7 @@ mod account;
 mod commands;
 mod import;
 mod recent_writes;
+mod sign_in_limits;
 mod token_bucket;
 
 use std::ops::Range;
@@ -16,12 +17,13 @@ use zimra_protocol::{Error, ErrorCode, Timestamp};
 
 pub use account::{Account, PasswordHash, Session, TokenHash};
 pub use commands::{
-    ChangePassword, Command, CreateAccount, OpenSession, Outcome, PasswordCheck, RevokeSession,
-    SetSuspended, UpdateProfile,
+    ChangePassword, Command, CreateAccount, OpenSession, OpenSessionV1, Outcome, PasswordCheck,
+    RevokeSession, SetSuspended, UpdateProfile,
 };
 pub(crate) use import::import_batch;
 pub(crate) use recent_writes::RecentWrites;
 pub use recent_writes::WriteFingerprint;
+pub use sign_in_limits::{SignInAttempt, SignInLimits, SourceHash};
 pub use token_bucket::{BucketRate, TokenBucket};
 
 use crate::checkpoint::checkpoint_fields;
@@ -125,14 +127,13 @@ impl Accounts {
         })
     }
 
-    fn open_session(&mut self, command: &OpenSession, clock: CellClock) -> Result<u32, Error> {
-        let check = PasswordCheck { now: clock.resolve_time(command.check.now), ..command.check };
+    fn open_session_v1(&mut self, command: &OpenSessionV1) -> Result<u32, Error> {
         let account = self.require_account_mut(command.index)?;
         let is_correct = is_password_correct(account, command.check);
         // The losers of a race for a handle fail to sign in, which must not lock out the winner.
         if !is_correct || account.next_session_number > 0 {
             let Account { failed_logins, last_failed_attempt, .. } = account;
-            apply_verdict(failed_logins, last_failed_attempt, check, is_correct)?;
+            apply_verdict(failed_logins, last_failed_attempt, command.check, is_correct)?;
         }
         account.check_not_suspended()?;
         Ok(account.open_session(command.token_hash, command.check.now))
@@ -205,6 +206,26 @@ fn apply_verdict(
     Err(ErrorCode::InvalidCredentials.into())
 }
 
+fn open_session(state: &mut CellState, command: &OpenSession) -> Result<u32, Error> {
+    let OpenSession { sign_in: OpenSessionV1 { index, check, token_hash }, source } = *command;
+    let attempt = SignInAttempt { index, source, rate: check.rate, now: state.clock.get_time() };
+    let (account, limits) = (state.accounts.require_account_mut(index)?, &mut state.sign_in_limits);
+    let is_correct = is_password_correct(account, check);
+    // The losers of a race for a handle fail to sign in, which must not lock out the winner.
+    if !is_correct || account.next_session_number > 0 {
+        limits.check_attempt(attempt, &account.failed_logins)?;
+    }
+    if !is_correct {
+        if std::mem::replace(&mut account.last_failed_attempt, check.attempt) != check.attempt {
+            limits.record_failure(attempt, &mut account.failed_logins)?;
+        }
+        return Err(ErrorCode::InvalidCredentials.into());
+    }
+    account.check_not_suspended()?;
+    limits.record_success(attempt);
+    Ok(account.open_session(token_hash, check.now))
+}
+
 fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), Error> {
     let account = state.accounts.require_account_mut(command.index)?;
     if account.recent_writes.is_repeat(command.write)? {
@@ -227,7 +248,7 @@ pub(crate) fn apply_command(
     command: Command,
     effects: &mut Effects,
 ) -> Result<Outcome, Error> {
-    if let Command::OpenSession(OpenSession { index, .. })
+    if let Command::OpenSession(OpenSession { sign_in: OpenSessionV1 { index, .. }, .. })
     | Command::RevokeSession(RevokeSession { index, .. })
     | Command::ChangePassword(ChangePassword { index, .. })
     | Command::SetSuspended(SetSuspended { index, .. }) = command
@@ -237,8 +258,9 @@ pub(crate) fn apply_command(
     let (accounts, clock) = (&mut state.accounts, state.clock);
     Ok(match command {
         Command::CreateAccount(command) => Outcome::CreateAccount(accounts.create_account(command)),
-        Command::OpenSession(command) => {
-            Outcome::OpenSession(accounts.open_session(&command, clock)?)
+        Command::OpenSession(command) => Outcome::OpenSession(open_session(state, &command)?),
+        Command::OpenSessionV1(command) => {
+            Outcome::OpenSessionV1(accounts.open_session_v1(&command)?)
         }
         Command::RevokeSession(command) => {
             Outcome::RevokeSession(accounts.revoke_session(&command)?)

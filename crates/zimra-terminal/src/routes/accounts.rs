@@ -1,6 +1,9 @@
 //! Sign-up, sessions and profiles.
 
+use std::net::SocketAddr;
+
 use axum::Json;
+use axum::extract::ConnectInfo;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -61,6 +64,7 @@ struct SignUpBody {
 )]
 async fn sign_up(
     caller: AnonymousCaller,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
     Body(body): Body<SignUpBody>,
 ) -> Result<Created<Credentials>> {
     let terminal = caller.client.get_location();
@@ -71,7 +75,9 @@ async fn sign_up(
         (_, None) => return Err(create_syntax_problem("longitude", "is required with latitude")),
     };
     let (handle, password) = (body.handle, Password(body.password));
-    open_session(caller, AccountRequest::SignUp { handle, password, latitude, longitude }).await
+    let source = caller.client.compute_source(Some(peer.ip()));
+    let request = AccountRequest::SignUp { handle, password, latitude, longitude, source };
+    open_session(caller, request).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -89,10 +95,12 @@ struct SignInBody {
 )]
 async fn sign_in(
     caller: AnonymousCaller,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
     Body(body): Body<SignInBody>,
 ) -> Result<Created<Credentials>> {
-    let request = AccountRequest::SignIn { handle: body.handle, password: Password(body.password) };
-    open_session(caller, request).await
+    let (handle, password) = (body.handle, Password(body.password));
+    let source = caller.client.compute_source(Some(peer.ip()));
+    open_session(caller, AccountRequest::SignIn { handle, password, source }).await
 }
 
 /// Lists the caller's signed-in devices.
