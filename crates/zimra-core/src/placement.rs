@@ -80,7 +80,7 @@ impl Planner<'_> {
             successor: Some(self.select_leader(next_voters))
                 .filter(|next| time >= warming_start && *next != self.holder),
             tenure_end,
-            valid_until: step_times.min().unwrap_or(tenure_end),
+            valid_until: step_times.fold(tenure_end, Timestamp::min),
         }
     }
 }
@@ -89,15 +89,16 @@ impl Worker {
     /// Keeps the placement of a held cell up to date. It runs until it is cancelled.
     pub(crate) async fn follow_schedule(&self, group: GroupId, cell: CellId, by_transfer: bool) {
         let holder = self.address.satellite;
-        let planner = Planner {
+        let mut planner = Planner {
             schedule: &self.schedule,
             cell,
             holder,
             by_transfer,
             staging_lead: self.choose_staging_lead(group),
             initial_voters: self.get_status(group).map(|status| status.voters).unwrap_or_default(),
-            drain_end: self.get_time().wall + self.get_drain_duration(cell),
+            drain_end: Timestamp(0),
         };
+        let drain_end = self.get_time().monotonic + self.get_drain_duration(cell);
         // Satellites whose clocks disagree by a whole tenure would otherwise pass the lease to and
         // fro without serving. An elected holder does not wait, because its clients are elsewhere.
         let minimum_lease_duration = if by_transfer {
@@ -110,6 +111,9 @@ impl Worker {
         let mut late_at = None;
         loop {
             let now = self.get_time();
+            // The wall clock may have stepped since the last plan.
+            planner.drain_end =
+                now.wall + (drain_end - now.monotonic) - (now.monotonic - drain_end);
             let postponed_time = self.postpone_handoff(cell, now.wall);
             let mut plan =
                 planner.compute_plan(postponed_time.unwrap_or(now.wall), |it| self.is_usable(it));
