@@ -17,9 +17,12 @@ impl Service {
     }
 
     /// Returns the summary of the account with `index` in the cell of `state`. Lists can name an
-    /// account that a forced recovery lost, whose names are then empty.
+    /// account that is hidden or that a forced recovery lost, whose names are then empty.
     pub(crate) fn get_local_summary(&self, state: &CellState, index: u32) -> AccountSummary {
-        self.build_summary(AccountKey { cell: state.cell, index }, state.accounts.get(index))
+        self.build_summary(
+            AccountKey { cell: state.cell, index },
+            state.accounts.get_visible(index),
+        )
     }
 
     /// Returns the summaries of `accounts` in the same order, with one call to each home cell. The
@@ -54,7 +57,7 @@ pub(super) fn get_local_profile(
     state: &CellState,
     index: u32,
 ) -> Result<Profile, Error> {
-    let account = state.accounts.require_account(index)?;
+    let account = state.accounts.get_visible(index).ok_or_else(create_not_found_error)?;
     let counts = state.publishing.get_counts(index);
     Ok(Profile {
         account: service.get_local_summary(state, index),

@@ -9,6 +9,7 @@ use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode};
 use zimra_social::CellState;
 use zimra_social::publishing::{FeedPage, FeedRange};
 
+use super::evicted_posts::{SortKey, continue_page, is_continued};
 use super::fetch::{FetchedPost, commit_heads, fetch_versions, list_heads};
 use super::fetch_pacer::postpone_prefetch;
 use super::readers::ACTIVITY_S;
@@ -31,6 +32,9 @@ pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option
     };
     let (session, state) = authenticate_request(service, request).ok()?;
     let page = select_page(service, &state, session.account, position, limit).ok()?;
+    if is_continued(&state, session.account, position, &page) {
+        return None;
+    }
     let items = service.publishing.cache.borrow_mut().get_page(&page.items)?;
     record_load(service, session.account);
     Some(build_response(service, session.account, &page, items))
@@ -43,14 +47,22 @@ pub(super) async fn get_feed(
     limit: u32,
 ) -> Result<Response, Error> {
     let is_first_load = record_load(service, reader);
-    let loaded = load_page(service, reader, position, limit).await?;
+    let evicted_start = SortKey::from_position(service, reader, position);
+    let mut loaded = match evicted_start {
+        Some(_) => load_ring_end(service, reader)?,
+        None => load_page(service, reader, position, limit).await?,
+    };
     let counters = &service.publishing.counters;
     let misses = if is_first_load { &counters.first_load_misses } else { &counters.load_misses };
     add_count(misses, loaded.has_missed.into());
     if loaded.has_missed {
         warming::forward_posts(service, reader.cell, None, loaded.page.items.iter().copied());
     }
-    Ok(build_response(service, reader, &loaded.page, loaded.items))
+    if let Some(start) = evicted_start.or(loaded.is_continued.then_some(SortKey::NEWEST)) {
+        continue_page(service, reader, start, check_limit(limit)?, &mut loaded).await?;
+    }
+    let items = Encoded::from_items(loaded.bodies.iter().map(Encoded::as_bytes));
+    Ok(build_response(service, reader, &loaded.page, items))
 }
 
 /// Keeps `reader` active, and returns whether it was inactive.
@@ -75,10 +87,23 @@ pub(super) fn prefetch_first_page(service: &Service, reader: AccountKey) {
     });
 }
 
-struct LoadedPage {
-    page: FeedPage,
-    items: Encoded<Vec<Post>>,
+#[derive(Default)]
+pub(super) struct LoadedPage {
+    pub(super) page: FeedPage,
+    pub(super) bodies: Vec<Encoded<Post>>,
     has_missed: bool,
+    /// See [`is_continued`].
+    is_continued: bool,
+}
+
+/// Returns the empty page that follows the oldest entry.
+fn load_ring_end(service: &Service, reader: AccountKey) -> Result<LoadedPage, Error> {
+    let state = service.host.read_cell(reader.cell)?;
+    let newer_boundary = state.publishing.feeds.get_feed(reader.index).find_oldest_boundary();
+    Ok(LoadedPage {
+        page: FeedPage { newer_boundary, ..FeedPage::default() },
+        ..LoadedPage::default()
+    })
 }
 
 /// Selects a page and fetches its missing bodies. A fetch that finds a deleted post hides it in
@@ -91,8 +116,11 @@ async fn load_page(
 ) -> Result<LoadedPage, Error> {
     let (mut has_missed, mut previous_page) = (false, None);
     loop {
-        let page =
-            select_page(service, &*service.host.read_cell(reader.cell)?, reader, position, limit)?;
+        let (is_continued, page) = {
+            let state = service.host.read_cell(reader.cell)?;
+            let page = select_page(service, &state, reader, position, limit)?;
+            (is_continued(&state, reader, position, &page), page)
+        };
 
         let cache = &service.publishing.cache;
         let cached: Vec<_> =
@@ -120,8 +148,7 @@ async fn load_page(
         let bodies = Vec::from_iter(bodies);
         // No head hides a post that its author's cell lost in a forced recovery, so it is omitted.
         if bodies.len() == page.items.len() || previous_page.as_ref() == Some(&page) {
-            let items = Encoded::from_items(bodies.iter().map(Encoded::as_bytes));
-            return Ok(LoadedPage { page, items, has_missed });
+            return Ok(LoadedPage { page, bodies, has_missed, is_continued });
         }
         previous_page = Some(page);
     }

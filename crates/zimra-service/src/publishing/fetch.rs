@@ -29,7 +29,7 @@ pub struct FetchPosts(pub(super) Vec<PostKey>);
 pub struct FetchedPost {
     /// Has the author's revision from before the read, so `body` is no older than that.
     pub(super) version: PostVersion,
-    /// `None` if the post is deleted or does not exist.
+    /// `None` if the post is deleted or hidden, or does not exist.
     pub(super) body: Option<Encoded<Post>>,
     /// The author's head. It lists a deletion that `body` reflects.
     pub(super) head: AuthorHead,
@@ -68,6 +68,10 @@ pub(super) async fn read_local_posts(
         for &post in keys {
             let head = state.publishing.get_head(post.author.index);
             let version = PostVersion { post, revision: head.revision };
+            if head.is_hidden() {
+                posts.push(FetchedPost { version, body: None, head });
+                continue;
+            }
             let body = service.publishing.cache.borrow_mut().get_post(version);
             if body.is_none()
                 && state.streams.has_record(StreamKey::Posts(post.author), post.sequence.into())

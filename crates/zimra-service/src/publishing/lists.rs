@@ -9,6 +9,7 @@ use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, CursorKind, Error, PostKey};
 use zimra_social::CellState;
+use zimra_social::accounts::create_not_found_error;
 use zimra_social::publishing::AuthorHead;
 use zimra_social::streams::StreamKey;
 
@@ -56,6 +57,9 @@ pub(super) async fn list_posts(
     let PostPage { items, next_sequence, head } =
         service.call_cell(author.cell, ReadPostPage { author, last_sequence, limit }).await?;
     commit_heads(service, reader, [(author, &head)]).await?;
+    if head.is_hidden() {
+        return Err(create_not_found_error());
+    }
     let cursor =
         service.shared.cipher.encrypt_cursor(CursorKind::Posts, author, next_sequence.into());
     Ok(Page { items, next_cursor: (next_sequence > 0).then_some(cursor) })
@@ -71,7 +75,7 @@ pub(super) async fn read_post_page(
     let mut next_sequence = find_post(last_sequence);
     let mut items = Vec::new();
     for round in 0..MAX_SCAN_ROUNDS {
-        if items.len() == limit || next_sequence == 0 {
+        if items.len() == limit || next_sequence == 0 || head.is_hidden() {
             break;
         }
         let sequences = std::iter::successors(Some(next_sequence), |sequence| {

@@ -6,6 +6,7 @@
 
 mod bodies;
 mod cache;
+mod evicted_posts;
 mod feed;
 mod fetch;
 mod fetch_pacer;

@@ -81,6 +81,11 @@ impl Accounts {
         self.accounts.get(index)
     }
 
+    /// Returns the account with `index`, unless it is hidden from other accounts.
+    pub fn get_visible(&self, index: u32) -> Option<&Account> {
+        self.get(index).filter(|account| !account.is_suspended)
+    }
+
     /// Returns the account with `index`, or `NotFound`.
     pub fn require_account(&self, index: u32) -> Result<&Account, Error> {
         self.get(index).ok_or_else(create_not_found_error)
@@ -167,17 +172,6 @@ impl Accounts {
         account.recent_writes.record_write(command.write, now);
         Ok(())
     }
-
-    fn set_suspended(&mut self, command: &SetSuspended, clock: CellClock) -> Result<(), Error> {
-        let account = self.require_account_mut(command.index)?;
-        if !account.recent_writes.is_repeat(Some(command.write))? {
-            account.is_suspended = command.is_suspended;
-            account
-                .recent_writes
-                .record_write(Some(command.write), clock.resolve_time(command.now));
-        }
-        Ok(())
-    }
 }
 
 /// Returns the error for an account that does not exist.
@@ -226,6 +220,20 @@ fn open_session(state: &mut CellState, command: &OpenSession) -> Result<u32, Err
     Ok(account.open_session(token_hash, check.now))
 }
 
+fn set_suspended(state: &mut CellState, command: &SetSuspended) -> Result<(), Error> {
+    let SetSuspended { index, is_suspended, write, now } = *command;
+    let account = state.accounts.require_account_mut(index)?;
+    if !account.recent_writes.is_repeat(Some(write))? {
+        account.is_suspended = is_suspended;
+        account.recent_writes.record_write(Some(write), state.clock.resolve_time(now));
+        // The upgrade hides the accounts that earlier versions suspended.
+        if state.clock.is_running() {
+            publishing::set_author_hidden(state, index, is_suspended);
+        }
+    }
+    Ok(())
+}
+
 fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), Error> {
     let account = state.accounts.require_account_mut(command.index)?;
     if account.recent_writes.is_repeat(command.write)? {
@@ -268,9 +276,7 @@ pub(crate) fn apply_command(
         Command::ChangePassword(command) => {
             Outcome::ChangePassword(accounts.change_password(&command, clock)?)
         }
-        Command::SetSuspended(command) => {
-            Outcome::SetSuspended(accounts.set_suspended(&command, clock)?)
-        }
+        Command::SetSuspended(command) => Outcome::SetSuspended(set_suspended(state, &command)?),
         Command::UpdateProfile(command) => Outcome::UpdateProfile(update_profile(state, command)?),
     })
 }

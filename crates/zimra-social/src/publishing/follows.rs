@@ -11,7 +11,7 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, Timestamp};
 use super::feed::FormerEntries;
 use super::{AuthorHead, Topic, is_local_account, publish_topic};
 use crate::CellState;
-use crate::accounts::WriteFingerprint;
+use crate::accounts::{WriteFingerprint, create_not_found_error};
 
 /// Follows or unfollows another account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +74,9 @@ fn add_follow(
     let publishing = &mut state.publishing;
     if publishing.is_blocked_between(index, author) {
         return Err(ErrorCode::Blocked.into());
+    }
+    if head.is_hidden() {
+        return Err(create_not_found_error());
     }
     if publishing.authors.get_or_default(index).following_count as usize >= MAX_FOLLOWED_ACCOUNTS
         && !publishing.is_following(AccountKey { cell: state.cell, index }, author)

@@ -5,13 +5,17 @@ use zimra_protocol::limits::MAX_FEED_ENTRIES;
 
 use crate::recovery::POST_NUMBER_BITS;
 
+/// Stands in `deleted_sequences` for all posts. No post has this number, and with it a head keeps
+/// the encoding that logs and checkpoints of earlier versions have.
+const ALL_POSTS: u32 = 0;
+
 /// A complete summary of an author's recent posts. A later head supersedes every earlier one, so
 /// heads may be lost, repeated or reordered on their way to a feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuthorHead {
     /// The sequence number of the newest post.
     pub sequence: u32,
-    /// Rises whenever existing posts change: on a deletion and on a new display name.
+    /// Rises whenever existing posts change: on a deletion, a new display name or a suspension.
     pub revision: u32,
     /// The deleted posts among the newest `MAX_FEED_ENTRIES`, in ascending order. No feed that is
     /// at this head contains an older post.
@@ -22,6 +26,19 @@ impl AuthorHead {
     /// Returns a number that rises with every change of the head.
     pub fn get_version(&self) -> u64 {
         u64::from(self.sequence) + u64::from(self.revision)
+    }
+
+    /// Returns whether nobody may see the author's posts, or follow the author.
+    #[inline]
+    pub fn is_hidden(&self) -> bool {
+        self.deleted_sequences.first() == Some(&ALL_POSTS)
+    }
+
+    pub(super) fn set_hidden(&mut self, is_hidden: bool) {
+        self.deleted_sequences.retain(|&sequence| sequence != ALL_POSTS);
+        if is_hidden {
+            self.deleted_sequences.insert(0, ALL_POSTS);
+        }
     }
 
     /// Returns the number after which `sequence` has risen without a gap.
@@ -54,6 +71,6 @@ impl AuthorHead {
 
     fn trim_deletions(&mut self) {
         let last_expired = self.sequence.saturating_sub(MAX_FEED_ENTRIES as u32);
-        self.deleted_sequences.retain(|&sequence| sequence > last_expired);
+        self.deleted_sequences.retain(|&sequence| sequence > last_expired || sequence == ALL_POSTS);
     }
 }

@@ -61,7 +61,13 @@ fn build_feed(key: AccountKey, account: &ImportedAccount) -> Result<Feed, Error>
     }
     let own_posts = (!account.posts.is_empty()).then_some((key, account.posts.len() as u32));
     let sources: Vec<_> = (account.following.iter().copied().chain(own_posts))
-        .map(|(author, sequence)| Source { author, is_active: true, sequence, revision: 0 })
+        .map(|(author, sequence)| Source {
+            author,
+            is_active: true,
+            is_hidden: false,
+            sequence,
+            revision: 0,
+        })
         .collect();
     Feed::from_import(&sources, &account.feed).ok_or_else(|| {
         create_error(

@@ -29,8 +29,8 @@ pub use head::AuthorHead;
 pub(crate) use import::import_batch;
 pub(crate) use notices::apply_notices;
 pub use notices::{Notice, Topic, build_notice};
-pub(crate) use posts::handle_display_name_changed;
 pub use posts::{AppendReplyLink, CreatePost, DeletePost, FinishReplyLink, PostContent, ReplyLink};
+pub(crate) use posts::{handle_display_name_changed, set_author_hidden};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::recovery::SKIPPED_POSITION_COUNT;

@@ -129,6 +129,16 @@ pub(crate) fn handle_display_name_changed(state: &mut CellState, index: u32) {
     }
 }
 
+/// Hides or shows all posts of the account `index`, in every feed and for every other read.
+pub(crate) fn set_author_hidden(state: &mut CellState, index: u32, is_hidden: bool) {
+    if state.publishing.get_head(index).is_hidden() != is_hidden {
+        update_author(state, index, |author| {
+            author.head.set_hidden(is_hidden);
+            author.head.revision += 1;
+        });
+    }
+}
+
 /// Changes an author's head, delivers it to the author's own feed, and publishes it.
 fn update_author(state: &mut CellState, index: u32, change_author: impl FnOnce(&mut Author)) {
     let key = AccountKey { cell: state.cell, index };

@@ -1,15 +1,18 @@
 //! Tests of every `PostRequest` on the in-memory cluster, and the helpers that they share.
 
+mod evicted_posts;
 mod fan_out;
 mod feeds;
 mod model;
 mod posts;
 mod recovery;
 mod relations;
+mod suspension;
 mod unreachable;
 
 use std::time::Duration;
 
+use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{
     AccountRequest, PageQuery, Post, PostRequest, Profile, Response, SyncPage, SyncPosition,
 };
@@ -85,6 +88,12 @@ fn set_following(user: TestUser, author: TestUser, is_following: bool) -> Result
 
 fn set_blocked(user: TestUser, target: TestUser, is_blocked: bool) -> Result<(), ErrorCode> {
     user.execute(PostRequest::SetBlocked { account_id: target.id, is_blocked }).map(drop)
+}
+
+fn set_suspended(user: TestUser, is_suspended: bool) {
+    let service = user.cluster.get_access_service();
+    let suspension = service.suspend_account(AccountSelector::Id(user.id), is_suspended);
+    user.cluster.block_on(suspension).unwrap();
 }
 
 fn build_rename(name: &str) -> AccountRequest {

@@ -148,9 +148,27 @@ impl Simulation<'_> {
             })
             .collect();
         let page = load_page(self.users[reader], SyncPosition::Newest, 200).unwrap();
-        let posts = decode_posts(&page.items).into_iter();
-        let actual: Vec<_> = posts.map(|post| (post.text, post.author.display_name)).collect();
-        assert_eq!(actual, expected, "feed of user {reader}");
+        let posts = decode_posts(&page.items);
+        let (retained, evicted) = posts.split_at(expected.len().min(posts.len()));
+        let actual = retained.iter().map(|it| (it.text.clone(), it.author.display_name.clone()));
+        assert_eq!(Vec::from_iter(actual), expected, "feed of user {reader}");
+        assert!(evicted.is_empty() || expected.len() <= MAX_FEED_ENTRIES / 2);
+        self.check_evicted_posts(reader, evicted);
+    }
+
+    /// Each visible author continues, without a gap, before its oldest entry.
+    fn check_evicted_posts(&self, reader: usize, posts: &[Post]) {
+        assert!(posts.is_sorted_by_key(|post| std::cmp::Reverse(post.created_at.0 / 1000)));
+        let account = &self.accounts[reader];
+        for (author, ModelAccount { posts: own_posts, .. }) in self.accounts.iter().enumerate() {
+            let actual = posts.iter().filter(|it| it.author.account_id == self.users[author].id);
+            let actual = Vec::from_iter(actual.map(|post| &post.text));
+            let oldest_entry = account.feed.iter().rfind(|entry| entry.0 == author);
+            let older_posts = &own_posts[..oldest_entry.map_or(own_posts.len(), |entry| entry.1)];
+            let expected = older_posts.iter().rev().filter_map(|(_, text)| text.as_ref());
+            assert_eq!(actual, Vec::from_iter(expected.take(actual.len())));
+            assert!(actual.is_empty() || author == reader || account.following.contains(&author));
+        }
     }
 
     fn list_live_texts(&self, author: usize) -> Vec<String> {

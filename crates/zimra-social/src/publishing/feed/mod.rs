@@ -11,6 +11,8 @@
 //! No entry ever changes its position. The positions of removed entries are added to the span of the
 //! next older entry, and their rows become hidden padding at the old end, which is overwritten first.
 
+mod evicted;
+
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,8 @@ pub struct Source {
     pub author: AccountKey,
     /// False after an unfollow, which stops deliveries and filters the author's entries.
     pub is_active: bool,
+    /// Whether the newest head that was delivered is hidden, which filters the entries too.
+    pub is_hidden: bool,
     /// The `sequence` of the newest head that was delivered.
     pub sequence: u32,
     /// The `revision` of the newest head that was delivered.
@@ -40,13 +44,18 @@ pub struct Source {
 }
 
 impl Source {
-    fn from_row([cell, index, is_active, sequence, revision]: [u64; 5]) -> Self {
+    fn from_row([cell, index, flags, sequence, revision]: [u64; 5]) -> Self {
         Self {
             author: AccountKey { cell: CellId(cell as u32), index: index as u32 },
-            is_active: is_active != 0,
+            is_active: flags & 1 != 0,
+            is_hidden: flags & 2 != 0,
             sequence: sequence as u32,
             revision: revision as u32,
         }
+    }
+
+    fn is_visible(self) -> bool {
+        self.is_active && !self.is_hidden
     }
 
     fn is_ahead_of(self, head: &AuthorHead) -> bool {
@@ -54,8 +63,9 @@ impl Source {
     }
 
     fn to_row(self) -> [u64; 5] {
-        let Self { author, is_active, sequence, revision } = self;
-        [author.cell.0, author.index, is_active.into(), sequence, revision].map(u64::from)
+        let Self { author, is_active, is_hidden, sequence, revision } = self;
+        let flags = u32::from(is_active) | u32::from(is_hidden) << 1;
+        [author.cell.0, author.index, flags, sequence, revision].map(u64::from)
     }
 }
 
@@ -80,7 +90,7 @@ pub enum FeedRange {
 }
 
 /// The references of one page of a feed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedPage {
     /// The posts, newest first, each with the revision that the feed has committed.
     pub items: SmallVec<[PostVersion; DEFAULT_PAGE_ITEMS as usize]>,
@@ -187,6 +197,11 @@ impl Feed {
         }
     }
 
+    /// Returns the boundary before the oldest entry.
+    pub fn find_oldest_boundary(&self) -> u64 {
+        self.list_entries(0).last().map_or(0, |oldest| oldest.position - 1)
+    }
+
     /// Activates `author`, which is not an active source, delivers its latest posts, and returns
     /// its slot.
     pub(super) fn activate_source(
@@ -196,7 +211,10 @@ impl Feed {
         former_entries: FormerEntries,
     ) -> u16 {
         let (slot, mut source) = self.find_source(author).unwrap_or_else(|| {
-            (self.allocate_slot(), Source { author, is_active: false, sequence: 0, revision: 0 })
+            (
+                self.allocate_slot(),
+                Source { author, is_active: false, is_hidden: false, sequence: 0, revision: 0 },
+            )
         });
         let should_replace = former_entries == FormerEntries::Replace;
         let head = if should_replace && source.is_ahead_of(head) {
@@ -237,7 +255,10 @@ impl Feed {
             return;
         }
         let AuthorHead { sequence, revision, .. } = *head;
-        self.sources.set(slot, Source { sequence, revision, ..source }.to_row());
+        self.sources.set(
+            slot,
+            Source { is_hidden: head.is_hidden(), sequence, revision, ..source }.to_row(),
+        );
         let floor = head.get_sequence_floor();
         if source.sequence < floor {
             self.hide_entries(slot, |_| true);
@@ -268,7 +289,9 @@ impl Feed {
         let mut deleted_sequences =
             Vec::from_iter(latest.filter(|_| entries.next().is_none_or(|entry| entry.is_hidden)));
         deleted_sequences.reverse();
-        AuthorHead { sequence, revision, deleted_sequences }
+        let mut head = AuthorHead { sequence, revision, deleted_sequences };
+        head.set_hidden(source.is_hidden);
+        head
     }
 
     /// Starts loading what a refresh or a full page reads into the processor's cache.
@@ -374,7 +397,7 @@ impl Feed {
             let sequence = source.sequence.wrapping_sub(entry_counts[entry.slot].into());
             entry_counts[entry.slot] += 1;
             let post = PostKey { author: source.author, sequence };
-            (source.is_active && !entry.is_hidden)
+            (source.is_visible() && !entry.is_hidden)
                 .then_some((entry.position, PostVersion { post, revision: source.revision }))
         })
     }
@@ -402,13 +425,13 @@ impl Feed {
         self.list_sources().find(|(_, source)| source.author == author)
     }
 
-    /// Compares `boundary` with the one before the oldest entry.
+    /// Compares `boundary` with [`Self::find_oldest_boundary`].
     fn compare_with_oldest(&self, boundary: u64) -> Ordering {
         // The ring spans at least as many positions as it has rows.
         if boundary > self.newest_position.saturating_sub(RING_CAPACITY) {
             return Ordering::Greater;
         }
-        boundary.cmp(&self.list_entries(0).last().map_or(0, |oldest| oldest.position - 1))
+        boundary.cmp(&self.find_oldest_boundary())
     }
 }
 

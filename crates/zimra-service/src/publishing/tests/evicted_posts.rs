@@ -1,0 +1,90 @@
+//! Feeds whose entries were evicted by posts that are now hidden.
+
+use super::*;
+
+/// Gives bob 30 posts, carol's and his own in turn, and then evicts them with 205 of alice's.
+fn flood_feed([alice, bob, carol]: [TestUser; 3]) -> Vec<PostId> {
+    [alice, carol].into_iter().for_each(|author| set_following(bob, author, true).unwrap());
+    for number in 0..30 {
+        create_post(if number % 3 == 0 { bob } else { carol }, &number.to_string());
+    }
+    wait_for_delivery(bob.cluster);
+    let post_ids = create_posts(alice, 1000..1205);
+    wait_for_delivery(bob.cluster);
+    post_ids
+}
+
+fn page_through_feed(user: TestUser, limit: u32) -> Vec<String> {
+    let (mut texts, mut position) = (Vec::new(), SyncPosition::Newest);
+    loop {
+        let page = load_page(user, position, limit).unwrap();
+        assert_eq!(page.has_more, page.next_cursor.is_some());
+        assert!(load_page(user, SyncPosition::Since(page.since_cursor), 1).is_ok());
+        texts.extend(list_texts(&page.items));
+        let Some(cursor) = page.next_cursor else { return texts };
+        assert_eq!(page.items.len(), limit as usize);
+        position = SyncPosition::Before(cursor);
+    }
+}
+
+#[test]
+fn hiding_a_flood_of_posts_reveals_the_earlier_ones() {
+    let hide_flood: [fn(TestUser, TestUser, &[PostId]); 5] = [
+        |author, reader, _| set_blocked(reader, author, true).unwrap(),
+        |author, reader, _| set_blocked(author, reader, true).unwrap(),
+        |author, reader, _| set_following(reader, author, false).unwrap(),
+        |author, _, post_ids| post_ids.iter().for_each(|&it| delete_post(author, it).unwrap()),
+        |author, _, _| set_suspended(author, true),
+    ];
+    for hide_flood in hide_flood {
+        let cluster = TestCluster::new();
+        let users @ [alice, bob, _] = sign_up_users(&cluster);
+        hide_flood(alice, bob, &flood_feed(users));
+        wait_for_delivery(&cluster);
+        assert_eq!(load_feed(bob), format_numbers((0..30).rev()));
+
+        create_posts(bob, 30..34);
+        wait_for_archiving(&cluster);
+        for limit in [1, 4, 7, 20, 34] {
+            assert_eq!(page_through_feed(bob, limit), format_numbers((0..34).rev()));
+        }
+    }
+}
+
+#[test]
+fn older_posts_are_not_repeated_by_a_refresh_and_omit_deleted_ones() {
+    let cluster = TestCluster::new();
+    let users @ [alice, bob, carol] = sign_up_users(&cluster);
+    flood_feed(users);
+    set_blocked(bob, alice, true).unwrap();
+    let page = load_page(bob, SyncPosition::Newest, 2).unwrap();
+    assert_eq!(list_texts(&page.items), ["29", "28"]);
+    delete_post(carol, decode_posts(&page.items)[0].post_id).unwrap();
+    create_post(carol, "new");
+    wait_for_delivery(&cluster);
+    let refresh = load_page(bob, SyncPosition::Since(page.since_cursor), 20).unwrap();
+    assert_eq!(list_texts(&refresh.items), ["new"]);
+    assert_eq!(load_feed(bob)[..3], ["new", "28", "27"]);
+}
+
+#[test]
+fn second_follow_of_a_flooding_author_keeps_the_earlier_posts() {
+    let cluster = TestCluster::new();
+    let users @ [alice, bob, _] = sign_up_users(&cluster);
+    flood_feed(users);
+    [false, true].into_iter().for_each(|it| set_following(bob, alice, it).unwrap());
+    let texts = load_feed(bob);
+    let flood_count = texts.len() as u32 - 30;
+    assert_eq!(texts, format_numbers((0..30).chain(1205 - flood_count..1205).rev()));
+}
+
+#[test]
+fn unreachable_cell_omits_only_its_own_older_posts() {
+    let cluster = TestCluster::new();
+    let users @ [alice, bob, carol] = sign_up_users(&cluster);
+    flood_feed(users);
+    set_blocked(bob, alice, true).unwrap();
+    wait_for_archiving(&cluster);
+    carol.set_cell_reachable(false);
+    assert_eq!(load_feed(bob), format_numbers((0..30).step_by(3).rev()));
+}
