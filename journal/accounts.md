@@ -28,8 +28,29 @@ handle, and a password change that reuses an idempotency key. I missed the secon
 first has a side effect: the losers of a race for a handle could empty the bucket before the winner
 has a session, so an account's first session is exempt.
 
-Anyone who knows a handle can keep its bucket empty, and so block its sign-ins and password changes.
-Open sessions keep working.
+With one bucket, ten wrong passwords from anywhere locked the owner out. Letting a correct password through an
+empty bucket would end the throttling, since the answer reveals the verdict. So the owner must differ by something else:
+
+| Option | Verdict |
+|---|---|
+| A bucket for each source | An IPv6 guesser, or anyone with a terminal's credential, has unlimited sources. |
+| A device token from an earlier sign-in | Needs a change of every app, and does not help a new device. |
+| Known sources exempt, one bucket for all others | Ten guesses still lock out a new device. |
+| A bucket for each source, and one of ten bursts for all unknown sources | Chosen. One guesser locks out nobody else. Of 30 guessers' 360 attempts, about 100 got a verdict. The lasting rate of unknown sources is as before. |
+
+A guesser at the owner's own address still locks the owner out. By its encoding, a known source adds about 10 bytes.
+
+## Sign-ups of a terminal
+
+The bucket was a worker's, so each worker and each satellite granted its own burst. Sharing it within a satellite
+would still grant one for each handoff. A replicated bucket in the directory would add a commit. Now three fixed
+satellites each count in memory and the first answer decides, which adds one round trip to a sign-up.
+
+## Unicode forms
+
+New hashes are of the NFC form. A stored hash does not say which form it has, so a check tries NFC, the text as sent,
+and NFD, skipping equal ones: one hash for ASCII, and up to three otherwise, for one token. An old password in a mixed
+form matches only as it was typed, until it is changed.
 
 ## Late copies of writes
 

@@ -48,6 +48,9 @@ pub(super) struct FeedExpectations<'a> {
     relations: &'a Relations,
     /// An upper bound on the feed's entries that are hidden but count toward its capacity.
     hidden_entry_bound: usize,
+    /// Whether the feed may have continued with evicted posts, which are ordered by time, not by
+    /// arrival, and are a selection.
+    may_be_sparse: bool,
     /// In order of `due_at`.
     pub(super) posts: Vec<FeedPost<'a>>,
     /// The index of each element of `posts`.
@@ -60,8 +63,9 @@ impl<'a> FeedExpectations<'a> {
         streams: &'a Streams,
         relations: &'a Relations,
     ) -> Self {
-        let (posts, indexes) = Default::default();
-        let mut this = Self { history, streams, relations, hidden_entry_bound: 0, posts, indexes };
+        let (hidden_entry_bound, may_be_sparse, posts, indexes) = Default::default();
+        let mut this =
+            Self { history, streams, relations, hidden_entry_bound, may_be_sparse, posts, indexes };
         let mut first_loads = find_first_loads(history);
         let mut authors = history.imported_following.clone();
         authors.extend(relations.list_targets(history.account).chain([history.account]));
@@ -71,6 +75,8 @@ impl<'a> FeedExpectations<'a> {
                 first_loads.entry(PostKey { author, sequence: sequence as u32 }).or_default();
             }
         }
+        this.may_be_sparse = this.hidden_entry_bound >= MAX_FEED_ENTRIES / 2
+            && first_loads.len() + this.hidden_entry_bound > MAX_FEED_ENTRIES;
         this.posts = first_loads.iter().map(|(key, load)| this.build_post(*key, *load)).collect();
         this.posts.sort_by_key(|post| post.due_at);
         this.indexes = this.posts.iter().zip(0..).map(|(post, index)| (post.key, index)).collect();
@@ -180,7 +186,7 @@ impl<'a> FeedExpectations<'a> {
             arrived_by,
             regression_kind,
             visible_until: hiding_times.fold(follow_end, Timestamp::min),
-            is_stable: is_stable_author && deletion_time.is_none(),
+            is_stable: is_stable_author && deletion_time.is_none() && !self.may_be_sparse,
             is_fanned_out: acknowledged_at.is_some() && key.author != account,
             first_load,
         }

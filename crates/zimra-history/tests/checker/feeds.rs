@@ -337,3 +337,21 @@ fn lag_estimate_does_not_depend_on_the_polling_interval() {
     assert_eq!(feed_lag.get_maximum(), Duration::from_millis(280));
     assert!((280..=375).contains(&feed_lag.estimate_quantile(0.99).as_millis()));
 }
+
+#[test]
+fn only_a_feed_with_mostly_hidden_entries_may_change_its_order() {
+    for (hidden_count, expected) in [(99, &[ReorderedFeed][..]), (200, &[])] {
+        let mut history = create_history(0);
+        for sequence in 1..=3 {
+            history.append_text(BOB, StreamKey::Posts(BOB), sequence, sequence.into());
+        }
+        (1..=hidden_count).for_each(|sequence| history.publish_post(sequence));
+        history.set_relation(Relation::Follow, false);
+        for page in [[3, 2, 1], [2, 3, 1]] {
+            if let Reply::Feed { posts, .. } = &mut history.load_feed(&page).reply {
+                posts.iter_mut().for_each(|(post, _)| post.author = BOB);
+            }
+        }
+        history.assert_violations(expected);
+    }
+}
