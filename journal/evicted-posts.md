@@ -18,7 +18,8 @@ Only the last was built.
 | Compute the continuation when it is read | Chosen. No stored state, no command and no migration. |
 
 The ring's invariant makes it possible: a source's entries are its newest posts, so its evicted ones are the numbers
-below. The sources take turns for up to 200 candidates, whose bodies give the order by time. The cursor is a sort key.
+below. The sources take turns for up to 200 candidates, whose bodies give the order by time. The cursor names the next
+post. It first held a time, but that left no room for the position of the first page's `since_cursor`.
 
 ## Cost and limits
 

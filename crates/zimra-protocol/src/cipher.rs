@@ -39,6 +39,8 @@ pub enum CursorKind {
     Blocks = 21,
     /// The older pages of a reader's conversation list.
     InboxPage = 22,
+    /// The posts that continue a reader's feed after its oldest entry.
+    EvictedPosts = 23,
 }
 
 /// The cluster's secret permutation between keys and ids.

@@ -1,7 +1,7 @@
 //! Continues a sparse feed with its evicted posts, newest first.
 //!
 //! Nothing is stored, so the posts disappear again when a suspension ends or new posts fill the ring.
-//! They have no position in the ring. Their cursor holds a [`SortKey`] instead.
+//! They have no position in the ring. Their cursor names a post instead, and expires with it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use zimra_protocol::api::{Post, SyncPosition};
 use zimra_protocol::codec::Encoded;
-use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode};
+use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode};
 use zimra_social::CellState;
 use zimra_social::publishing::{FeedPage, PostVersion};
 
@@ -17,29 +17,46 @@ use super::feed::LoadedPage;
 use super::fetch::{commit_heads, fetch_versions, list_heads};
 use crate::Service;
 
-/// A post's time in milliseconds, and then its sequence number and slot, which order equal times.
-/// The highest bit tells it from a boundary of the ring.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SortKey(u64);
+const SINCE_BITS: u32 = 18;
 
-impl SortKey {
-    const MARKER: u64 = 1 << 63;
-    pub(super) const NEWEST: Self = Self(u64::MAX);
+/// The content of a cursor among the evicted posts.
+#[derive(Clone, Copy)]
+pub(super) struct EvictedPosition {
+    /// The slot of the author of the page's first post.
+    slot: u16,
+    /// The sequence number of that post.
+    sequence: u32,
+    /// The lowest `SINCE_BITS` of the boundary of the first page's `since_cursor`.
+    since: u64,
+}
 
-    fn new(post: &Post, version: PostVersion, slot: u16) -> Self {
-        let tie_breaker = u64::from(version.post.sequence % 256) << 13 | u64::from(slot % 8192);
-        Self(Self::MARKER | (post.created_at.0 / 1000) << 21 | tie_breaker)
-    }
-
-    /// Returns the key at which `position` starts, if that is among the evicted posts.
+impl EvictedPosition {
+    /// Returns `None` unless `position` is among the evicted posts.
     pub(super) fn from_position(
         service: &Service,
         reader: AccountKey,
         position: SyncPosition,
     ) -> Option<Self> {
         let SyncPosition::Before(cursor) = position else { return None };
-        let bits = service.shared.cipher.decrypt_cursor(CursorKind::Feed, reader, cursor).ok()?;
-        (bits >= Self::MARKER).then_some(Self(bits))
+        let cipher = &service.shared.cipher;
+        let bits = cipher.decrypt_cursor(CursorKind::EvictedPosts, reader, cursor).ok()?;
+        let (post_bits, since) = (bits >> SINCE_BITS, bits % (1 << SINCE_BITS));
+        Some(Self { slot: (post_bits >> u32::BITS) as u16, sequence: post_bits as u32, since })
+    }
+
+    fn to_cursor(self, service: &Service, reader: AccountKey) -> Cursor {
+        let post_bits = u64::from(self.slot) << u32::BITS | u64::from(self.sequence);
+        let bits = post_bits << SINCE_BITS | (self.since % (1 << SINCE_BITS));
+        service.shared.cipher.encrypt_cursor(CursorKind::EvictedPosts, reader, bits)
+    }
+
+    /// Returns the empty page that [`continue_page`] fills from this position.
+    pub(super) fn start_page(self, state: &CellState, reader: AccountKey) -> LoadedPage {
+        let newest = state.publishing.feeds.get_feed(reader.index).get_newest_boundary();
+        let distance = newest.wrapping_sub(self.since) % (1 << SINCE_BITS);
+        let page =
+            FeedPage { newer_boundary: newest.saturating_sub(distance), ..FeedPage::default() };
+        LoadedPage { page, is_continued: true, ..LoadedPage::default() }
     }
 }
 
@@ -57,14 +74,14 @@ pub(super) fn is_continued(
     }
 }
 
-/// Fills `loaded` up to `limit` with the evicted posts from `start` on.
+/// Fills `loaded` up to `limit` with the evicted posts from `start` on, and returns the next cursor.
 pub(super) async fn continue_page(
     service: &Service,
     reader: AccountKey,
-    start: SortKey,
+    start: Option<EvictedPosition>,
     limit: usize,
     loaded: &mut LoadedPage,
-) -> Result<(), Error> {
+) -> Result<Option<Cursor>, Error> {
     let mut candidates = (service.host.read_cell(reader.cell)?.publishing.feeds)
         .get_feed(reader.index)
         .list_evicted_posts(reader);
@@ -72,16 +89,22 @@ pub(super) async fn continue_page(
     candidates.retain(|(_, it)| loaded.page.items.iter().all(|item| item.post != it.post));
     let mut posts = Vec::new();
     for (slot, version, body) in read_bodies(service, reader, candidates).await? {
-        let key = SortKey::new(&body.decode().map_err(|_| ErrorCode::Internal)?, version, slot);
-        posts.extend((key <= start).then_some((key, body)));
+        let created_at = body.decode().map_err(|_| ErrorCode::Internal)?.created_at;
+        posts.push((created_at, (version.post.sequence, slot), body));
     }
-    posts.sort_unstable_by_key(|&(key, _)| Reverse(key));
-    let mut posts = posts.into_iter();
+    posts.sort_unstable_by_key(|&(created_at, id, _)| Reverse((created_at, id)));
+    let start_index = start.map_or(Some(0), |start| {
+        posts.iter().position(|&(_, id, _)| id == (start.sequence, start.slot))
+    });
+    let start_index =
+        start_index.ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field("cursor"))?;
+    let mut posts = posts.into_iter().skip(start_index);
     let free_count = limit.saturating_sub(loaded.bodies.len());
-    loaded.bodies.extend(posts.by_ref().take(free_count).map(|(_, body)| body));
-    loaded.page.older_boundary = posts.next().map(|(key, _)| key.0);
-    loaded.page.has_more = loaded.page.older_boundary.is_some();
-    Ok(())
+    loaded.bodies.extend(posts.by_ref().take(free_count).map(|(.., body)| body));
+    let since = loaded.page.newer_boundary;
+    let next =
+        posts.next().map(|(_, (sequence, slot), _)| EvictedPosition { slot, sequence, since });
+    Ok(next.map(|position| position.to_cursor(service, reader)))
 }
 
 /// Omits the posts that are deleted, and those whose cell is unreachable.

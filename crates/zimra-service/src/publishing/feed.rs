@@ -5,11 +5,11 @@ use zimra_protocol::api::{
 };
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode};
+use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode};
 use zimra_social::CellState;
 use zimra_social::publishing::{FeedPage, FeedRange};
 
-use super::evicted_posts::{SortKey, continue_page, is_continued};
+use super::evicted_posts::{EvictedPosition, continue_page, is_continued};
 use super::fetch::{FetchedPost, commit_heads, fetch_versions, list_heads};
 use super::fetch_pacer::postpone_prefetch;
 use super::readers::ACTIVITY_S;
@@ -37,7 +37,7 @@ pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option
     }
     let items = service.publishing.cache.borrow_mut().get_page(&page.items)?;
     record_load(service, session.account);
-    Some(build_response(service, session.account, &page, items))
+    Some(build_response(service, session.account, &page, items, None))
 }
 
 pub(super) async fn get_feed(
@@ -47,9 +47,9 @@ pub(super) async fn get_feed(
     limit: u32,
 ) -> Result<Response, Error> {
     let is_first_load = record_load(service, reader);
-    let evicted_start = SortKey::from_position(service, reader, position);
+    let evicted_start = EvictedPosition::from_position(service, reader, position);
     let mut loaded = match evicted_start {
-        Some(_) => load_ring_end(service, reader)?,
+        Some(start) => start.start_page(&*service.host.read_cell(reader.cell)?, reader),
         None => load_page(service, reader, position, limit).await?,
     };
     let counters = &service.publishing.counters;
@@ -58,11 +58,14 @@ pub(super) async fn get_feed(
     if loaded.has_missed {
         warming::forward_posts(service, reader.cell, None, loaded.page.items.iter().copied());
     }
-    if let Some(start) = evicted_start.or(loaded.is_continued.then_some(SortKey::NEWEST)) {
-        continue_page(service, reader, start, check_limit(limit)?, &mut loaded).await?;
-    }
+    let evicted_cursor = match loaded.is_continued {
+        true => {
+            continue_page(service, reader, evicted_start, check_limit(limit)?, &mut loaded).await?
+        }
+        false => None,
+    };
     let items = Encoded::from_items(loaded.bodies.iter().map(Encoded::as_bytes));
-    Ok(build_response(service, reader, &loaded.page, items))
+    Ok(build_response(service, reader, &loaded.page, items, evicted_cursor))
 }
 
 /// Keeps `reader` active, and returns whether it was inactive.
@@ -91,19 +94,9 @@ pub(super) fn prefetch_first_page(service: &Service, reader: AccountKey) {
 pub(super) struct LoadedPage {
     pub(super) page: FeedPage,
     pub(super) bodies: Vec<Encoded<Post>>,
-    has_missed: bool,
+    pub(super) has_missed: bool,
     /// See [`is_continued`].
-    is_continued: bool,
-}
-
-/// Returns the empty page that follows the oldest entry.
-fn load_ring_end(service: &Service, reader: AccountKey) -> Result<LoadedPage, Error> {
-    let state = service.host.read_cell(reader.cell)?;
-    let newer_boundary = state.publishing.feeds.get_feed(reader.index).find_oldest_boundary();
-    Ok(LoadedPage {
-        page: FeedPage { newer_boundary, ..FeedPage::default() },
-        ..LoadedPage::default()
-    })
+    pub(super) is_continued: bool,
 }
 
 /// Selects a page and fetches its missing bodies. A fetch that finds a deleted post hides it in
@@ -202,6 +195,7 @@ fn build_response(
     reader: AccountKey,
     page: &FeedPage,
     items: Encoded<Vec<Post>>,
+    evicted_cursor: Option<Cursor>,
 ) -> Response {
     let encrypt = |boundary| {
         let bits = PagePosition { boundary, since: page.newer_boundary }.to_bits();
@@ -209,8 +203,8 @@ fn build_response(
     };
     Response::Feed(SyncEnvelope {
         items,
-        next_cursor: page.older_boundary.map(encrypt),
+        next_cursor: page.older_boundary.map(encrypt).or(evicted_cursor),
         since_cursor: encrypt(page.newer_boundary),
-        has_more: page.has_more,
+        has_more: page.has_more || evicted_cursor.is_some(),
     })
 }

@@ -19,7 +19,7 @@ fn page_through_feed(user: TestUser, limit: u32) -> Vec<String> {
     loop {
         let page = load_page(user, position, limit).unwrap();
         assert_eq!(page.has_more, page.next_cursor.is_some());
-        assert!(load_page(user, SyncPosition::Since(page.since_cursor), 1).is_ok());
+        assert_eq!(load_page(user, SyncPosition::Since(page.since_cursor), 1).unwrap().items, []);
         texts.extend(list_texts(&page.items));
         let Some(cursor) = page.next_cursor else { return texts };
         assert_eq!(page.items.len(), limit as usize);

@@ -158,7 +158,7 @@ impl Simulation<'_> {
 
     /// Each visible author continues, without a gap, before its oldest entry.
     fn check_evicted_posts(&self, reader: usize, posts: &[Post]) {
-        assert!(posts.is_sorted_by_key(|post| std::cmp::Reverse(post.created_at.0 / 1000)));
+        assert!(posts.is_sorted_by_key(|post| std::cmp::Reverse(post.created_at)));
         let account = &self.accounts[reader];
         for (author, ModelAccount { posts: own_posts, .. }) in self.accounts.iter().enumerate() {
             let actual = posts.iter().filter(|it| it.author.account_id == self.users[author].id);

@@ -197,9 +197,9 @@ impl Feed {
         }
     }
 
-    /// Returns the boundary before the oldest entry.
-    pub fn find_oldest_boundary(&self) -> u64 {
-        self.list_entries(0).last().map_or(0, |oldest| oldest.position - 1)
+    /// Returns the boundary after the newest entry.
+    pub fn get_newest_boundary(&self) -> u64 {
+        self.newest_position
     }
 
     /// Activates `author`, which is not an active source, delivers its latest posts, and returns
@@ -425,13 +425,13 @@ impl Feed {
         self.list_sources().find(|(_, source)| source.author == author)
     }
 
-    /// Compares `boundary` with [`Self::find_oldest_boundary`].
+    /// Compares `boundary` with the one before the oldest entry.
     fn compare_with_oldest(&self, boundary: u64) -> Ordering {
         // The ring spans at least as many positions as it has rows.
         if boundary > self.newest_position.saturating_sub(RING_CAPACITY) {
             return Ordering::Greater;
         }
-        boundary.cmp(&self.find_oldest_boundary())
+        boundary.cmp(&self.list_entries(0).last().map_or(0, |oldest| oldest.position - 1))
     }
 }
 
