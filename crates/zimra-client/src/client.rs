@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::time::{self, Instant};
 use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, Credentials, Operation, Password, Request, Response};
 use zimra_protocol::hash::hash_value;
@@ -16,14 +17,17 @@ use zimra_protocol::{Cursor, Error, ErrorCode, Token, codec};
 use crate::command_queue::CommandQueue;
 use crate::dispatcher::{Command, Reply};
 use crate::driver::Driver;
+use crate::event_buffer::create_buffer;
 use crate::response::FromResponse;
 use crate::status::SharedStatus;
 use crate::{Cluster, EventStream, RetryTrace, SatelliteChange, Session, Statistics, generate_key};
 
 /// The requests and opening streams that one client holds. It refuses further ones.
 const MAX_PENDING_REQUESTS: usize = 16_384;
-/// The batches of events that wait for a stream's reader before the stream is paused.
-const MAX_BUFFERED_BATCHES: usize = 32;
+/// The bytes of pending requests over `MAX_UNCOUNTED_BYTES`. Further ones wait. With the smaller ones,
+/// that stays within the queue of a connection, whose overflow would interrupt every session.
+const MAX_PENDING_BYTES: usize = 16 * 1024 * 1024;
+const MAX_UNCOUNTED_BYTES: usize = MAX_PENDING_BYTES / MAX_PENDING_REQUESTS;
 /// The most that a frame adds to its request: a tag, and the varints `id` and `elapsed_ms`.
 const MAX_FRAME_OVERHEAD_BYTES: usize = 1 + 10 + 3;
 
@@ -41,6 +45,7 @@ pub(crate) struct Shared {
     location: Location,
     pub(crate) commands: CommandQueue,
     request_permits: Semaphore,
+    byte_permits: Semaphore,
     next_stream_key: AtomicU64,
     status: SharedStatus,
 }
@@ -72,6 +77,7 @@ impl Client {
             location,
             commands: CommandQueue::default(),
             request_permits: Semaphore::new(MAX_PENDING_REQUESTS),
+            byte_permits: Semaphore::new(MAX_PENDING_BYTES),
             next_stream_key: AtomicU64::new(0),
             status: SharedStatus::default(),
         });
@@ -181,7 +187,7 @@ impl Client {
     ) -> Result<EventStream, Error> {
         let _permit = self.acquire_permit()?;
         let key = self.shared.next_stream_key.fetch_add(1, Ordering::Relaxed);
-        let (batches, receiver) = futures::channel::mpsc::channel(MAX_BUFFERED_BATCHES);
+        let (batches, receiver) = create_buffer();
         self.send_command(Command::OpenStream {
             key,
             token,
@@ -200,10 +206,14 @@ impl Client {
         if request.operation.is_write() {
             request.idempotency_key.get_or_insert_with(generate_key);
         }
-        check_size(&request)?;
+        let size_bytes = check_size(&request)?;
         let _permit = self.acquire_permit()?;
+        let (_byte_permit, timeout) = match size_bytes {
+            ..=MAX_UNCOUNTED_BYTES => (None, self.timeout),
+            _ => Box::pin(self.acquire_bytes(size_bytes)).await?,
+        };
         let (reply, receiver) = oneshot::channel();
-        self.send_command(Command::Execute { request, timeout: self.timeout, reply });
+        self.send_command(Command::Execute { request, timeout, reply });
         receiver.await.map_err(|_| create_shutdown_error())
     }
 
@@ -211,6 +221,23 @@ impl Client {
         let operation = Operation::Account(request);
         let request = Request { token: None, idempotency_key: None, operation };
         Credentials::from_response(self.execute(request).await?)
+    }
+
+    /// Also returns the rest of the timeout.
+    async fn acquire_bytes(
+        &self,
+        size_bytes: usize,
+    ) -> Result<(Option<SemaphorePermit<'_>>, Duration), Error> {
+        let (started_at, permits) = (Instant::now(), &self.shared.byte_permits);
+        if let Ok(permit) = permits.try_acquire_many(size_bytes as u32) {
+            return Ok((Some(permit), self.timeout));
+        }
+        let permit = time::timeout(self.timeout / 2, permits.acquire_many(size_bytes as u32)).await;
+        let permit = permit.map_err(|_| {
+            let detail = format!("the client already has {MAX_PENDING_BYTES} bytes of requests");
+            Error::new(ErrorCode::Overloaded, detail)
+        })?;
+        Ok((permit.ok(), self.timeout.saturating_sub(started_at.elapsed())))
     }
 
     fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, Error> {
@@ -226,10 +253,10 @@ pub(crate) fn create_shutdown_error() -> Error {
 }
 
 /// A satellite closes the connection on an oversized frame, which would affect every session.
-fn check_size(request: &Request) -> Result<(), Error> {
+fn check_size(request: &Request) -> Result<usize, Error> {
     let size_bytes = codec::measure_size(request) + MAX_FRAME_OVERHEAD_BYTES;
     if size_bytes <= MAX_REQUEST_BYTES {
-        return Ok(());
+        return Ok(size_bytes);
     }
     let detail =
         format!("a request must be at most {MAX_REQUEST_BYTES} bytes, but is {size_bytes}");

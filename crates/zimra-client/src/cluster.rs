@@ -1,9 +1,11 @@
 //! [`Cluster`]: what the clients of one process share.
 
+use std::fmt::Display;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use zimra_config::{ClusterConfig, ConfigError, DataDirectory};
 use zimra_orbit::{Location, Schedule};
 use zimra_protocol::{SatelliteId, WorkerAddress};
@@ -29,6 +31,8 @@ pub struct Cluster {
     schedule: Arc<Schedule>,
     connector: Connector,
     batch_interval: Duration,
+    /// The satellites whose failure has been logged since their last connection.
+    failed_satellites: Arc<Mutex<FxHashSet<SatelliteId>>>,
 }
 
 impl Cluster {
@@ -54,7 +58,13 @@ impl Cluster {
     pub fn new(config: Arc<ClusterConfig>, credential: Credential) -> Result<Self, ConfigError> {
         let schedule = Arc::new(config.build_schedule()?);
         let connector = Connector::new(credential, config.clone(), schedule.clone());
-        Ok(Self { config, schedule, connector, batch_interval: Duration::ZERO })
+        Ok(Self {
+            config,
+            schedule,
+            connector,
+            batch_interval: Duration::ZERO,
+            failed_satellites: Arc::default(),
+        })
     }
 
     /// Makes each new client write at most once in `interval`. After an idle interval, a request
@@ -85,7 +95,20 @@ impl Cluster {
     ) -> Result<TerminalConnection, TransportError> {
         let worker = location.to_cell().select_worker(self.config.worker_count);
         let address = WorkerAddress { satellite, worker };
-        let connection = self.connector.connect_terminal(address, location).await?;
+        let result = self.connector.connect_terminal(address, location).await;
+        let connection = result.inspect_err(|error| self.log_failure(satellite, error))?;
+        self.lock_failed_satellites().remove(&satellite);
         Ok(connection.with_batch_interval(self.batch_interval))
+    }
+
+    /// Logs once for each outage of `satellite`, however many clients and attempts fail.
+    pub(crate) fn log_failure(&self, satellite: SatelliteId, error: &dyn Display) {
+        if self.lock_failed_satellites().insert(satellite) {
+            tracing::warn!(%satellite, %error, "cannot connect to a satellite");
+        }
+    }
+
+    fn lock_failed_satellites(&self) -> MutexGuard<'_, FxHashSet<SatelliteId>> {
+        self.failed_satellites.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -3,14 +3,14 @@
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use futures::channel::mpsc::Receiver;
 use futures::{Stream, StreamExt};
 use zimra_protocol::api::Event;
 use zimra_protocol::{Cursor, Error};
 
 use crate::Client;
 use crate::client::create_shutdown_error;
-use crate::dispatcher::{Command, EventBatch};
+use crate::dispatcher::Command;
+use crate::event_buffer::BatchReceiver;
 
 /// A session's events, in order per conversation, without gaps or duplicates.
 ///
@@ -18,7 +18,7 @@ use crate::dispatcher::{Command, EventBatch};
 /// behind, it pauses and later resumes from its cursor. An error, such as a revoked token, is the
 /// last item.
 pub struct EventStream {
-    batches: Receiver<Result<EventBatch, Error>>,
+    batches: BatchReceiver,
     events: std::vec::IntoIter<Event>,
     cursor: Option<Cursor>,
     client: Client,
@@ -30,7 +30,7 @@ impl EventStream {
     pub(crate) async fn open(
         client: Client,
         key: u64,
-        batches: Receiver<Result<EventBatch, Error>>,
+        batches: BatchReceiver,
     ) -> Result<Self, Error> {
         // Built before waiting, so that cancellation closes the stream.
         let mut stream =

@@ -15,6 +15,8 @@ mod command_queue;
 #[expect(missing_docs, reason = "only the simulator uses its public items")]
 mod dispatcher;
 mod driver;
+#[expect(missing_docs, reason = "only the simulator uses its public items")]
+mod event_buffer;
 mod event_stream;
 mod response;
 mod session;
@@ -36,7 +38,8 @@ pub use zimra_protocol::{
 /// The client's logic without sockets or a clock, for the simulator. It is no stable interface.
 #[doc(hidden)]
 pub mod sans_io {
-    pub use crate::dispatcher::{Command, Dispatcher, EventBatch, Network, Reply};
+    pub use crate::dispatcher::{Command, Dispatcher, Network, Reply};
+    pub use crate::event_buffer::create_buffer;
     pub use crate::status::SharedStatus;
 }
 

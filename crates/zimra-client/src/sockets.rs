@@ -112,6 +112,10 @@ impl Network for Sockets {
         }
     }
 
+    fn log_timeout(&mut self, satellite: SatelliteId) {
+        self.cluster.log_failure(satellite, &"no answer to a handshake or ping within its timeout");
+    }
+
     fn close_connection(&mut self, satellite: SatelliteId) {
         self.sockets.retain(|(other, _)| *other != satellite);
         self.sockets.shrink_to_fit();

@@ -11,7 +11,7 @@ use zimra_protocol::api::{
     ClientFrame, ConversationRequest, Operation, Request, Response, ServerFrame,
 };
 use zimra_protocol::{Cursor, Error, ErrorCode, Token};
-use zimra_service::CallOptions;
+use zimra_service::{CallOptions, ReplyWindow};
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
 use crate::admission::TaskKind;
@@ -33,6 +33,7 @@ type Streams = Rc<RefCell<BTreeMap<u64, TaskHandle>>>;
 struct Connection {
     terminal: u64,
     streams: Streams,
+    window: ReplyWindow,
 }
 
 pub(crate) struct Clients {
@@ -46,7 +47,10 @@ impl Clients {
     }
 
     pub(crate) fn open_connection(&mut self, connection: ConnectionId, terminal: u64) {
-        self.connections.insert(connection, Connection { terminal, streams: Streams::default() });
+        let worker = self.worker.clone();
+        let window = ReplyWindow::new(move |frame| worker.send_to_client(connection, frame));
+        self.connections
+            .insert(connection, Connection { terminal, streams: Streams::default(), window });
     }
 
     /// Cancels the connection's event streams. Its requests run to completion.
@@ -81,20 +85,25 @@ impl Clients {
         backlog: Duration,
         outputs: &mut impl Outputs,
     ) {
-        let Some(Connection { terminal, streams }) = self.connections.get(&connection) else {
+        let Some(Connection { terminal, streams, window }) = self.connections.get(&connection)
+        else {
             return;
         };
         let immediate_answer = match frame {
             ClientFrame::Request { id, request, elapsed_ms } => self
-                .start_request(connection, id, request, *terminal, backlog, elapsed_ms)
+                .start_request(window, id, request, *terminal, backlog, elapsed_ms)
                 .transpose()
                 .map(|result| ServerFrame::Response { id, result }),
             ClientFrame::Subscribe { id, token, since } => self
-                .start_stream(connection, streams, id, token, since)
+                .start_stream(connection, streams, window, id, token, since)
                 .err()
                 .map(|error| ServerFrame::StreamClosed { id, error }),
             ClientFrame::Unsubscribe { id } => {
                 streams.borrow_mut().remove(&id);
+                None
+            }
+            ClientFrame::Acknowledge => {
+                window.handle_acknowledgement();
                 None
             }
             ClientFrame::Ping => Some(ServerFrame::Pong),
@@ -110,7 +119,7 @@ impl Clients {
     /// Returns the response if it needs no waiting. Otherwise starts a task that sends it.
     fn start_request(
         &self,
-        connection: ConnectionId,
+        window: &ReplyWindow,
         id: u64,
         request: Request,
         terminal: u64,
@@ -122,8 +131,8 @@ impl Clients {
         if backlog > MAX_TRANSIENT_BACKLOG || !starts_session(&request) {
             worker.check_backlog(backlog)?;
         }
-        if let Some(response) = worker.get_service().try_handle_request(&request) {
-            return Ok(Some(response));
+        if let Some(answer) = window.try_answer_request(&worker.get_service(), id, &request) {
+            return Ok(answer);
         }
         worker.check_queue_delay(request.operation.is_write())?;
         // The request and its answer wait in the same queues as heartbeats, and often for longer.
@@ -134,16 +143,18 @@ impl Clients {
         } else {
             TaskKind::ClientRequest
         })?;
+        let window = window.clone();
         self.worker.spawn_task(Box::pin(async move {
             let is_write = request.operation.is_write();
-            let result =
+            let handler = async |request| {
                 worker.execute_request(request, terminal, elapsed).await.map_err(|error| {
                     if error.code == ErrorCode::OutcomeUnknown {
                         worker.counters.request_timeouts.increment();
                     }
                     if is_write { error } else { convert_to_retry_signal(error, false) }
-                });
-            worker.send_to_client(connection, ServerFrame::Response { id, result });
+                })
+            };
+            window.answer_request(&worker.get_service(), id, request, handler).await;
             drop(permit);
         }));
         Ok(None)
@@ -154,18 +165,16 @@ impl Clients {
         &self,
         connection: ConnectionId,
         streams: &Streams,
+        window: &ReplyWindow,
         id: u64,
         token: Token,
         since: Option<Cursor>,
     ) -> Result<(), Error> {
         let worker = self.worker.clone();
         let permit = worker.admit_task(TaskKind::EventStream)?;
-        let open_streams = Rc::downgrade(streams);
+        let (open_streams, window) = (Rc::downgrade(streams), window.clone());
         let task = self.worker.spawn_cancellable_task(async move {
-            let send_events = |events, cursor| {
-                worker.send_to_client(connection, ServerFrame::Events { id, events, cursor });
-            };
-            let error = worker.get_service().stream_events(token, since, send_events).await;
+            let error = worker.get_service().stream_events(token, since, id, &window).await;
             let error = convert_to_retry_signal(error, false);
             worker.send_to_client(connection, ServerFrame::StreamClosed { id, error });
             if let Some(streams) = open_streams.upgrade() {

@@ -1,6 +1,9 @@
 //! Fixed limits of the API. Satellites enforce them.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::{Error, ErrorCode};
 
 /// The text of a post or message.
 pub const MAX_TEXT_BYTES: usize = 16 * 1024;
@@ -42,3 +45,12 @@ pub const MAX_PAGE_ITEMS: u32 = 200;
 pub const DEFAULT_PAGE_ITEMS: u32 = 20;
 /// The messages of a page when the request gives no limit.
 pub const DEFAULT_MESSAGE_PAGE_ITEMS: u32 = 50;
+
+/// Fails unless an account that has `stream_count` event streams may open another.
+pub fn check_stream_count(stream_count: usize) -> Result<(), Error> {
+    if stream_count < MAX_EVENT_STREAMS {
+        return Ok(());
+    }
+    let detail = format!("an account has at most {MAX_EVENT_STREAMS} event streams");
+    Err(Error::new(ErrorCode::RateLimited, detail).with_retry_after(Duration::from_secs(5)))
+}

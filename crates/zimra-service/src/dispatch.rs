@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use zimra_protocol::admin::AccountSelector;
-use zimra_protocol::api::{Event, Operation, PostRequest, Request, Response, SyncPosition};
+use zimra_protocol::api::{Operation, PostRequest, Request, Response, SyncPosition};
 use zimra_protocol::import::ImportBatch;
 use zimra_protocol::{CellId, Cursor, Error, MonotonicTime, Priority, SatelliteId, Token};
 use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
-use crate::{CallOptions, CellCall, CellReply, Service, WorkerCall, WorkerReply};
+use crate::{CallOptions, CellCall, CellReply, ReplyWindow, Service, WorkerCall, WorkerReply};
 use crate::{accounts, archive, clock, messaging, outbox, publishing};
 
 const IMPORT_OPTIONS: CallOptions = CallOptions {
@@ -82,14 +82,15 @@ impl Service {
         }
     }
 
-    /// Passes the events after `since` to `send`, on the access satellite, until an error occurs.
+    /// Sends the events after `since` as the stream `id`, on the access satellite, until an error occurs.
     pub async fn stream_events(
         &self,
         token: Token,
         since: Option<Cursor>,
-        send: impl Fn(Vec<Event>, Cursor),
+        id: u64,
+        window: &ReplyWindow,
     ) -> Error {
-        messaging::stream_events(self, token, since, send).await
+        messaging::stream_events(self, token, since, id, window).await
     }
 
     /// Answers a call on the holder of `cell`.

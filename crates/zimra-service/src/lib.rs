@@ -24,6 +24,7 @@ mod publishing;
 mod reachability;
 mod records;
 mod reply_lists;
+mod reply_window;
 mod service;
 #[cfg(test)]
 mod testing;
@@ -32,4 +33,5 @@ mod validation;
 pub use archive::{MemoryStore, select_first_archive_shard};
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput};
+pub use reply_window::ReplyWindow;
 pub use service::{Service, SharedState};

@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
-use axum::http::HeaderMap;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue};
 use zimra_client::api::{Operation, Request};
-use zimra_client::{
-    Client, Cursor, Error, ErrorCode, EventStream, FromResponse, IdempotencyKey, Token,
-};
+use zimra_client::{Client, ErrorCode, FromResponse, IdempotencyKey, Token};
 
 use crate::extract::get_header;
 use crate::problem::{Problem, Result, create_field_problem};
@@ -18,7 +16,7 @@ const AUTHORIZATION_HEADER: &str = "Authorization";
 
 /// A write is answered within 2 s, including the HTTP exchange.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(1800);
-const READ_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// Password hashes wait in a queue during a login storm.
 const PASSWORD_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -50,11 +48,6 @@ impl Caller {
     ) -> Result<T> {
         self.anonymous.execute_with_token(Some(self.token), operation.into()).await
     }
-
-    pub(crate) async fn subscribe(self, since: Option<Cursor>) -> Result<EventStream, Error> {
-        let session = self.anonymous.client.with_timeout(READ_TIMEOUT).create_session(self.token);
-        session.subscribe(since).await
-    }
 }
 
 impl AnonymousCaller {
@@ -80,11 +73,7 @@ impl FromRequestParts<Client> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, client: &Client) -> Result<Self> {
-        let token = get_bearer_token(&parts.headers).and_then(|text| text.parse().ok());
-        let token = token.ok_or_else(|| {
-            let reason = "expected `Bearer TOKEN`, with the token of a sign-up or sign-in";
-            create_field_problem(ErrorCode::Unauthenticated, AUTHORIZATION_HEADER, reason)
-        })?;
+        let token = require_token(&parts.headers)?;
         Ok(Self { anonymous: AnonymousCaller::from_request_parts(parts, client).await?, token })
     }
 }
@@ -108,8 +97,19 @@ fn select_timeout(operation: &Operation) -> Duration {
     }
 }
 
+pub(crate) fn require_token(headers: &HeaderMap) -> Result<Token> {
+    get_bearer_token(headers).and_then(|text| text.parse().ok()).ok_or_else(|| {
+        let reason = "expected `Bearer TOKEN`, with the token of a sign-up or sign-in";
+        create_field_problem(ErrorCode::Unauthenticated, AUTHORIZATION_HEADER, reason)
+    })
+}
+
 /// Returns the token of an `Authorization: Bearer TOKEN` header.
 pub fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = get_header(headers, AUTHORIZATION_HEADER).ok()??.split_once(' ')?;
+    parse_bearer_token(headers.get(AUTHORIZATION_HEADER)?)
+}
+
+pub(crate) fn parse_bearer_token(authorization: &HeaderValue) -> Option<&str> {
+    let (scheme, token) = str::from_utf8(authorization.as_bytes()).ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim())
 }

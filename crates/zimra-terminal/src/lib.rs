@@ -4,6 +4,8 @@
 //! It holds no state and checks only syntax: satellites authenticate, authorize and enforce limits.
 
 mod caller;
+mod certificate;
+mod connections;
 mod extract;
 mod model;
 mod monitoring;
@@ -11,10 +13,12 @@ mod openapi;
 mod problem;
 mod routes;
 mod server;
+mod unsent_replies;
 mod web;
 
 pub use caller::get_bearer_token;
+pub use certificate::TlsFiles;
 pub use monitoring::encode_registry;
 pub use problem::Problem;
-pub use server::{BindError, Terminal, TlsFiles};
+pub use server::{BindError, Terminal};
 pub use web::build_file_router;

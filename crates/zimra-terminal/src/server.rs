@@ -2,40 +2,36 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::DefaultBodyLimit;
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderValue, header};
+use axum::middleware::Next;
+use axum::response::Response;
 use axum::{Router, middleware};
-use axum_server::Server;
-use axum_server::accept::NoDelayAcceptor;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use futures::future::OptionFuture;
 use tower_http::compression::predicate::{DefaultPredicate, Predicate, SizeAbove};
 use tower_http::compression::{CompressionLayer, CompressionLevel};
+use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
 use tower_http::set_header::SetResponseHeaderLayer;
 use tower_http::timeout::RequestBodyTimeoutLayer;
 use zimra_client::Client;
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
 
+use crate::caller::parse_bearer_token;
+use crate::certificate::{Certificate, TlsFiles};
+use crate::connections::{Connections, IDLE_TIMEOUT, compute_connection_limit};
 use crate::monitoring::{self, Monitor};
+use crate::unsent_replies::UnsentReplies;
 use crate::{problem, routes, web};
 
-/// The longest wait for a request's headers, and for each part of its body.
-const READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a browser may reuse the answer to a preflight request.
+const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 /// Compression saves no packet below this size.
 const MIN_COMPRESSED_BYTES: u16 = 256;
 /// The fastest level that builds Huffman tables, from which most of a short reply's gain comes.
 const GZIP_LEVEL: CompressionLevel = CompressionLevel::Precise(2);
-
-/// The PEM files of a terminal that serves HTTPS.
-#[derive(Clone, Debug)]
-pub struct TlsFiles {
-    /// The certificate chain, leaf first.
-    pub certificate_path: PathBuf,
-    /// The private key.
-    pub key_path: PathBuf,
-}
 
 /// Why a terminal cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -63,22 +59,21 @@ pub struct Terminal {
     client: Client,
     listener: TcpListener,
     address: SocketAddr,
-    tls: Option<RustlsConfig>,
+    tls: Option<Arc<Certificate>>,
     router: Router,
 }
 
 impl Terminal {
     /// Listens on `address`, which must be a loopback address unless `tls` is given.
-    pub async fn bind(
+    pub fn bind(
         client: Client,
         address: SocketAddr,
         tls: Option<TlsFiles>,
     ) -> Result<Self, BindError> {
         let tls = match tls {
-            Some(files) => {
-                let result = RustlsConfig::from_pem_file(&files.certificate_path, &files.key_path);
-                Some(result.await.map_err(|error| BindError::Tls(files, error))?)
-            }
+            Some(files) => Some(
+                Certificate::load(files.clone()).map_err(|error| BindError::Tls(files, error))?,
+            ),
             None if permits_plaintext(address) => None,
             None => return Err(BindError::TlsRequired(address)),
         };
@@ -101,18 +96,15 @@ impl Terminal {
 
     /// Accepts connections until the future is dropped.
     pub async fn serve(self) -> io::Result<()> {
-        let service = add_middleware(self.router, Monitor::new(self.client))
-            .into_make_service_with_connect_info::<SocketAddr>();
-        let mut server: Server<_, _> = axum_server::from_tcp(self.listener)?
-            .acceptor(NoDelayAcceptor::new())
-            .first_request_timeout(READ_TIMEOUT);
-        server.http_builder().http1().header_read_timeout(READ_TIMEOUT);
-        match self.tls {
-            Some(tls) => {
-                server.map(|tcp| RustlsAcceptor::new(tls).acceptor(tcp)).serve(service).await
-            }
-            None => server.serve(service).await,
-        }
+        self.listener.set_nonblocking(true)?;
+        let listener = tokio::net::TcpListener::from_std(self.listener)?;
+        let router = add_middleware(self.router, self.client);
+        let acceptor = self.tls.clone().map(Certificate::build_acceptor);
+        let connections =
+            Connections::new(router, acceptor, compute_connection_limit(), IDLE_TIMEOUT);
+        let reloading = OptionFuture::from(self.tls.map(Certificate::follow_files));
+        tokio::join!(connections.accept_connections(listener), reloading);
+        Ok(())
     }
 }
 
@@ -120,7 +112,35 @@ fn permits_plaintext(address: SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
 }
 
-fn add_middleware(router: Router, monitor: Monitor) -> Router {
+/// Tokens are not cookies, so a page on another origin acts only with a token that it was given.
+fn build_cors_layer() -> CorsLayer {
+    CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(|_, request| {
+            !request.uri.path().starts_with("/admin")
+        }))
+        .allow_methods(AllowMethods::mirror_request())
+        .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers([header::RETRY_AFTER, routes::SINCE_CURSOR_HEADER])
+        .max_age(PREFLIGHT_LIFETIME)
+}
+
+async fn count_unsent_reply(
+    State(replies): State<UnsentReplies>,
+    request: Request,
+    next: Next,
+) -> problem::Result<Response> {
+    let authorization = request.headers().get(header::AUTHORIZATION).cloned();
+    let authorization = authorization.filter(|_| request.method().is_safe());
+    let response = next.run(request).await;
+    let authorization = authorization.filter(|_| UnsentReplies::is_counted(&response));
+    match authorization.as_ref().and_then(parse_bearer_token).and_then(|text| text.parse().ok()) {
+        Some(token) => replies.count_response(token, response).await,
+        None => Ok(response),
+    }
+}
+
+fn add_middleware(router: Router, client: Client) -> Router {
+    let monitor = Monitor::new(client.clone());
     let set_default_header =
         |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     // The default predicate excludes event streams, whose events a compressor would hold back.
@@ -133,7 +153,9 @@ fn add_middleware(router: Router, monitor: Monitor) -> Router {
         CompressionLayer::new().no_br().quality(GZIP_LEVEL).compress_when(is_compressible),
         set_default_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         set_default_header(header::CACHE_CONTROL, "no-store"),
-        RequestBodyTimeoutLayer::new(READ_TIMEOUT),
+        build_cors_layer(),
+        middleware::from_fn_with_state(UnsentReplies::new(client), count_unsent_reply),
+        RequestBodyTimeoutLayer::new(IDLE_TIMEOUT),
         DefaultBodyLimit::max(MAX_REQUEST_BYTES),
     );
     router

@@ -12,6 +12,7 @@ mod error;
 mod frame;
 mod ground;
 mod handshake;
+mod resolver;
 mod satellite;
 mod tls;
 

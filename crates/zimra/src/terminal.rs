@@ -47,7 +47,7 @@ pub(crate) struct HttpArguments {
 }
 
 impl HttpArguments {
-    pub(crate) async fn bind_terminal(
+    pub(crate) fn bind_terminal(
         &self,
         cluster: &Cluster,
         location: Location,
@@ -65,7 +65,7 @@ impl HttpArguments {
         let tls_paths = self.tls_certificate.clone().zip(self.tls_key.clone());
         let tls =
             tls_paths.map(|(certificate_path, key_path)| TlsFiles { certificate_path, key_path });
-        let terminal = Terminal::bind(client, self.http, tls).await?;
+        let terminal = Terminal::bind(client, self.http, tls)?;
         Ok(match console {
             Some(console) => console.attach_terminal(terminal, location),
             None => terminal,
@@ -79,7 +79,7 @@ impl Arguments {
             let location = Location::new(self.latitude, self.longitude)?;
             let cluster = self.cluster.open_cluster()?;
             let console = Console::open(&cluster, vec![Site { name: "This terminal", location }])?;
-            let terminal = self.http.bind_terminal(&cluster, location, console.as_ref()).await?;
+            let terminal = self.http.bind_terminal(&cluster, location, console.as_ref())?;
             let url = terminal.get_url();
             let mut lines = vec![format!("ready {url}")];
             lines.extend(console.map(|console| format!("map   {}", console.build_link(&url))));

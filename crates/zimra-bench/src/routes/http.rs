@@ -24,7 +24,7 @@ pub(super) struct HttpClient {
 
 impl HttpClient {
     pub(super) async fn start_terminal(client: Client) -> Result<Self> {
-        let terminal = Terminal::bind(client, (Ipv4Addr::LOCALHOST, 0).into(), None).await?;
+        let terminal = Terminal::bind(client, (Ipv4Addr::LOCALHOST, 0).into(), None)?;
         let url = terminal.get_url();
         tokio::spawn(terminal.serve());
         let config = Agent::config_builder().http_status_as_error(false).proxy(None);

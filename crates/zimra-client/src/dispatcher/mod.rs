@@ -18,20 +18,18 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::mpsc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::oneshot;
 use zimra_orbit::{Location, Schedule};
-use zimra_protocol::api::{
-    AccountRequest, ClientFrame, Event, Operation, Request, Response, ServerFrame,
-};
+use zimra_protocol::api::{AccountRequest, ClientFrame, Operation, Request, Response, ServerFrame};
 use zimra_protocol::{Cursor, Error, MonotonicTime, Now, SatelliteId, Token};
 
 use self::pool::{Pool, Work};
 use self::requests::Requests;
 use self::router::Router;
 use self::streams::Streams;
+use crate::event_buffer::{BatchSender, EventBatch};
 use crate::status::{RetryTrace, SharedStatus};
 
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
@@ -42,7 +40,6 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 pub type Reply = (Result<Response, Error>, RetryTrace);
 type ReplySender = oneshot::Sender<Reply>;
-type BatchSender = mpsc::Sender<Result<EventBatch, Error>>;
 
 /// The sockets. There is at most one connection to a satellite.
 pub trait Network {
@@ -52,6 +49,8 @@ pub trait Network {
     fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame);
     /// Drops a connection, without a call of `handle_disconnected`.
     fn close_connection(&mut self, satellite: SatelliteId);
+    /// Reports that a handshake or ping has timed out.
+    fn log_timeout(&mut self, _satellite: SatelliteId) {}
 }
 
 /// An instruction from the application.
@@ -71,12 +70,6 @@ pub enum Command {
     CloseStream {
         key: u64,
     },
-}
-
-/// Consecutive events, and the cursor that resumes after them.
-pub struct EventBatch {
-    pub events: Vec<Event>,
-    pub cursor: Cursor,
 }
 
 /// The state that requests and streams share.
@@ -251,11 +244,14 @@ impl<N: Network> Dispatcher<N> {
                 }
                 self.requests.handle_response(satellite, id, result, context);
             }
-            ServerFrame::Events { id, events, cursor } => {
-                self.streams.handle_batch(id, EventBatch { events, cursor }, context);
+            ServerFrame::Events { id, events, cursor, account_id } => {
+                self.streams.handle_batch(id, account_id, EventBatch { events, cursor }, context);
             }
             ServerFrame::StreamClosed { id, error } => {
                 self.streams.handle_error(id, error, context)
+            }
+            ServerFrame::AcknowledgementRequest => {
+                context.try_send(satellite, &ClientFrame::Acknowledge);
             }
             ServerFrame::Pong => {}
             ServerFrame::LeaseHeld => context.router.handle_lease_held(satellite),
@@ -270,6 +266,7 @@ impl<N: Network> Dispatcher<N> {
     pub fn advance(&mut self) -> MonotonicTime {
         let now = self.context.now;
         while let Some(satellite) = self.context.pool.find_unresponsive(now.monotonic) {
+            self.get_network().log_timeout(satellite);
             self.handle_disconnected(satellite);
         }
         let context = &mut self.context;

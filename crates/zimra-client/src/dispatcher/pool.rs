@@ -145,7 +145,7 @@ impl<N: Network> Pool<N> {
                 connection.add_outstanding(now);
             }
             ClientFrame::Unsubscribe { .. } => connection.remove_outstanding(),
-            ClientFrame::Ping | ClientFrame::WatchLease { .. } => {}
+            ClientFrame::Ping | ClientFrame::WatchLease { .. } | ClientFrame::Acknowledge => {}
         }
         self.network.send_frame(satellite, frame);
         true
@@ -257,6 +257,9 @@ pub(super) fn is_proof_of_service(frame: &ServerFrame) -> bool {
         ServerFrame::Response { result: Ok(_), .. } | ServerFrame::Events { .. } => true,
         ServerFrame::Response { result: Err(error), .. }
         | ServerFrame::StreamClosed { error, .. } => error.code == ErrorCode::Overloaded,
-        ServerFrame::Pong | ServerFrame::LeaseHeld | ServerFrame::LeaseReleased => false,
+        ServerFrame::Pong
+        | ServerFrame::LeaseHeld
+        | ServerFrame::LeaseReleased
+        | ServerFrame::AcknowledgementRequest => false,
     }
 }

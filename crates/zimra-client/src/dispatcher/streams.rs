@@ -4,13 +4,15 @@
 //! subscription starts at the cursor of the last batch accepted. So the reader gets every event
 //! once, however often the stream moves.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::api::ClientFrame;
-use zimra_protocol::{Cursor, Error, ErrorCode, MonotonicTime, SatelliteId, Token};
+use zimra_protocol::limits::check_stream_count;
+use zimra_protocol::{AccountId, Cursor, Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
 use super::pool::Work::RequestsOrStreams;
 use super::{BatchSender, Context, EventBatch, MIN_SCAN_INTERVAL, NEVER, Network, backoff};
@@ -41,8 +43,10 @@ pub(super) struct Stream {
     token: Token,
     cursor: Option<Cursor>,
     batches: BatchSender,
-    /// The batch that found the reader's buffer full. The stream is paused while there is one.
-    undelivered: Option<Result<EventBatch, Error>>,
+    /// Known from the first batch on.
+    account_id: Option<AccountId>,
+    /// Whether a batch found the reader's buffer full. The stream then has no subscription.
+    is_paused: bool,
     /// The deadline for the first batch, until that arrives.
     open_deadline: Option<MonotonicTime>,
     subscription: Option<Subscription>,
@@ -63,7 +67,8 @@ impl Stream {
             token,
             cursor,
             batches,
-            undelivered: None,
+            account_id: None,
+            is_paused: false,
             open_deadline: Some(open_deadline),
             subscription: None,
             subscribe_at: NEVER,
@@ -156,14 +161,6 @@ impl Stream {
         self.follow_route(context);
     }
 
-    /// Returns false, and keeps `batch`, if the reader's buffer is full.
-    fn try_deliver(&mut self, batch: Result<EventBatch, Error>, now: MonotonicTime) -> bool {
-        let Err(error) = self.batches.try_send(batch) else { return true };
-        self.undelivered = Some(error.into_inner());
-        self.subscribe_at = now + READER_POLL_INTERVAL;
-        false
-    }
-
     fn handle_timeout<N: Network>(
         &mut self,
         key: u64,
@@ -171,7 +168,9 @@ impl Stream {
         context: &mut Context<N>,
     ) {
         let now = context.now.monotonic;
-        if self.undelivered.take().is_some_and(|batch| !self.try_deliver(batch, now)) {
+        self.is_paused &= self.batches.is_full();
+        if self.is_paused {
+            self.subscribe_at = now + READER_POLL_INTERVAL;
             return;
         }
         if let Some(Subscription { satellite, state, .. }) = self.subscription
@@ -192,6 +191,8 @@ pub(super) struct Streams {
     /// By the key that the application's handle knows.
     streams: FxHashMap<u64, Stream>,
     keys: KeyIndex,
+    /// Includes the paused streams, which no satellite knows of.
+    stream_counts: FxHashMap<AccountId, usize>,
     /// At or before the earliest timeout of a stream.
     scan_at: MonotonicTime,
 }
@@ -209,25 +210,46 @@ impl Streams {
     }
 
     pub(super) fn close_stream<N: Network>(&mut self, key: u64, context: &mut Context<N>) {
-        if let Some(mut stream) = self.streams.remove(&key) {
-            stream.unsubscribe(&mut self.keys, context);
+        let Some(mut stream) = self.streams.remove(&key) else { return };
+        stream.unsubscribe(&mut self.keys, context);
+        if let Some(account_id) = stream.account_id
+            && let Entry::Occupied(mut stream_count) = self.stream_counts.entry(account_id)
+        {
+            *stream_count.get_mut() -= 1;
+            if *stream_count.get() == 0 {
+                stream_count.remove();
+            }
         }
     }
 
     pub(super) fn handle_batch<N: Network>(
         &mut self,
         id: u64,
+        account_id: Option<AccountId>,
         batch: EventBatch,
         context: &mut Context<N>,
     ) {
-        let Some(stream) = self.keys.get(&id).and_then(|key| self.streams.get_mut(key)) else {
-            return;
-        };
+        let Some(&key) = self.keys.get(&id) else { return };
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        if let Some(account_id) = account_id.filter(|_| stream.account_id.is_none()) {
+            let stream_count = self.stream_counts.entry(account_id).or_default();
+            if let Err(error) = check_stream_count(*stream_count) {
+                return self.fail_stream(key, error, context);
+            }
+            (*stream_count, stream.account_id) = (*stream_count + 1, Some(account_id));
+        }
         let is_expected_by_reader = stream.is_opening() || !batch.events.is_empty();
         stream.confirm_subscription(context);
-        stream.cursor = Some(batch.cursor);
-        if is_expected_by_reader && !stream.try_deliver(Ok(batch), context.now.monotonic) {
+        if stream.batches.is_full() {
+            // The batch is discarded. The next subscription starts before it.
             stream.unsubscribe(&mut self.keys, context);
+            stream.is_paused = true;
+            stream.subscribe_at = context.now.monotonic + READER_POLL_INTERVAL;
+        } else {
+            stream.cursor = Some(batch.cursor);
+            if is_expected_by_reader {
+                stream.batches.send_batch(batch);
+            }
         }
         self.scan_at = self.scan_at.min(stream.get_timeout());
     }
@@ -311,8 +333,7 @@ impl Streams {
 
     fn fail_stream<N: Network>(&mut self, key: u64, error: Error, context: &mut Context<N>) {
         if let Some(stream) = self.streams.get(&key) {
-            // A new sender has a slot of its own, even if the buffer is full.
-            stream.batches.clone().try_send(Err(error)).ok();
+            stream.batches.send_error(error);
         }
         self.close_stream(key, context);
     }

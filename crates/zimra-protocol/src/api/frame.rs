@@ -7,7 +7,7 @@ use super::{
     Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncEnvelope, SyncPage,
 };
 use crate::codec::Encoded;
-use crate::{CellId, Cursor, Error, IdempotencyKey, Token};
+use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token};
 
 /// A frame from a client. The client chooses each `id`, uniquely within the connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub enum ClientFrame {
     /// Asks for a [`ServerFrame::LeaseHeld`] now, if the satellite holds the lease of `cell`, and
     /// then for a [`ServerFrame::LeaseReleased`].
     WatchLease { cell: CellId },
+    /// The answer to a [`ServerFrame::AcknowledgementRequest`].
+    Acknowledge,
 }
 
 /// A frame from a satellite.
@@ -34,8 +36,9 @@ pub enum ServerFrame {
     /// The result of a request.
     Response { id: u64, result: Result<Response, Error> },
     /// The next events of a stream, and the cursor that resumes after them. The first frame of a
-    /// stream comes at once, even without events. A stream continues across handoffs.
-    Events { id: u64, events: Vec<Event>, cursor: Cursor },
+    /// stream comes at once, even without events, and only it has `account_id`. A stream continues
+    /// across handoffs.
+    Events { id: u64, events: Vec<Event>, cursor: Cursor, account_id: Option<AccountId> },
     /// A stream has ended. The client may subscribe again if the error is retryable.
     StreamClosed { id: u64, error: Error },
     /// The answer to a ping.
@@ -44,6 +47,9 @@ pub enum ServerFrame {
     LeaseHeld,
     /// The satellite no longer holds the watched lease.
     LeaseReleased,
+    /// Asks for a [`ClientFrame::Acknowledge`], which shows that the client has the frames before this
+    /// one. An account's reads and events wait while too many of its bytes are unacknowledged.
+    AcknowledgementRequest,
 }
 
 /// An operation with its credential and idempotency key.

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::api::{Event, EventBody, MessageRange};
-use zimra_protocol::{AccountKey, ConversationKey, Error, SessionKey};
+use zimra_protocol::{AccountKey, ConversationKey, Error, SessionKey, codec};
 use zimra_social::CellState;
 use zimra_social::accounts::TokenHash;
 use zimra_social::messaging::{Change, ChangeKind};
@@ -24,6 +24,8 @@ use crate::Service;
 use crate::accounts::check_session;
 
 pub(super) const MAX_BATCH_POSITIONS: usize = 200;
+/// A batch ends with the event that reaches this size, so a stream that is not read holds little.
+pub(super) const MAX_BATCH_BYTES: usize = 32 * 1024;
 
 /// An event stream's credential and progress.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub(super) struct Subscription {
     pub(super) token_hash: TokenHash,
     /// A [`StreamPosition`]. `None` stands for the end of the log.
     pub(super) position: Option<u64>,
+    /// The most positions that the next batch covers, and so the most records that it fetches.
+    pub(super) batch_length: usize,
 }
 
 /// The events that follow a subscription's position, and the position after them.
@@ -41,6 +45,8 @@ pub struct EventBatch {
     pub(super) position: u64,
     /// Whether events wait for an unreachable cell, whose return wakes no stream.
     pub(super) has_deferred_events: bool,
+    /// Whether the batch ended at its length or size, so that more events follow.
+    pub(super) is_full: bool,
 }
 
 /// The sequence numbers of the records that events need, by conversation.
@@ -152,7 +158,7 @@ fn build_batch(
         .take_while(|it| it.position <= start.get_last() + MAX_DISTANCE)
         .collect();
     let find_record = |change| find_record(&state, &cache, fetched, reader, change);
-    let (batch, missing) = build_events(service, reader, start, &changes, find_record)?;
+    let (batch, missing) = build_events(service, subscription, start, &changes, find_record)?;
     let is_usable = missing.is_empty() || batch.position != start.0;
     Ok(if is_usable { Ok(batch) } else { Err(Missing::Records(missing)) })
 }
@@ -160,7 +166,7 @@ fn build_batch(
 /// `changes` are undelivered, and include all such changes up to the last position of `start`.
 fn build_events(
     service: &Service,
-    caller: AccountKey,
+    subscription: &Subscription,
     start: StreamPosition,
     changes: &[Change],
     find_record: impl Fn(Change) -> Lookup,
@@ -168,15 +174,17 @@ fn build_events(
     let (mut events, mut position, mut missing) = (Vec::new(), start, MissingRecords::new());
     // The first deferred change of each unreachable cell.
     let mut deferred = Vec::<Change>::new();
-    let mut handled_count = 0;
+    let (caller, mut handled_count, mut size_bytes) = (subscription.session.account, 0, 0);
+    let mut is_full = false;
     for (index, &change) in changes.iter().enumerate() {
         let (conversation, cell) = (change.conversation, change.conversation.get_home_cell());
         if deferred.iter().any(|first| first.conversation.get_home_cell() == cell) {
             continue;
         }
         handled_count += 1;
+        is_full = handled_count > subscription.batch_length || size_bytes >= MAX_BATCH_BYTES;
         match find_record(change) {
-            _ if handled_count > MAX_BATCH_POSITIONS => break,
+            _ if is_full => break,
             Lookup::Unreachable => deferred.push(change),
             Lookup::Missing => missing.entry(conversation).or_default().push(change.sequence),
             Lookup::Ready(record) if missing.is_empty() => {
@@ -187,6 +195,7 @@ fn build_events(
                 let membership = Membership { service, caller, conversation };
                 let cursor = encrypt_cursor(service, caller, position.0);
                 let body = build_body(membership, change, record.as_ref())?;
+                size_bytes += codec::measure_size(&body);
                 events.extend(body.map(|body| Event { cursor, body }));
             }
             // A page is consecutive, so it also covers the cached records between missing ones.
@@ -198,7 +207,7 @@ fn build_events(
         }
     }
     let has_deferred_events = !deferred.is_empty();
-    Ok((EventBatch { events, position: position.0, has_deferred_events }, missing))
+    Ok((EventBatch { events, position: position.0, has_deferred_events, is_full }, missing))
 }
 
 /// Looks for a copy of the record that reflects every deletion that `reader` may have seen.

@@ -11,14 +11,16 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::Event;
+use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Cursor, CursorKind, Error, ErrorCode, MonotonicTime, Token, codec};
 
-use super::event_batch::{EventBatch, MAX_BATCH_POSITIONS, Subscription, read_batch};
+use super::event_batch::{
+    EventBatch, MAX_BATCH_BYTES, MAX_BATCH_POSITIONS, Subscription, read_batch,
+};
 use super::lists::encrypt_cursor;
 use crate::accounts::decrypt_session;
 use crate::validation::decrypt_cursor;
-use crate::{CallOptions, Service};
+use crate::{CallOptions, ReplyWindow, Service};
 
 /// A lost poll delays its stream's events by its duration and `POLL_TIMEOUT_MARGIN`.
 const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
@@ -27,15 +29,21 @@ const POLL_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 /// Within those durations, a worker's polls expire at least this far apart. Polls of one second from
 /// all streams of a large cell would saturate its holder, and so keep the clients from returning.
 const POLL_EXPIRY_INTERVAL: Duration = Duration::from_micros(200);
-/// Limits a stream that is catching up to 4 MB/s, so that it does not overflow its connection.
+/// The length of a batch, unless the previous one was full. Only a longer one reserves its size.
+const LIVE_BATCH_LENGTH: usize = 16;
+/// Covers the cells that a stream can leave behind, and one event.
+const MIN_BATCH_LENGTH: usize = 4;
+/// Limits a stream that is catching up to 4 MB/s, so that little is in flight when its reader pauses it.
 const CATCH_UP_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
 
 /// Asks an account's home cell for the next events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollEvents {
     subscription: Subscription,
-    /// How long the reply may wait for an event. It is zero in a stream's first poll.
+    /// How long the reply may wait for an event. It is zero in a stream's first poll, and while the
+    /// stream is catching up.
     duration: Duration,
+    is_first: bool,
 }
 
 impl PollEvents {
@@ -75,9 +83,10 @@ pub(crate) async fn stream_events(
     service: &Service,
     token: Token,
     since: Option<Cursor>,
-    send: impl Fn(Vec<Event>, Cursor),
+    id: u64,
+    window: &ReplyWindow,
 ) -> Error {
-    let Err(error) = run_stream(service, &token, since, &send).await;
+    let Err(error) = run_stream(service, &token, since, id, window).await;
     match error.code {
         ErrorCode::OutcomeUnknown | ErrorCode::NotHolder => ErrorCode::Unavailable.into(),
         _ => error,
@@ -88,39 +97,64 @@ async fn run_stream(
     service: &Service,
     token: &Token,
     since: Option<Cursor>,
-    send: &dyn Fn(Vec<Event>, Cursor),
+    id: u64,
+    window: &ReplyWindow,
 ) -> Result<Infallible, Error> {
     let session = decrypt_session(service, token)?;
     let account = session.account;
     let position = since
         .map(|cursor| decrypt_cursor(service, CursorKind::Inbox, account, cursor, "since"))
         .transpose()?;
-    let subscription = Subscription { session, token_hash: token.hash_secret(), position };
-    let mut poll = PollEvents { subscription, duration: Duration::ZERO };
+    let (token_hash, batch_length) = (token.hash_secret(), LIVE_BATCH_LENGTH);
+    let subscription = Subscription { session, token_hash, position, batch_length };
+    let mut poll = PollEvents { subscription, duration: Duration::ZERO, is_first: true };
     loop {
-        let EventBatch { events, position, .. } = match wait_for_batch(service, &poll).await {
-            Err(error) if error.code == ErrorCode::NotHolder => {
-                service.messaging.remote_poll_count.update(|count| count + 1);
-                if poll.may_wait() {
-                    let now = service.host.get_time().monotonic;
-                    poll.duration = service.messaging.poll_schedule.reserve_duration(now);
-                }
-                Box::pin(poll_holder(service, &poll)).await?
-            }
-            result => result?,
+        let batch_length = poll.subscription.batch_length;
+        let reservation = if batch_length > LIVE_BATCH_LENGTH {
+            Some(window.reserve_items(account, batch_length).await)
+        } else {
+            None
         };
-        let is_catching_up = events.len() >= MAX_BATCH_POSITIONS / 2;
-        let pause =
-            is_catching_up.then(|| CATCH_UP_TIME_PER_BYTE * codec::measure_size(&events) as u32);
-        if !events.is_empty() || !poll.may_wait() {
-            service.messaging.event_count.update(|count| count + events.len() as u64);
-            send(events, encrypt_cursor(service, account, position));
+        let EventBatch { events, position, is_full, .. } =
+            match wait_for_batch(service, &poll).await {
+                Err(error) if error.code == ErrorCode::NotHolder => {
+                    service.messaging.remote_poll_count.update(|count| count + 1);
+                    if poll.may_wait() {
+                        let now = service.host.get_time().monotonic;
+                        poll.duration = service.messaging.poll_schedule.reserve_duration(now);
+                    }
+                    Box::pin(poll_holder(service, &poll)).await?
+                }
+                result => result?,
+            };
+        drop(reservation);
+        let (event_count, size_bytes) = (events.len(), codec::measure_size(&events));
+        if event_count > 0 || poll.is_first {
+            service.messaging.event_count.update(|count| count + event_count as u64);
+            let cursor = encrypt_cursor(service, account, position);
+            let account_id = poll.is_first.then(|| service.shared.cipher.encrypt_account(account));
+            let frame = ServerFrame::Events { id, events, cursor, account_id };
+            window.send_frame(account, frame, size_bytes).await;
         }
-        (poll.subscription.position, poll.duration) = (Some(position), MIN_POLL_DURATION);
-        if let Some(pause) = pause {
-            service.sleep_for(pause).await;
+        (poll.subscription.position, poll.is_first) = (Some(position), false);
+        (poll.subscription.batch_length, poll.duration) = (LIVE_BATCH_LENGTH, MIN_POLL_DURATION);
+        if is_full && event_count > 0 {
+            // The next records probably have the size of these.
+            let length = MAX_BATCH_BYTES * event_count / size_bytes;
+            poll.subscription.batch_length = length.clamp(MIN_BATCH_LENGTH, MAX_BATCH_POSITIONS);
+            poll.duration = Duration::ZERO;
+            service.sleep_for(CATCH_UP_TIME_PER_BYTE * size_bytes as u32).await;
         }
     }
+}
+
+/// Reads the batch of `poll`. A stream beyond its account's limit fails before its first frame.
+async fn read_polled_batch(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
+    let batch = read_batch(service, &poll.subscription).await?;
+    if poll.is_first {
+        service.messaging.waiters.check_capacity(poll.subscription.session.account)?;
+    }
+    Ok(batch)
 }
 
 /// A poll that is sent to a failed satellite, or restarted by a handoff, waits more than once. So
@@ -138,7 +172,7 @@ async fn poll_holder(service: &Service, poll: &PollEvents) -> Result<EventBatch,
 /// Fails with `NotHolder` unless this worker holds the account's home cell.
 async fn wait_for_batch(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
     loop {
-        let batch = read_batch(service, &poll.subscription).await?;
+        let batch = read_polled_batch(service, poll).await?;
         if !poll.should_wait(&batch) {
             return Ok(batch);
         }
@@ -151,7 +185,7 @@ async fn wait_for_batch(service: &Service, poll: &PollEvents) -> Result<EventBat
 
 /// Waits at most `poll.duration` for a change.
 pub(super) async fn answer_poll(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
-    let batch = read_batch(service, &poll.subscription).await?;
+    let batch = read_polled_batch(service, poll).await?;
     if !poll.should_wait(&batch) {
         return Ok(batch);
     }

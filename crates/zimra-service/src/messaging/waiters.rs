@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use zimra_protocol::limits::MAX_EVENT_STREAMS;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
+use zimra_protocol::limits::check_stream_count;
+use zimra_protocol::{AccountKey, CellId, Error};
 
 use crate::Service;
 
@@ -33,14 +33,17 @@ impl Waiters {
         Ok(())
     }
 
+    /// Fails if `account` has as many waiting streams as it may have.
+    pub(super) fn check_capacity(&self, account: AccountKey) -> Result<(), Error> {
+        let cells = self.cells.borrow();
+        let senders = cells.get(&account.cell).and_then(|waiters| waiters.get(&account.index));
+        check_stream_count(senders.map_or(0, SmallVec::len))
+    }
+
     fn register_waiter(&self, account: AccountKey) -> Result<Registration<'_>, Error> {
         let mut cells = self.cells.borrow_mut();
         let senders = cells.entry(account.cell).or_default().entry(account.index).or_default();
-        if senders.len() >= MAX_EVENT_STREAMS {
-            let detail = format!("an account has at most {MAX_EVENT_STREAMS} event streams");
-            let error = Error::new(ErrorCode::RateLimited, detail);
-            return Err(error.with_retry_after(Duration::from_secs(5)));
-        }
+        check_stream_count(senders.len())?;
         let (sender, receiver) = oneshot::channel();
         senders.push(sender);
         Ok(Registration { waiters: self, account, receiver })

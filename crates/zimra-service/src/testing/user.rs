@@ -12,6 +12,9 @@ use zimra_protocol::api::{
 use zimra_protocol::{AccountId, AccountKey, Cursor, Error, ErrorCode, IdempotencyKey, Token};
 
 use super::TestCluster;
+use zimra_protocol::api::ServerFrame;
+
+use crate::ReplyWindow;
 use crate::Service;
 
 /// A latitude and a longitude.
@@ -99,9 +102,14 @@ impl<'a> TestUser<'a> {
     ) -> TestStream {
         let events = Rc::<RefCell<Vec<Event>>>::default();
         let (host, token, sink) = (access_service.host.clone(), self.token, events.clone());
-        let send = move |events, _| sink.borrow_mut().extend(events);
+        let window = ReplyWindow::new(move |frame| {
+            if let ServerFrame::Events { events, .. } = frame {
+                sink.borrow_mut().extend(events);
+            }
+        });
         let (task, result) =
-            async move { access_service.stream_events(token, since, send).await }.remote_handle();
+            async move { access_service.stream_events(token, since, 0, &window).await }
+                .remote_handle();
         host.spawn_task(task.boxed_local());
         self.cluster.advance_time(Duration::from_millis(100));
         TestStream { events, result }

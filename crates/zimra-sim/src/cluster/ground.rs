@@ -152,7 +152,12 @@ impl Cluster {
         {
             self.observations.push(Observation::Acknowledged(Box::new(response.clone())));
         }
-        if let Some(link) = self.ground.links.get(&connection) {
+        let Some(link) = self.ground.links.get(&connection) else { return };
+        if frame == ServerFrame::AcknowledgementRequest {
+            let input = Input::ClientFrame { connection, frame: ClientFrame::Acknowledge };
+            let event = Event::ClientInput(link.address, Box::new(input));
+            self.queue.schedule_event(self.queue.now + 2 * link.delay, event);
+        } else {
             let event = Event::ServerFrame { from, connection, frame: Box::new(frame) };
             self.queue.schedule_event(sent_at + link.delay, event);
         }

@@ -6,8 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::channel::mpsc;
-use zimra_client::sans_io::Command;
+use zimra_client::sans_io::{Command, create_buffer};
 use zimra_history::{Call, CheckOptions, Record, Reply, StreamKey};
 use zimra_protocol::api::{
     ConversationRequest, MessageRange, Operation, PageQuery, PostRequest, Request, Response,
@@ -27,7 +26,6 @@ use crate::simulation::Simulation;
 /// The Rust client's default.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const RESUBSCRIBE_DELAY: Duration = Duration::from_secs(1);
-const MAX_BUFFERED_BATCHES: usize = 32;
 
 pub(super) struct Session {
     simulation: Rc<Simulation>,
@@ -170,7 +168,7 @@ impl Session {
     }
 
     async fn read_stream(&self, cursor: &mut Cursor) -> ErrorCode {
-        let (batches, mut receiver) = mpsc::channel(MAX_BUFFERED_BATCHES);
+        let (batches, mut receiver) = create_buffer();
         let key = self.simulation.workload.allocate_number().into();
         let (token, since, timeout) = (self.token, Some(*cursor), REQUEST_TIMEOUT);
         self.send_command(Command::OpenStream { key, token, since, timeout, batches });

@@ -46,18 +46,14 @@ impl From<api::Member> for Member {
     }
 }
 
+/// In a list, `unavailable` says that the peer, title or last message is temporarily unreachable.
+/// `unresolved` says that the numbers are unknown too: the caller's last send may have raised them.
 #[derive(Serialize, ToSchema)]
-#[serde(tag = "kind", rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
 enum ConversationKind {
-    Direct {
-        peer: Account,
-    },
-    Group {
-        title: String,
-    },
-    /// In a list: the peer, title or last message is temporarily unreachable.
+    Direct,
+    Group,
     Unavailable,
-    /// Like `unavailable`, but the numbers are unknown too: the caller's last send may have raised them.
     Unresolved,
 }
 
@@ -65,8 +61,14 @@ enum ConversationKind {
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Conversation {
     conversation_id: ConversationId,
-    #[serde(flatten)]
     kind: ConversationKind,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    peer: Option<Account>,
+    /// Present if `kind` is `group`, as `peer` is if `kind` is `direct`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    title: Option<String>,
     #[schema(required)]
     last_message: Option<Message>,
     /// The highest sequence number that the caller can read, or 0. The three numbers are null if,
@@ -88,16 +90,19 @@ pub(crate) struct Conversation {
 impl From<api::Conversation> for Conversation {
     fn from(conversation: api::Conversation) -> Self {
         let is_resolved = conversation.kind != api::ConversationKind::Unresolved;
+        let (kind, peer, title) = match conversation.kind {
+            api::ConversationKind::Direct { peer } => {
+                (ConversationKind::Direct, Some(peer.into()), None)
+            }
+            api::ConversationKind::Group { title } => (ConversationKind::Group, None, Some(title)),
+            api::ConversationKind::Unavailable => (ConversationKind::Unavailable, None, None),
+            api::ConversationKind::Unresolved => (ConversationKind::Unresolved, None, None),
+        };
         Self {
             conversation_id: ConversationId(conversation.conversation_id),
-            kind: match conversation.kind {
-                api::ConversationKind::Direct { peer } => {
-                    ConversationKind::Direct { peer: peer.into() }
-                }
-                api::ConversationKind::Group { title } => ConversationKind::Group { title },
-                api::ConversationKind::Unavailable => ConversationKind::Unavailable,
-                api::ConversationKind::Unresolved => ConversationKind::Unresolved,
-            },
+            kind,
+            peer,
+            title,
             last_message: conversation.last_message.map(Message::from),
             last_sequence: is_resolved.then_some(conversation.last_sequence),
             read_sequence: is_resolved.then_some(conversation.read_sequence),
@@ -108,24 +113,33 @@ impl From<api::Conversation> for Conversation {
 }
 
 #[derive(Serialize, ToSchema)]
-#[serde(tag = "kind", rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
 enum MessageKind {
     Text,
     Deleted,
-    MemberAdded { account_id: AccountId, role: Role },
-    MemberRemoved { account_id: AccountId },
-    RoleChanged { account_id: AccountId, role: Role },
-    TitleChanged { title: String },
+    MemberAdded,
+    MemberRemoved,
+    RoleChanged,
+    TitleChanged,
 }
 
-/// One numbered record of a conversation.
+/// One numbered record of a conversation. A change of membership has the member's `account_id` and,
+/// unless it is a removal, `role`. A change of the title has `title`.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Message {
     conversation_id: ConversationId,
     /// The position in the conversation's total order: 1, 2, 3 and so on.
     sequence: u64,
-    #[serde(flatten)]
     kind: MessageKind,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    account_id: Option<AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    role: Option<Role>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    title: Option<String>,
     sender_id: AccountId,
     /// Byte for byte as it was sent. Null unless `kind` is `text`.
     #[schema(required)]
@@ -142,11 +156,31 @@ pub(crate) struct Message {
 
 impl From<api::Message> for Message {
     fn from(message: api::Message) -> Self {
-        let (kind, text) = split_content(message.content);
+        use api::MessageContent as Content;
+        let (kind, account_id, role) = match message.content {
+            Content::Text(_) => (MessageKind::Text, None, None),
+            Content::Deleted => (MessageKind::Deleted, None, None),
+            Content::MemberAdded { account, role } => {
+                (MessageKind::MemberAdded, Some(account), Some(role))
+            }
+            Content::MemberRemoved { account } => (MessageKind::MemberRemoved, Some(account), None),
+            Content::RoleChanged { account, role } => {
+                (MessageKind::RoleChanged, Some(account), Some(role))
+            }
+            Content::TitleChanged(_) => (MessageKind::TitleChanged, None, None),
+        };
+        let (text, title) = match message.content {
+            Content::Text(text) => (Some(text), None),
+            Content::TitleChanged(title) => (None, Some(title)),
+            _ => (None, None),
+        };
         Self {
             conversation_id: ConversationId(message.conversation_id),
             sequence: message.sequence,
             kind,
+            account_id: account_id.map(AccountId),
+            role: role.map(Role::from),
+            title,
             sender_id: AccountId(message.sender_id),
             text,
             created_at: Time(message.created_at),
@@ -160,25 +194,6 @@ impl From<Acknowledged<api::Message>> for Message {
     fn from(message: Acknowledged<api::Message>) -> Self {
         Self { receipt: message.receipt.map(Receipt::from), ..message.value.into() }
     }
-}
-
-fn split_content(content: api::MessageContent) -> (MessageKind, Option<String>) {
-    use api::MessageContent as Content;
-    let kind = match content {
-        Content::Text(text) => return (MessageKind::Text, Some(text)),
-        Content::Deleted => MessageKind::Deleted,
-        Content::MemberAdded { account, role } => {
-            MessageKind::MemberAdded { account_id: AccountId(account), role: role.into() }
-        }
-        Content::MemberRemoved { account } => {
-            MessageKind::MemberRemoved { account_id: AccountId(account) }
-        }
-        Content::RoleChanged { account, role } => {
-            MessageKind::RoleChanged { account_id: AccountId(account), role: role.into() }
-        }
-        Content::TitleChanged(title) => MessageKind::TitleChanged { title },
-    };
-    (kind, None)
 }
 
 /// The data of a `read` event: the caller's read position rose, on any device.

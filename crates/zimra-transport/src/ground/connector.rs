@@ -1,5 +1,6 @@
 //! [`Connector`]: opens connections from the ground to satellites.
 
+use std::io;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -17,6 +18,7 @@ use super::Connection;
 use super::link::GroundLink;
 use super::tls_stream::TlsStream;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, Origin, Service};
+use crate::resolver::Resolver;
 use crate::{Credential, TransportError};
 
 /// TCP, TLS and the hello take one round trip each.
@@ -33,6 +35,7 @@ pub struct Connector {
     credential: Credential,
     cluster: Arc<ClusterConfig>,
     schedule: Arc<Schedule>,
+    resolver: Resolver,
 }
 
 impl Connector {
@@ -42,7 +45,18 @@ impl Connector {
         cluster: Arc<ClusterConfig>,
         schedule: Arc<Schedule>,
     ) -> Self {
-        Self { credential, cluster, schedule }
+        Self::with_resolver(credential, cluster, schedule, Resolver::default())
+    }
+
+    /// Resolves every host now, because any may be the next owner's during an outage of DNS.
+    fn with_resolver(
+        credential: Credential,
+        cluster: Arc<ClusterConfig>,
+        schedule: Arc<Schedule>,
+        resolver: Resolver,
+    ) -> Self {
+        cluster.hosts.iter().for_each(|host| _ = resolver.get_address(host));
+        Self { credential, cluster, schedule, resolver }
     }
 
     /// Connects a terminal at `location` to a worker. It requires the terminal credential, or the
@@ -78,6 +92,15 @@ impl Connector {
         self.connect(hello, MAX_FRAME_BYTES, None).await
     }
 
+    /// Waits for DNS only if the satellite's host has never been resolved.
+    async fn open_socket(&self, satellite: SatelliteId) -> io::Result<TcpStream> {
+        let (host, port) = self.cluster.get_address(&self.schedule, satellite);
+        match self.resolver.get_address(host) {
+            Ok(address) => TcpStream::connect((address, port)).await,
+            Err(_) => TcpStream::connect((host, port)).await,
+        }
+    }
+
     async fn connect<S: Serialize, R: DeserializeOwned>(
         &self,
         hello: Hello,
@@ -86,13 +109,55 @@ impl Connector {
     ) -> Result<Connection<S, R>, TransportError> {
         // The TLS state is large, and boxing keeps it out of every caller's future.
         let handshake = Box::pin(async {
-            let address = self.cluster.get_address(&self.schedule, hello.satellite);
-            let socket = TcpStream::connect(address).await?;
+            let socket = self.open_socket(hello.satellite).await?;
             socket.set_nodelay(true)?;
             let stream = TlsStream::new(socket, &self.credential.tls, hello.service.to_preamble())?;
             Connection::open(stream, hello, send_limit_bytes, link).await
         });
         let result = time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
         result.unwrap_or(Err(TransportError::HandshakeTimeout))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{IpAddr, Ipv4Addr};
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::time::Duration;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{Role, generate_credentials};
+
+    /// The system's resolver gives this name another address, on which nothing listens.
+    const HOST: &str = "localhost";
+    const HOST_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2));
+
+    #[tokio::test]
+    async fn first_connection_to_a_host_succeeds_during_an_outage_of_dns() {
+        static QUERY_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let resolver = Resolver::new(|_| match QUERY_COUNT.fetch_add(1, Ordering::Relaxed) {
+            0 => Ok(HOST_ADDRESS),
+            _ => Err(io::ErrorKind::TimedOut.into()),
+        });
+        let listener = TcpListener::bind((HOST_ADDRESS, 0)).await.unwrap();
+        let mut config = ClusterConfig::load_full();
+        (config.hosts, config.base_port) =
+            (vec![HOST.into()], listener.local_addr().unwrap().port());
+        let directory = tempfile::tempdir().unwrap();
+        generate_credentials(directory.path()).unwrap();
+        let credential = Credential::load(directory.path(), Role::Terminal).unwrap();
+        let schedule = Arc::new(config.build_schedule().unwrap());
+        let connector = Connector::with_resolver(credential, config.into(), schedule, resolver);
+        let resolution = async {
+            while QUERY_COUNT.load(Ordering::Relaxed) == 0
+                || connector.resolver.get_address(HOST).is_err()
+            {
+                time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        time::timeout(Duration::from_secs(60), resolution).await.unwrap();
+        connector.open_socket(SatelliteId(0)).await.unwrap();
     }
 }

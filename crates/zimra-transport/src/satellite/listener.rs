@@ -10,9 +10,9 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 
 use super::network::{Network, create_socket};
-use super::resolver::resolve_host;
 use super::stream::Stream;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Preamble, Service};
+use crate::resolver::resolve_host;
 
 const LISTENER_TOKEN: Token = Token(0);
 /// The kernel lowers it to `net.core.somaxconn`.

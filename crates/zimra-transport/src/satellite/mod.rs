@@ -9,7 +9,6 @@ mod listener;
 mod network;
 mod peer;
 mod poller;
-mod resolver;
 mod stream;
 
 pub use connection::ConnectionId;

@@ -13,8 +13,8 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::SatelliteId;
 
-use super::resolver::Resolver;
 use crate::emulation::Links;
+use crate::resolver::Resolver;
 use crate::tls::TlsConfig;
 use crate::{Credential, NetworkFault, read_clocks};
 

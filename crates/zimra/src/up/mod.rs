@@ -55,7 +55,7 @@ impl Arguments {
             "--demo creates accounts with a public password, so it needs `emulation.enabled = true` \
              and credentials/admin.pem"
         );
-        let terminal = self.http.bind_terminal(cluster, Location::LAGOS, console.as_ref()).await?;
+        let terminal = self.http.bind_terminal(cluster, Location::LAGOS, console.as_ref())?;
         let url = terminal.get_url();
         let mut lines = vec![format!("ready {url} {}", describe_host(cluster, host))];
         lines.extend(console.iter().map(|console| format!("map   {}", console.build_link(&url))));

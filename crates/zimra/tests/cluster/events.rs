@@ -10,23 +10,29 @@ use crate::faults::Fixture;
 use crate::harness::{Environment, LAGOS};
 use crate::http::{Conversation, User, get_text};
 
-struct EventReader {
+pub(crate) struct EventReader {
     lines: Lines<BufReader<BodyReader<'static>>>,
     last_event_id: String,
 }
 
 impl EventReader {
-    fn open(user: &User, query: &str, headers: &[(&str, &str)]) -> Self {
+    pub(crate) fn open(user: &User, query: &str, headers: &[(&str, &str)]) -> Self {
         let headers = [headers, &[("Accept-Encoding", "gzip")]].concat();
         let response = user.send_raw_request("GET", &format!("/v1/events{query}"), &headers, "");
         assert_eq!(response.headers()["Content-Type"], "text/event-stream");
         assert!(!response.headers().contains_key("Content-Encoding"));
         let last_event_id = response.headers()["Since-Cursor"].to_str().unwrap().to_owned();
-        Self { lines: BufReader::new(response.into_body().into_reader()).lines(), last_event_id }
+        let lines = BufReader::new(response.into_body().into_reader()).lines();
+        let mut reader = Self { lines, last_event_id: last_event_id.clone() };
+        if query.is_empty() && !headers.iter().any(|(name, _)| *name == "Last-Event-ID") {
+            assert_eq!(reader.read_event("ready"), json!({}));
+            assert_eq!(reader.last_event_id, last_event_id);
+        }
+        reader
     }
 
     /// Returns the data of the next event, which must be named `expected_name`.
-    fn read_event(&mut self, expected_name: &str) -> Value {
+    pub(crate) fn read_event(&mut self, expected_name: &str) -> Value {
         let fields: BTreeMap<_, _> = (&mut self.lines)
             .map(Result::unwrap)
             .skip_while(|line| line.is_empty() || line.starts_with(':'))

@@ -78,14 +78,30 @@ impl Environment {
     }
 
     pub(crate) fn start_without_receipts(&self, arguments: &str) -> Server {
-        let mut command = self.build_command(&format!("{arguments} --http 127.0.0.1:0"));
+        self.spawn_server(self.build_command(arguments))
+    }
+
+    /// Starts a terminal in Lagos that can open `descriptor_limit` files, and logs to `terminal.log`.
+    pub(crate) fn start_limited_terminal(&self, descriptor_limit: u64) -> Server {
+        let terminal =
+            self.build_command("terminal --latitude 6.5244 --longitude 3.3792 --receipts");
+        let mut command = Command::new("prlimit");
+        command.arg(format!("--nofile={descriptor_limit}")).arg(terminal.get_program());
+        command.args(terminal.get_args()).current_dir(self.directory.path());
+        command.env_remove("ZIMRA_DATA_DIR").env_remove("ZIMRA_LOG");
+        command.stderr(fs::File::create(self.get_path("terminal.log")).unwrap());
+        self.spawn_server(command)
+    }
+
+    fn spawn_server(&self, mut command: Command) -> Server {
+        command.args(["--http", "127.0.0.1:0"]);
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         // The `ready` line and those after it are one write.
         let mut reader = BufReader::new(child.stdout.as_mut().unwrap());
         let output = String::from_utf8_lossy(reader.fill_buf().unwrap()).into_owned();
         let url = output.split_whitespace().nth(1).unwrap_or("").to_owned();
         let server = Server { child, url, output: output.clone() };
-        assert!(output.starts_with("ready http://"), "`zimra {arguments}` printed {output:?}");
+        assert!(output.starts_with("ready http://"), "{command:?} printed {output:?}");
         server
     }
 
@@ -143,6 +159,10 @@ pub(crate) struct Server {
 }
 
 impl Server {
+    pub(crate) fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub(crate) fn get_console_token(&self) -> &str {
         self.output.lines().find_map(|line| line.split_once("#token=")).unwrap().1
     }

@@ -10,6 +10,7 @@ mod faults;
 mod handoffs;
 mod harness;
 mod http;
+mod isolation;
 mod launcher;
 mod maintenance;
 mod monitoring;

@@ -82,3 +82,18 @@ fn terminal_without_satellites_is_not_ready_and_refuses_writes() {
     assert_eq!(read_json(&mut response)["code"], "unavailable");
     assert_eq!(response.headers()["Retry-After"], "1");
 }
+
+#[test]
+fn failed_connection_is_logged_once_for_each_satellite() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("--time-scale 0.001");
+    let terminal = environment.start_limited_terminal(1024);
+    let user = User::sign_up(&terminal, "ada");
+    let owner_id = environment.get_lagos_status()["owner"]["id"].clone();
+    server.stop(Signal::TERM);
+    // This takes several rounds of attempts.
+    assert_eq!(user.send_request("GET", "/v1/feed", "", Value::Null).0, 503);
+    let log = std::fs::read_to_string(environment.get_path("terminal.log")).unwrap();
+    let expected = format!("cannot connect to a satellite satellite={owner_id} ");
+    assert_eq!(log.matches(&expected).count(), 1, "{log}");
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zimra_protocol::api::{ClientFrame, Event, EventBody, Request, Response, ServerFrame};
-use zimra_protocol::{ConversationId, Cursor, Error, ErrorCode, SatelliteId};
+use zimra_protocol::{AccountId, ConversationId, Cursor, Error, ErrorCode, SatelliteId};
 
 use crate::dispatcher::Network;
 
@@ -126,7 +126,8 @@ impl MockNetwork {
         });
         let (events, cursor) = (events.collect(), encode_cursor(self.event_count));
         self.subscriptions.insert((satellite, id), self.event_count);
-        let frame = ServerFrame::Events { id, events, cursor };
+        let frame =
+            ServerFrame::Events { id, events, cursor, account_id: Some(AccountId([3; 16])) };
         self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(frame));
     }
 
@@ -190,6 +191,7 @@ impl Network for MockNetwork {
                     self.queue_input(time_ms - self.now_ms, satellite, release);
                 }
             }
+            ClientFrame::Acknowledge => {}
             ClientFrame::Ping => {
                 self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(ServerFrame::Pong));
             }

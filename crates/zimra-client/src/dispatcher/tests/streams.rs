@@ -1,23 +1,23 @@
 //! Event streams.
 
-use futures::channel::mpsc::{self, Receiver};
-use zimra_protocol::api::EventBody;
-use zimra_protocol::{Error, ErrorCode};
+use futures::{FutureExt, StreamExt};
+use zimra_protocol::ErrorCode;
+use zimra_protocol::api::{Event, EventBody};
+use zimra_protocol::limits::MAX_EVENT_STREAMS;
 
 use super::harness::{Harness, TIMEOUT, TOKEN};
 use super::network::Behaviour;
-use crate::dispatcher::{Command, EventBatch};
-
-const BUFFER_CAPACITY: usize = 8;
+use crate::dispatcher::Command;
+use crate::event_buffer::{BatchReceiver, MAX_BUFFERED_BYTES, create_buffer};
 
 struct Reader {
-    batches: Receiver<Result<EventBatch, Error>>,
+    batches: BatchReceiver,
     event_count: u64,
 }
 
 impl Reader {
     fn open(harness: &mut Harness, key: u64) -> Self {
-        let (batches, receiver) = mpsc::channel(BUFFER_CAPACITY);
+        let (batches, receiver) = create_buffer();
         let (token, timeout) = (TOKEN, TIMEOUT);
         harness.send_command(Command::OpenStream { key, token, since: None, timeout, batches });
         harness.run_for(20);
@@ -26,7 +26,7 @@ impl Reader {
 
     /// Checks that the buffered events are consecutive, and returns the number read in total.
     fn read_events(&mut self) -> Result<u64, ErrorCode> {
-        while let Ok(batch) = self.batches.try_recv() {
+        while let Some(Some(batch)) = self.batches.next().now_or_never() {
             for event in batch.map_err(|error| error.code)?.events {
                 let EventBody::Read { sequence, .. } = event.body else { unreachable!() };
                 self.event_count += 1;
@@ -92,11 +92,28 @@ fn stream_leaves_failed_satellite_without_any_request() {
 fn slow_reader_pauses_stream_and_misses_nothing() {
     let mut harness = Harness::start(0);
     let mut reader = Reader::open(&mut harness, 0);
-    publish_events(&mut harness, 500, &mut []);
+    publish_events(&mut harness, 1000, &mut []);
     assert!(harness.get_network().subscriptions.is_empty());
-    assert!(reader.read_events().unwrap() <= BUFFER_CAPACITY as u64);
+    assert!(reader.read_events().unwrap() <= (MAX_BUFFERED_BYTES / size_of::<Event>()) as u64);
     harness.run_for(100);
-    assert_eq!(reader.read_events(), Ok(500));
+    assert_eq!(reader.read_events(), Ok(1000));
+}
+
+#[test]
+fn stream_limit_of_an_account_includes_paused_streams() {
+    let mut harness = Harness::start(0);
+    let keys = 1..=MAX_EVENT_STREAMS as u64;
+    let mut paused_readers = Vec::from_iter(keys.map(|key| Reader::open(&mut harness, key)));
+    for _ in 0..2 {
+        harness.get_network().event_count += (MAX_BUFFERED_BYTES / size_of::<Event>()) as u64;
+        harness.run_for(100);
+    }
+    assert!(harness.get_network().subscriptions.is_empty());
+    assert_eq!(Reader::open(&mut harness, 0).read_events(), Err(ErrorCode::RateLimited));
+
+    harness.send_command(Command::CloseStream { key: 1 });
+    assert_eq!(Reader::open(&mut harness, 0).read_events(), Ok(0));
+    assert!(paused_readers[1].read_events().is_ok());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! [`Resolver`]: host addresses from a cache, so that a worker never waits for DNS.
+//! [`Resolver`]: host addresses from a cache, so that no connection waits for DNS or fails with it.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, ToSocketAddrs};
@@ -11,20 +11,33 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const NOT_POISONED: &str = "no thread panics while it holds the lock";
 
+#[derive(Debug)]
 struct Entry {
     address: Option<IpAddr>,
     /// `None` while a thread is resolving the name.
     next_refresh: Option<Instant>,
 }
 
-#[derive(Default)]
-pub(super) struct Resolver {
+/// Clones share the cache.
+#[derive(Clone, Debug)]
+pub(crate) struct Resolver {
     entries: Arc<Mutex<BTreeMap<String, Entry>>>,
+    resolve_host: fn(&str) -> io::Result<IpAddr>,
+}
+
+impl Default for Resolver {
+    fn default() -> Self {
+        Self::new(resolve_host)
+    }
 }
 
 impl Resolver {
+    pub(crate) fn new(resolve_host: fn(&str) -> io::Result<IpAddr>) -> Self {
+        Self { entries: Arc::default(), resolve_host }
+    }
+
     /// Returns the last known address of `host`, and refreshes it in the background if it is old.
-    pub(super) fn get_address(&self, host: &str) -> io::Result<IpAddr> {
+    pub(crate) fn get_address(&self, host: &str) -> io::Result<IpAddr> {
         if let Ok(address) = host.parse() {
             return Ok(address);
         }
@@ -41,7 +54,7 @@ impl Resolver {
     }
 
     fn start_refresh(&self, host: String, previous: Option<IpAddr>) -> io::Result<()> {
-        let entries = self.entries.clone();
+        let Self { entries, resolve_host } = self.clone();
         let refresh_entry = move || {
             let (address, interval) = match resolve_host(&host) {
                 Ok(address) => (Some(address), REFRESH_INTERVAL),
@@ -58,7 +71,7 @@ impl Resolver {
 }
 
 /// Resolves `host`, blocking. It prefers IPv4, so that listeners and connectors choose alike.
-pub(super) fn resolve_host(host: &str) -> io::Result<IpAddr> {
+pub(crate) fn resolve_host(host: &str) -> io::Result<IpAddr> {
     let addresses = (host, 0).to_socket_addrs()?.map(|address| address.ip());
     addresses.min_by_key(IpAddr::is_ipv6).ok_or_else(|| io::Error::other("the name has no address"))
 }

@@ -1,0 +1,249 @@
+//! Accepts HTTP connections, bounds their number and buffers, and closes idle ones.
+//!
+//! A connection is idle while it has no request or response in progress, with any version of HTTP.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{ConnectInfo, Request};
+use futures::{FutureExt, TryFutureExt};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time;
+use tokio_rustls::TlsAcceptor;
+
+/// How long a connection may be idle, and how long the remote end may take no data.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The unsent output that hyper keeps for a response, and that the kernel keeps for a socket.
+const MAX_BUFFERED_BYTES: usize = 64 * 1024;
+/// Keeps a persistent failure of `accept` from occupying a core.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The state that the connections of one listener share.
+pub(crate) struct Connections {
+    router: TowerToHyperService<Router>,
+    builder: Builder<TokioExecutor>,
+    tls: Option<TlsAcceptor>,
+    idle_timeout: Duration,
+    permits: Arc<Semaphore>,
+    /// Idle connections wait here, the longest idle first. The one that is notified closes.
+    eviction: Notify,
+}
+
+/// Counts a request as in progress until it is dropped.
+struct ActiveRequest(watch::Sender<usize>);
+
+impl ActiveRequest {
+    fn new(request_count: &watch::Sender<usize>) -> Self {
+        request_count.send_modify(|count| *count += 1);
+        Self(request_count.clone())
+    }
+}
+
+impl Drop for ActiveRequest {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+/// Leaves a quarter of the process's descriptors for connections to satellites.
+pub(crate) fn compute_connection_limit() -> usize {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptor_limit / 4 * 3).min(Semaphore::MAX_PERMITS as u64) as usize
+}
+
+impl Connections {
+    pub(crate) fn new(
+        router: Router,
+        tls: Option<TlsAcceptor>,
+        connection_limit: usize,
+        idle_timeout: Duration,
+    ) -> Arc<Self> {
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder.http1().max_buf_size(MAX_BUFFERED_BYTES);
+        builder.http2().max_send_buf_size(MAX_BUFFERED_BYTES);
+        Arc::new(Self {
+            router: TowerToHyperService::new(router),
+            builder,
+            tls,
+            idle_timeout,
+            permits: Arc::new(Semaphore::new(connection_limit)),
+            eviction: Notify::new(),
+        })
+    }
+
+    /// Runs until the future is dropped.
+    pub(crate) async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, address)) => {
+                    let (permit, connections) = (self.acquire_permit().await, self.clone());
+                    tokio::spawn(async move {
+                        if let Err(error) = connections.serve_socket(socket, address).await {
+                            tracing::debug!(%address, %error, "an HTTP connection failed");
+                        }
+                        drop(permit);
+                    });
+                }
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    /// At the limit, the new connection replaces the longest idle one, or waits for one.
+    async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        if self.permits.available_permits() == 0 {
+            self.eviction.notify_one();
+        }
+        let permit = self.permits.clone().acquire_owned().await;
+        // If a busy connection closed first, the notification must not evict the new one.
+        self.eviction.notified().now_or_never();
+        permit.expect("the semaphore is never closed")
+    }
+
+    async fn serve_socket(&self, socket: TcpStream, address: SocketAddr) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+        SockRef::from(&socket).set_tcp_notsent_lowat(MAX_BUFFERED_BYTES as u32)?;
+        let Some(tls) = &self.tls else { return self.serve_stream(socket, address).await };
+        let stream = tokio::select! {
+            stream = Box::pin(tls.accept(socket)) => stream?,
+            _ = self.wait_for_expiry() => return Ok(()),
+        };
+        Box::pin(self.serve_stream(stream, address)).await
+    }
+
+    async fn serve_stream(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        address: SocketAddr,
+    ) -> io::Result<()> {
+        let (request_count, mut count_receiver) = watch::channel(0);
+        let service = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(ConnectInfo(address));
+            let active_request = ActiveRequest::new(&request_count);
+            // The body owns the guard. Unlike `map_frame`, `map_err` keeps the body's length.
+            let keep_guard = move |error| (&active_request, error).1;
+            self.router.call(request).map_ok(|response| response.map(|it| it.map_err(keep_guard)))
+        });
+        let mut connection = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
+        let expiry = async {
+            loop {
+                _ = count_receiver.wait_for(|count| *count == 0).await;
+                tokio::select! {
+                    biased;
+                    _ = count_receiver.changed() => {}
+                    is_evicted = self.wait_for_expiry() => return is_evicted,
+                }
+            }
+        };
+        let is_evicted = tokio::select! {
+            biased;
+            result = connection.as_mut() => return result.map_err(io::Error::other),
+            is_evicted = expiry => is_evicted,
+        };
+        connection.as_mut().graceful_shutdown();
+        if is_evicted {
+            connection.now_or_never();
+        } else {
+            // The end of a long response may still be in the buffer.
+            _ = time::timeout(self.idle_timeout, async {
+                tokio::select! {
+                    _ = connection => {}
+                    () = self.eviction.notified() => {}
+                }
+            })
+            .await;
+        }
+        Ok(())
+    }
+
+    /// Waits until an idle connection must close. Returns whether a new one waits for its permit.
+    async fn wait_for_expiry(&self) -> bool {
+        time::timeout(self.idle_timeout, self.eviction.notified()).await.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::routing::get;
+    use futures::stream;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// The preface, empty settings, and the headers of `GET /`.
+    const HTTP2_REQUEST: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\
+        \0\0\x06\x01\x05\0\0\0\x01\x82\x86\x84\x01\x01a";
+    const HTTP1_REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: a\r\n\r\n";
+    const STREAM_REQUEST: &[u8] = b"GET /stream HTTP/1.1\r\nHost: a\r\n\r\n";
+    const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+    async fn start_server(connection_limit: usize, idle_timeout: Duration) -> SocketAddr {
+        let open_stream = async || Body::from_stream(stream::pending::<io::Result<String>>());
+        let router = Router::new().route("/", get("payload")).route("/stream", get(open_stream));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let connections = Connections::new(router, None, connection_limit, idle_timeout);
+        tokio::spawn(connections.accept_connections(listener));
+        address
+    }
+
+    /// Returns once the response contains `expected`.
+    async fn send_request(address: SocketAddr, request: &[u8], expected: &str) -> TcpStream {
+        let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+        socket.write_all(request).await.unwrap();
+        while !String::from_utf8_lossy(&response).contains(expected) {
+            let read = time::timeout(TEST_TIMEOUT, socket.read_buf(&mut response));
+            assert_ne!(read.await.unwrap().unwrap(), 0);
+        }
+        socket
+    }
+
+    async fn wait_until_closed(mut socket: TcpStream) {
+        time::timeout(TEST_TIMEOUT, socket.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+    }
+
+    fn is_open(socket: &TcpStream) -> bool {
+        socket.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    }
+
+    #[tokio::test]
+    async fn idle_connection_closes_with_either_version_but_an_open_response_stays() {
+        let address = start_server(8, Duration::from_secs(1)).await;
+        let event_stream = send_request(address, STREAM_REQUEST, "\r\n\r\n").await;
+        for request in [HTTP1_REQUEST, HTTP2_REQUEST] {
+            wait_until_closed(send_request(address, request, "payload").await).await;
+        }
+        assert!(is_open(&event_stream));
+    }
+
+    #[tokio::test]
+    async fn connection_at_the_limit_replaces_the_longest_idle_one() {
+        let address = start_server(3, 2 * TEST_TIMEOUT).await;
+        let event_stream = send_request(address, STREAM_REQUEST, "\r\n\r\n").await;
+        let oldest = send_request(address, HTTP2_REQUEST, "payload").await;
+        let newer = send_request(address, HTTP1_REQUEST, "payload").await;
+        send_request(address, HTTP1_REQUEST, "payload").await;
+        wait_until_closed(oldest).await;
+        assert!(is_open(&event_stream) && is_open(&newer));
+    }
+}

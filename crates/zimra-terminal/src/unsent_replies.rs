@@ -1,0 +1,106 @@
+//! [`UnsentReplies`]: bounds the memory of the replies that applications have not read yet.
+//!
+//! A token does not show its account, and finding that takes a round trip. So replies first use a
+//! shared allowance, and only those beyond it are counted for their accounts.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::response::Response;
+use zimra_client::{AccountId, Client, Error, ErrorCode, Token};
+use zimra_protocol::limits::MAX_FRAME_BYTES;
+
+use crate::caller::READ_TIMEOUT;
+use crate::problem::Result;
+
+/// A reply up to this size is no larger than the state of its connection.
+const MAX_UNCOUNTED_BYTES: usize = 32 * 1024;
+/// An allowance that holds this much takes no further reply.
+const SHARED_ALLOWANCE_BYTES: usize = 4 * MAX_FRAME_BYTES;
+const ACCOUNT_ALLOWANCE_BYTES: usize = 2 * MAX_FRAME_BYTES;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// `None` stands for the shared allowance.
+type Allowance = Option<AccountId>;
+
+/// Clones share the counts.
+#[derive(Clone)]
+pub(crate) struct UnsentReplies {
+    client: Client,
+    bytes_by_allowance: Arc<Mutex<HashMap<Allowance, usize>>>,
+}
+
+/// The content of a reply, which counts until its last byte has been written or discarded.
+struct CountedContent {
+    content: Bytes,
+    allowance: Allowance,
+    replies: UnsentReplies,
+}
+
+impl AsRef<[u8]> for CountedContent {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
+impl Drop for CountedContent {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut entry) = self.replies.lock_counts().entry(self.allowance) {
+            *entry.get_mut() -= self.content.len();
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+}
+
+impl UnsentReplies {
+    pub(crate) fn new(client: Client) -> Self {
+        Self { client: client.with_timeout(READ_TIMEOUT), bytes_by_allowance: Arc::default() }
+    }
+
+    /// Returns whether `response` must pass through [`Self::count_response`].
+    pub(crate) fn is_counted(response: &Response) -> bool {
+        response.body().size_hint().exact().is_some_and(|size| size > MAX_UNCOUNTED_BYTES as u64)
+    }
+
+    /// Counts the `response` to a read with `token`, or refuses it.
+    pub(crate) async fn count_response(
+        &self,
+        token: Token,
+        response: Response,
+    ) -> Result<Response> {
+        let (parts, body) = response.into_parts();
+        let content = axum::body::to_bytes(body, usize::MAX).await;
+        let content = content.expect("a body of known size is in memory");
+        let mut allowance = None;
+        if !self.try_add_bytes(allowance, content.len(), SHARED_ALLOWANCE_BYTES) {
+            let profile = self.client.create_session(token).get_own_profile().await?;
+            allowance = Some(profile.account.account_id);
+            if !self.try_add_bytes(allowance, content.len(), ACCOUNT_ALLOWANCE_BYTES) {
+                let detail =
+                    format!("the account has {ACCOUNT_ALLOWANCE_BYTES} unread reply bytes");
+                Err(Error::new(ErrorCode::RateLimited, detail).with_retry_after(RETRY_DELAY))?;
+            }
+        }
+        let content = CountedContent { content, allowance, replies: self.clone() };
+        Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(content))))
+    }
+
+    fn try_add_bytes(&self, allowance: Allowance, size_bytes: usize, limit_bytes: usize) -> bool {
+        let mut counts = self.lock_counts();
+        let used_bytes = counts.entry(allowance).or_default();
+        let is_admitted = *used_bytes < limit_bytes;
+        if is_admitted {
+            *used_bytes += size_bytes;
+        }
+        is_admitted
+    }
+
+    fn lock_counts(&self) -> MutexGuard<'_, HashMap<Allowance, usize>> {
+        self.bytes_by_allowance.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
