@@ -17,6 +17,21 @@ pub struct ImportBatch {
     pub accounts: Vec<ImportedAccount>,
     /// Conversations whose home is the cell.
     pub conversations: Vec<ImportedConversation>,
+    /// The accounts' conversations whose home is another cell. A list fetches those that are omitted.
+    pub previews: Vec<ImportedPreview>,
+    /// The handles of the accounts' peers in other cells. A list fetches those that are omitted.
+    pub peer_handles: Vec<(AccountKey, String)>,
+}
+
+/// The end of an imported conversation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportedPreview {
+    /// The conversation.
+    pub key: ConversationKey,
+    /// Its number of messages.
+    pub last_sequence: u64,
+    /// The sender and text of the last one.
+    pub last_message: Option<(AccountKey, String)>,
 }
 
 /// An account without a password or a directory entry, which is reached by its tokens.

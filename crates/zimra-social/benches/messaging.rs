@@ -30,7 +30,12 @@ fn create_cell(account_count: u32, conversations: Vec<ImportedConversation>) -> 
         ..ImportedAccount::default()
     });
     let mut state = CellState::from_cell(CELL);
-    let batch = ImportBatch { created_at: NOW, accounts: accounts.collect(), conversations };
+    let batch = ImportBatch {
+        created_at: NOW,
+        accounts: accounts.collect(),
+        conversations,
+        ..ImportBatch::default()
+    };
     state.execute_command(batch.into());
     state
 }

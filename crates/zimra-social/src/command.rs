@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::import::ImportBatch;
-use zimra_protocol::{ConversationKey, Error, codec};
+use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation};
+use zimra_protocol::{ConversationKey, Error, Timestamp, codec};
 
 use crate::{
     AdvanceClock, KeyedWrite, TypedRequest, accounts, messaging, outbox, publishing, streams,
@@ -18,11 +18,22 @@ pub enum Command {
     Publishing(publishing::Command),
     Streams(streams::Command),
     Outbox(outbox::Command),
-    Import(ImportBatch),
+    ImportV1(ImportBatchV1),
     /// The first command after a forced recovery.
     SkipLostNumbers,
     Keyed(KeyedWrite),
     AdvanceClock(AdvanceClock),
+    Import(ImportBatch),
+}
+
+/// An [`ImportBatch`] as versions up to 0.3.0 logged it. Only replay uses it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImportBatchV1(Timestamp, Vec<ImportedAccount>, Vec<ImportedConversation>);
+
+impl From<ImportBatchV1> for ImportBatch {
+    fn from(ImportBatchV1(created_at, accounts, conversations): ImportBatchV1) -> Self {
+        Self { created_at, accounts, conversations, ..Self::default() }
+    }
 }
 
 /// What a command of a send accesses.
@@ -103,7 +114,7 @@ impl TypedRequest<Command, Outcome> for ImportBatch {
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::{AccountKey, CellId, Timestamp};
+    use zimra_protocol::{AccountKey, CellId};
 
     use super::*;
 

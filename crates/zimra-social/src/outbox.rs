@@ -10,7 +10,7 @@
 //! duplicated and reordered: applying them must be idempotent and commutative.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, Timestamp};
+use zimra_protocol::{AccountKey, CellId, Timestamp};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::table::FlatTable;
@@ -42,6 +42,7 @@ pub enum Notice {
     Publishing(publishing::Notice),
     DeletionV2(Box<messaging::DeletionNoticeV2>),
     Conversation(messaging::ConversationNotice),
+    Names(AccountKey, messaging::VersionedNames),
 }
 
 /// How soon the notices of a topic are sent. Each class has its own queue.
@@ -259,6 +260,7 @@ pub(crate) fn apply_command(
                     Notice::Conversation(it) => {
                         messaging::apply_conversation_notice(state, it, effects)
                     }
+                    Notice::Names(account, names) => messaging::merge_names(state, account, names),
                     Notice::MessagingV1(it) => messaging::apply_notice(state, &it, &[], effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
                     Notice::DeletionV2(it) => messaging::apply_deletion_v2(state, *it, effects),

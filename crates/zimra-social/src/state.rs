@@ -50,10 +50,11 @@ checkpoint_fields!(CellState {
     send_intents,
     messaging.applied_deletions_v2,
     messaging.applied_deletions,
-    messaging.inboxes.rules_version,
     messaging.inboxes.exclusions,
     clock,
     sign_in_limits,
+    messaging.previews,
+    messaging.peer_names
 });
 
 impl CellState {
@@ -106,9 +107,14 @@ impl CellState {
             Command::Publishing(command) => {
                 publishing::apply_command(self, command).map(Outcome::Publishing)
             }
-            Command::Streams(command) => Ok(Outcome::Streams(self.streams.apply_command(command))),
+            Command::Streams(command) => {
+                Ok(Outcome::Streams(messaging::apply_stream_command(self, command)))
+            }
             Command::Outbox(command) => {
                 Ok(Outcome::Outbox(outbox::apply_command(self, command, effects)))
+            }
+            Command::ImportV1(batch) => {
+                self.dispatch_command(Command::Import(batch.into()), effects)
             }
             Command::Import(batch) => {
                 accounts::import_batch(self, &batch)?;

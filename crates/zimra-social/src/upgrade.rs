@@ -3,14 +3,15 @@
 //! The first [`crate::AdvanceClock`] of a cell runs the conversion. It has the same position in every
 //! replica's log, so replicas that replay from different checkpoints reach equal states.
 
-use crate::{CellState, publishing};
+use crate::{CellState, messaging, publishing};
 
-/// Replaces every stored wall-clock reading that expires with the origin of the cell's clock, and
-/// hides the posts of suspended accounts.
+/// Replaces every stored wall-clock reading that expires with the origin of the cell's clock,
+/// hides the posts of suspended accounts, and sends each account's names to its peers' cells.
 pub(crate) fn upgrade_state(state: &mut CellState) {
     for index in Vec::from_iter(state.accounts.list_indexes()) {
         state.accounts.reset_times(index);
         state.messaging.inboxes.reset_times(index);
+        messaging::publish_names(state, index);
         if state.accounts.get_visible(index).is_none() {
             publishing::set_author_hidden(state, index, true);
         }
@@ -21,13 +22,17 @@ pub(crate) fn upgrade_state(state: &mut CellState) {
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::{CellId, ErrorCode, IdempotencyKey, StateMachine, Timestamp};
+    use zimra_protocol::import::{ImportBatch, ImportedAccount};
+    use zimra_protocol::{
+        AccountKey, CellId, ConversationKey, ErrorCode, IdempotencyKey, StateMachine, Timestamp,
+    };
 
     use super::*;
     use crate::accounts::{
         BucketRate, CreateAccount, OpenSession, OpenSessionV1, PasswordCheck, PasswordHash,
         SetSuspended, WriteFingerprint,
     };
+    use crate::streams::{Append, Record};
     use crate::{AdvanceClock, Command, Outcome};
 
     #[test]
@@ -64,5 +69,29 @@ mod tests {
             Vec::from_iter(state.take_checkpoint())
         });
         assert!(checkpoints.iter().all(|checkpoint| *checkpoint == checkpoints[0]));
+    }
+
+    #[test]
+    fn old_log_adds_no_exclusion_and_publishes_names_only_at_the_upgrade() {
+        let to_account = |cell, index| AccountKey { cell: CellId(cell), index };
+        let (reader, peer, now) = (to_account(1, 0), to_account(2, 0), Timestamp(0));
+        let conversation = ConversationKey::from_pair(reader, peer);
+        let body = messaging::encode_text("text");
+        let record = Record { sender: peer, idempotency_key: None, created_at: now, body };
+        let append = Append { stream: conversation.into(), record, checked_sequence: 0 };
+        let accounts = vec![ImportedAccount::default()];
+        let log: [Command; _] = [
+            ImportBatch { accounts, ..ImportBatch::default() }.into(),
+            messaging::AppendMessage(append).into(),
+            messaging::EraseMessage { conversation, sequence: 1, now }.into(),
+        ];
+        let mut state = CellState::from_cell(reader.cell);
+        log.into_iter().for_each(|command| drop(state.execute_command(command)));
+        let inboxes = &state.messaging.inboxes;
+        let row = inboxes.get_row(reader, conversation).unwrap();
+        assert!(inboxes.get_read_state(reader, row).is_unread(1));
+        assert_eq!(state.outbox.count_entries(), 2);
+        state.execute_command(AdvanceClock(Timestamp(1)).into());
+        assert_eq!(state.outbox.count_entries(), 3);
     }
 }

@@ -123,7 +123,7 @@ class Outage:
             yield f"status of {call}", call.status, expected_status
         expected_messages = [(self.near_id, 1), (self.far_id, 1), (self.far_id, sequence)]
         yield "events after the recovery", self.wait_for_messages(3), expected_messages
-        expected_rows = [(self.far_id, "group", sequence, 1), (self.near_id, "group", 1, 0)]
+        expected_rows = [(self.far_id, "group", sequence, 2), (self.near_id, "group", 1, 0)]
         yield "list after the recovery", self.list_rows(), expected_rows
         messages = reader.read_items("list_messages", conversation_id=self.far_id)
         yield "history", [message["sequence"] for message in messages], [1, sequence]

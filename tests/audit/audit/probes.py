@@ -30,5 +30,7 @@ def create_group(creator: Device, *members: Device) -> str:
 
 
 def send_message(sender: Device, conversation_id: str) -> int:
-    message = sender.require_result("send_message", conversation_id=conversation_id, text="text")
+    """The text is too long for a preview, so only the conversation's own cell stores it."""
+    text = "text" * 200
+    message = sender.require_result("send_message", conversation_id=conversation_id, text=text)
     return int(message["sequence"])

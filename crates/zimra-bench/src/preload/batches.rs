@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use zimra_admin::AdminClient;
 use zimra_protocol::admin::{AdminRequest, CoreRequest};
 use zimra_protocol::codec::Encoded;
-use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation};
+use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation, ImportedPreview};
 use zimra_protocol::{AccountKey, CellId, Error, Timestamp, codec};
 
 use crate::clock;
@@ -96,6 +96,22 @@ impl<'a> BatchSender<'a> {
     pub(crate) async fn push_account(&mut self, account: ImportedAccount) -> Result<()> {
         self.reserve_bytes(codec::measure_size(&account)).await?;
         self.batch.accounts.push(account);
+        Ok(())
+    }
+
+    pub(crate) async fn push_preview(&mut self, preview: ImportedPreview) -> Result<()> {
+        self.reserve_bytes(codec::measure_size(&preview)).await?;
+        self.batch.previews.push(preview);
+        Ok(())
+    }
+
+    pub(crate) async fn push_peer_handle(
+        &mut self,
+        peer: AccountKey,
+        handle: String,
+    ) -> Result<()> {
+        self.reserve_bytes(codec::measure_size(&(peer, &handle))).await?;
+        self.batch.peer_handles.push((peer, handle));
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
 use zimra_admin::AdminClient;
 use zimra_history::{Digest, Record, StreamKey};
-use zimra_protocol::import::ImportedAccount;
+use zimra_protocol::import::{ImportedAccount, ImportedPreview};
 use zimra_protocol::{AccountKey, CellId, IdCipher};
 
 pub(crate) use self::batches::{BatchSender, ImportClient};
@@ -92,6 +92,9 @@ impl Importer {
             let memberships = population.list_conversations(account);
             let item = self.build_ordinary_account(account, &memberships)?;
             sender.push_account(ImportedAccount { follower_cells, ..item }).await?;
+            for conversation in &memberships {
+                self.import_preview(account, conversation, &mut sender).await?;
+            }
             conversations.extend(memberships.into_iter().filter(|it| it.members[0] == account));
             self.progress.inc(1);
         }
@@ -104,6 +107,27 @@ impl Importer {
         }
         sender.finish_import().await?;
         self.client.archive_cell(cell).await
+    }
+
+    /// Adds what the cell of `account` would have learnt of `conversation` from other cells.
+    async fn import_preview(
+        &self,
+        account: AccountKey,
+        conversation: &Conversation,
+        sender: &mut BatchSender<'_>,
+    ) -> Result<()> {
+        let key = conversation.key;
+        if let Some(peer) = key.find_peer(account).filter(|peer| peer.cell != account.cell) {
+            sender.push_peer_handle(peer, format_handle(peer)).await?;
+        }
+        if conversation.members.iter().find(|it| it.cell == account.cell) == Some(&account)
+            && key.get_home_cell() != account.cell
+        {
+            let last_sequence = self.population.count_messages(key).into();
+            let last_message = self.population.generate_messages(conversation).last();
+            sender.push_preview(ImportedPreview { key, last_sequence, last_message }).await?;
+        }
+        Ok(())
     }
 
     async fn import_conversation(
@@ -168,7 +192,7 @@ impl Importer {
         let count_messages = |key| u64::from(self.population.count_messages(key));
         ImportedAccount {
             index: account.index,
-            handle: format!("u{:x}_{}", account.cell.0, account.index),
+            handle: format_handle(account),
             token_hashes: vec![derive_token(&self.cipher, account).hash_secret()],
             inbox: inbox.iter().map(|it| (it.key, count_messages(it.key))).collect(),
             ..ImportedAccount::default()
@@ -186,4 +210,8 @@ impl Importer {
         let mut history = self.history.lock().expect("no holder of the lock panics");
         Ok(history.write_record(&Record::ImportedStream { stream, digests })?)
     }
+}
+
+fn format_handle(account: AccountKey) -> String {
+    format!("u{:x}_{}", account.cell.0, account.index)
 }

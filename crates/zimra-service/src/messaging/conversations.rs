@@ -9,15 +9,15 @@ use zimra_protocol::api::{
 use zimra_protocol::{AccountId, AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{
-    CreateGroup, MarkRead, OpenDirect, ReadState, Row, check_member_count, is_live_message,
-    locate_group,
+    CreateGroup, MarkRead, OpenDirect, ReadState, Row, Summary, check_member_count,
+    is_live_message, locate_group,
 };
 
 use super::Membership;
 use super::groups::normalize_title;
 use super::intents::resolve_own_sends;
 use super::messages::build_message;
-use super::pages::{Page, PageQuery, read_page};
+use super::pages::{PageQuery, read_page};
 use crate::Service;
 use crate::accounts::GetSummaries;
 use crate::validation::{create_field_error, require_key};
@@ -110,7 +110,7 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
     // The lease may have moved during the reads.
     let call = GetReadState { reader: caller, conversation };
     let read_state = service.call_cell(caller.cell, call).await?;
-    let conversation = build_conversation(membership, &page, peer, &read_state)?;
+    let conversation = build_conversation(membership, page.into_summary(), peer, &read_state)?;
     Ok(Response::Conversation(Box::new(Conversation { members: Some(members), ..conversation })))
 }
 
@@ -120,14 +120,13 @@ pub(super) fn get_read_state(service: &Service, call: &GetReadState) -> Result<R
     Ok(row.map(|row| inboxes.get_read_state(call.reader, row)).unwrap_or_default())
 }
 
-/// `page` holds the last record to report, if there is one.
 pub(super) fn build_conversation(
     membership: Membership<'_>,
-    page: &Page,
+    Summary { title, last_record }: Summary,
     peer: Option<AccountSummary>,
     read_state: &ReadState,
 ) -> Result<Conversation, Error> {
-    let last_record = page.records.last();
+    let last_record = last_record.as_ref();
     let last_sequence = last_record.map_or(0, |(sequence, _)| *sequence);
     // `read_state` may be older than the deletion of the last message.
     let excluded_count = u64::from(last_record.is_some_and(|(_, it)| !is_live_message(it)));
@@ -136,7 +135,7 @@ pub(super) fn build_conversation(
         conversation_id: cipher.encrypt_conversation(membership.conversation),
         kind: match peer {
             Some(peer) => ConversationKind::Direct { peer },
-            None => ConversationKind::Group { title: page.title.as_deref().unwrap_or("").into() },
+            None => ConversationKind::Group { title: title.as_deref().unwrap_or("").into() },
         },
         last_message: last_record
             .map(|(sequence, record)| build_message(membership, *sequence, record))

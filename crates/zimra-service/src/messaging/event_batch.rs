@@ -9,7 +9,7 @@ use zimra_protocol::api::{Event, EventBody, MessageRange};
 use zimra_protocol::{AccountKey, ConversationKey, Error, SessionKey, codec};
 use zimra_social::CellState;
 use zimra_social::accounts::TokenHash;
-use zimra_social::messaging::{Change, ChangeKind};
+use zimra_social::messaging::{self, Change, ChangeKind, Progress};
 use zimra_social::streams::Record;
 
 use super::Membership;
@@ -221,14 +221,12 @@ fn find_record(
     if kind != ChangeKind::Message {
         return Lookup::Ready(None);
     }
-    if conversation.get_home_cell() == state.cell
-        && let Some(record) = state.streams.get_tail_record(conversation.into(), sequence)
-    {
-        return Lookup::Ready(Some(record.into_owned()));
-    }
     let row = state.messaging.inboxes.get_row(reader, conversation);
     let deletion_count = row.map_or(0, |row| row.progress.deletion_count);
-    if let Some(record) = cache.get_record(conversation, sequence, deletion_count) {
+    let progress = Progress { last_sequence: sequence, deletion_count };
+    if let Some(record) = (cache.get_record(conversation, sequence, deletion_count))
+        .or_else(|| messaging::find_record(state, conversation, progress))
+    {
         return Lookup::Ready(Some(record.into_owned()));
     }
     match fetched.pages.get(&conversation).filter(|(_, sequences)| sequences.contains(&sequence)) {

@@ -212,7 +212,7 @@ pub(super) async fn find_message(
 }
 
 /// Lets the collector resolve the intents that the previous holder of `cell` left open.
-pub(super) fn handle_lease_acquired(service: &Service, cell: CellId) {
+pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
     if has_open_intents(service, cell) {
         watch_cell(service, cell);
     }

@@ -1,20 +1,26 @@
 //! Pages of an account's conversation list.
 //!
+//! The account's own cell has the last message and the name of almost every row. Only what it lacks
+//! is fetched, and then stored for the next list.
+//!
 //! The numbers of a page are those of one inbox position, so that an event stream from its
 //! `since_cursor` continues it exactly. Later pages have the `since_cursor` of the first, because a
 //! row that has become active since then has moved above them. A row with an unresolved send may be behind what its sender
 //! was told, so it has no numbers. It is listed at the position after the inbox's last one.
 
 use zimra_protocol::api::{
-    Conversation, ConversationKind, MessageRange, Response, SyncPage, SyncPosition,
+    AccountSummary, Conversation, ConversationKind, MessageRange, Response, SyncPage, SyncPosition,
 };
 use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode};
-use zimra_social::messaging::{ReadState, Row, RowRange};
+use zimra_social::CellState;
+use zimra_social::messaging::{
+    Preview, Progress, ReadState, Row, RowRange, SetPreview, Summary, find_peer_names, find_summary,
+};
 
 use super::Membership;
 use super::conversations::build_conversation;
 use super::intents::{resolve_own_sends, resolve_reachable_sends};
-use super::pages::{ListedPage, PageQuery, read_pages};
+use super::pages::{ListedPage, Page, PageQuery, read_pages};
 use super::stream_position::StreamPosition;
 use crate::Service;
 use crate::accounts::GetSummaries;
@@ -26,6 +32,10 @@ struct ListedRow {
     conversation: ConversationKey,
     row: Row,
     read_state: ReadState,
+    /// `None` if it must be fetched.
+    summary: Option<Summary>,
+    /// `None` for a group, or if it must be fetched.
+    peer: Option<AccountSummary>,
 }
 
 pub(super) async fn list_conversations(
@@ -58,29 +68,76 @@ async fn read_list(
 ) -> Result<Response, Error> {
     let SyncPage { items: rows, next_cursor, since_cursor, has_more } =
         select_rows(service, caller, position, limit, unresolved)?;
-    let queries = Vec::from_iter(rows.iter().map(|ListedRow { conversation, row, .. }| {
-        PageQuery::new(*conversation, MessageRange::Before(row.progress.last_sequence + 1), 1)
-    }));
-    let peers = rows.iter().filter_map(|row| row.conversation.find_peer(caller));
+    let queries = rows.iter().filter(|row| row.summary.is_none()).map(|it| {
+        PageQuery::new(it.conversation, MessageRange::Before(it.row.progress.last_sequence + 1), 1)
+    });
+    let queries = Vec::from_iter(queries);
+    let peers = rows.iter().filter(|row| row.peer.is_none());
+    let peers = peers.filter_map(|row| row.conversation.find_peer(caller));
     let peers = service.call_reachable_cells(peers.map(|it| (it.cell, it.index)), GetSummaries);
     let (pages, peers) = futures::try_join!(read_pages(service, caller, &queries), peers)?;
-    let (mut items, mut peers) = (Vec::new(), peers.into_iter());
-    for (ListedRow { conversation, row, read_state }, page) in rows.into_iter().zip(pages) {
+    let (mut pages, mut peers) = (pages.into_iter(), peers.into_iter());
+    let mut items = Vec::with_capacity(rows.len());
+    for ListedRow { conversation, row, read_state, summary, peer } in rows {
         let membership = Membership { service, caller, conversation };
-        items.push(match (page, conversation.find_peer(caller).and_then(|_| peers.next())) {
+        let peer = conversation.find_peer(caller).map(|_| peer.or_else(|| peers.next()?));
+        let summary = match summary.ok_or_else(|| pages.next()) {
+            Ok(summary) => Some(summary),
+            Err(Some(ListedPage::Found(page))) => {
+                store_preview(membership, &page);
+                Some(page.into_summary())
+            }
+            Err(Some(ListedPage::Lost)) if !unresolved.contains(&conversation) => continue,
+            Err(_) => None,
+        };
+        items.push(match (summary, peer) {
             _ if unresolved.contains(&conversation) => {
                 convert_row(membership, row, &read_state, ConversationKind::Unresolved)
             }
-            (ListedPage::Lost, _) => continue,
-            (ListedPage::Unreachable, _) | (_, Some(None)) => {
+            (None, _) | (_, Some(None)) => {
                 convert_row(membership, row, &read_state, ConversationKind::Unavailable)
             }
-            (ListedPage::Found(page), peer) => {
-                build_conversation(membership, &page, peer.flatten(), &read_state)?
+            (Some(summary), peer) => {
+                build_conversation(membership, summary, peer.flatten(), &read_state)?
             }
         });
     }
     Ok(Response::Conversations(SyncPage { items, next_cursor, since_cursor, has_more }))
+}
+
+/// Commits the preview of a fetched `page` in the background, if that spares the next list a call.
+fn store_preview(Membership { service, caller, conversation }: Membership<'_>, page: &Page) {
+    let (last_sequence, record) =
+        page.records.last().map_or((0, None), |(it, record)| (*it, Some(record)));
+    let deletion_count = match record.and_then(|record| record.get_payload()) {
+        Some(_) => page.min_deletion_count,
+        None => page.view.progress.deletion_count,
+    };
+    let Ok(state) = service.host.read_cell(caller.cell) else { return };
+    let preview =
+        Preview::new(Progress { last_sequence, deletion_count }, page.title.as_deref(), record);
+    if preview.get_record().is_some() == record.is_some()
+        && state.messaging.previews.is_newer(conversation, &preview)
+    {
+        let command = SetPreview { conversation, preview: Some(preview) };
+        drop(service.propose_in_background(caller.cell, command));
+    }
+}
+
+fn find_peer_summary(
+    service: &Service,
+    state: &CellState,
+    peer: AccountKey,
+) -> Option<AccountSummary> {
+    if peer.cell == state.cell {
+        return Some(service.get_local_summary(state, peer.index));
+    }
+    let names = find_peer_names(state, peer)?;
+    Some(AccountSummary {
+        account_id: service.shared.cipher.encrypt_account(peer),
+        handle: names.handle.to_string(),
+        display_name: names.get_display_name().to_owned(),
+    })
 }
 
 /// Returns only what the caller's own cell knows of a conversation.
@@ -142,6 +199,8 @@ fn select_rows(
         conversation,
         row,
         read_state: inboxes.get_read_state(caller, &row),
+        summary: find_summary(&state, caller, &row),
+        peer: conversation.find_peer(caller).and_then(|it| find_peer_summary(service, &state, it)),
     });
     let since_cursor = encrypt_cursor(service, caller, since);
     Ok(SyncPage { items: items.collect(), next_cursor, since_cursor, has_more })

@@ -29,12 +29,13 @@ use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::define_requests;
 use zimra_social::messaging::{
-    ChangeGroup, CloseIntent, Effect, GroupChange, MergePage, MergeView, ReadState, UpgradeRules,
+    ChangeGroup, CloseIntent, Effect, GroupChange, MergePage, MergeView, ReadState, SetPreview,
     View, create_not_found_error,
 };
 
 pub(crate) use events::stream_events;
-pub(crate) use notices::{Attachment, accept_attachment, build_envelopes};
+pub(crate) use intents::handle_lease_acquired;
+pub(crate) use notices::{Attachment, accept_attachment, accept_notice, build_envelopes};
 
 use crate::Service;
 use crate::accounts::{RateLimiter, admit_request};
@@ -66,6 +67,7 @@ define_requests! {
     Messaging: CellCall -> CellReply {
         StoreMessage -> StoredMessage,
         MergePage -> (),
+        SetPreview -> (),
         GetReadState -> ReadState,
         CloseIntent -> (),
         FindMessage -> Option<View>,
@@ -88,6 +90,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::MergePage(command) => {
             service.propose_command(cell, command.clone()).await.map(CellReply::MergePage)
+        }
+        CellCall::SetPreview(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::SetPreview)
         }
         CellCall::GetReadState(call) => {
             conversations::get_read_state(service, call).map(CellReply::GetReadState)
@@ -210,14 +215,6 @@ async fn commit_view(
     let (view, now) = (view.clone(), service.host.get_time().wall);
     let merge = MergeView { index: caller.index, conversation, view, is_sender: false, now };
     service.call_cell(caller.cell, MergePage { merge, excluded_sequences }).await
-}
-
-pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
-    if service.host.peek_cell(cell).is_some_and(|it| !it.messaging.inboxes.has_current_rules()) {
-        // It is queued before this holder's other commands. If it fails, the next holder repeats it.
-        drop(service.propose_command(cell, UpgradeRules));
-    }
-    intents::handle_lease_acquired(service, cell);
 }
 
 pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {

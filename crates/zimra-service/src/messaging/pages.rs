@@ -7,7 +7,9 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{MessageRange, Role};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
-use zimra_social::messaging::{View, create_not_found_error, get_view, is_live_message};
+use zimra_social::messaging::{
+    SetPreview, Summary, View, create_not_found_error, get_view, is_live_message,
+};
 use zimra_social::streams::{Record, StreamKey};
 
 use super::{Membership, commit_view};
@@ -63,6 +65,12 @@ pub struct Page {
     pub(super) has_more: bool,
 }
 
+impl Page {
+    pub(super) fn into_summary(mut self) -> Summary {
+        Summary { title: self.title, last_record: self.records.pop() }
+    }
+}
+
 /// The result of reading a conversation that the reader's inbox lists.
 pub(super) enum ListedPage {
     Found(Page),
@@ -99,10 +107,24 @@ pub(super) async fn read_pages(
 pub(super) async fn read_page(membership: Membership<'_>, query: PageQuery) -> Result<Page, Error> {
     archive::prefetch_ranges(membership.service, query.predict_records());
     let call = ReadPages { reader: membership.caller, queries: vec![query] };
+    let listed_sequence = get_listed_sequence(membership);
     let mut pages = membership.service.call_cell(query.conversation.get_home_cell(), call).await?;
-    let page = pages.pop().flatten().ok_or_else(create_not_found_error)?;
+    let page = pages.pop().flatten();
+    if page.as_ref().map(|page| page.view.progress.last_sequence) < listed_sequence {
+        // A forced recovery has lost what the inbox lists, so lists must ask the conversation's cell.
+        let command = SetPreview { conversation: query.conversation, preview: None };
+        membership.service.call_cell(membership.caller.cell, command).await?;
+    }
+    let page = page.ok_or_else(create_not_found_error)?;
     commit_page(membership, &page).await?;
     Ok(page)
+}
+
+fn get_listed_sequence(
+    Membership { service, caller, conversation }: Membership<'_>,
+) -> Option<u64> {
+    let state = service.host.peek_cell(caller.cell)?;
+    Some(state.messaging.inboxes.get_row(caller, conversation)?.progress.last_sequence)
 }
 
 async fn commit_page(membership: Membership<'_>, page: &Page) -> Result<(), Error> {

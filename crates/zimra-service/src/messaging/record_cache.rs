@@ -6,6 +6,7 @@
 use std::mem;
 
 use rustc_hash::FxHashMap;
+use serde::Serialize;
 use zimra_protocol::{ConversationKey, codec};
 use zimra_social::streams::{Record, RecordRef};
 
@@ -40,7 +41,7 @@ impl RecordCache {
         &mut self,
         conversation: ConversationKey,
         sequence: u64,
-        record: &Record,
+        record: &Record<impl AsRef<[u8]> + Serialize>,
         deletion_count: u64,
     ) {
         if self.current.bytes.len() >= GENERATION_BYTES {
@@ -72,7 +73,7 @@ pub(super) fn cache_record(
     service: &Service,
     conversation: ConversationKey,
     sequence: u64,
-    record: &Record,
+    record: &Record<impl AsRef<[u8]> + Serialize>,
     deletion_count: u64,
 ) {
     let mut cache = service.messaging.record_cache.borrow_mut();

@@ -199,6 +199,7 @@ async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSe
         if let Some(attachment) = attachment {
             accept_attachment(service, attachment, destinations);
         }
+        crate::messaging::accept_notice(service, notice);
         for &cell in destinations {
             notices_by_cell.entry(cell).or_default().push(notice);
         }

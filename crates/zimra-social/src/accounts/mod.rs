@@ -229,6 +229,7 @@ fn set_suspended(state: &mut CellState, command: &SetSuspended) -> Result<(), Er
         // The upgrade hides the accounts that earlier versions suspended.
         if state.clock.is_running() {
             publishing::set_author_hidden(state, index, is_suspended);
+            crate::messaging::publish_names(state, index);
         }
     }
     Ok(())
@@ -247,6 +248,9 @@ fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), E
     {
         account.display_name = display_name.into();
         publishing::handle_display_name_changed(state, command.index);
+        if state.clock.is_running() {
+            crate::messaging::publish_names(state, command.index);
+        }
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
-use super::{IntentId, SendIntent, View};
+use super::{IntentId, Preview, SendIntent, View};
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
 use crate::streams::{Append, AppendOutcome};
@@ -118,12 +118,14 @@ pub struct MergePage {
     pub excluded_sequences: Vec<u64>,
 }
 
-/// Makes the later commands of the cell follow the rules of version 0.4.0.
-///
-/// Replicas replay an older version's log from different checkpoints, so its commands must keep
-/// their effect. A holder proposes this before its first request, unless the cell has applied it.
+/// Stores a preview that a list had to fetch, or removes one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UpgradeRules;
+pub struct SetPreview {
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// `None` if a forced recovery has lost the stored one's record.
+    pub preview: Option<Preview>,
+}
 
 /// Raises an account's read position, in its home cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -184,7 +186,7 @@ define_requests! {
         ArchiveChanges -> (),
         EraseMessage -> (),
         RequireMessage -> (),
-        UpgradeRules -> (),
         MergePage -> (),
+        SetPreview -> (),
     }
 }

@@ -138,6 +138,7 @@ pub(super) fn erase_message(
 ) {
     let EraseMessage { conversation, sequence, now } = *command;
     if state.streams.delete_record(conversation.into(), sequence) {
+        state.messaging.previews.erase_record(conversation, sequence);
         let floor = state.streams.gaps.get_floor(conversation.into());
         let number = state.messaging.conversations.count_deletion(conversation, floor);
         deliver_topic(state, build_topic(number), sequence, None, now, effects);

@@ -13,6 +13,8 @@ use super::content::is_live_message;
 use super::conversations::Conversations;
 use super::deletions::{Deletion, DeletionId, DeletionNoticeV2};
 use super::inbox::{Inboxes, Update};
+use super::peer_names::handle_row_changes;
+use super::previews::Preview;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
 use crate::{CellState, Effects};
@@ -32,18 +34,21 @@ pub enum Topic {
     Deletion(DeletionId, ConversationKey),
     /// The change to a group with this sequence number, for all who can read its record.
     GroupChange(ConversationKey, u64),
+    /// The names of the account with this index, for one cell or for those of all its peers.
+    Names(u32, Option<CellId>),
 }
 
 impl Topic {
     /// Returns the conversation that changed.
-    pub fn get_conversation(self) -> ConversationKey {
+    pub fn get_conversation(self) -> Option<ConversationKey> {
         match self {
             Self::Records(key)
             | Self::Departure(key, _)
             | Self::DeletionV1(key, _)
             | Self::DeletionV2(key, _)
             | Self::Deletion(_, key)
-            | Self::GroupChange(key, _) => key,
+            | Self::GroupChange(key, _) => Some(key),
+            Self::Names(..) => None,
         }
     }
 
@@ -52,7 +57,10 @@ impl Topic {
     }
 
     pub(crate) fn get_delivery_class(self) -> DeliveryClass {
-        DeliveryClass::Interactive
+        match self {
+            Self::Names(_, None) => DeliveryClass::Bulk,
+            _ => DeliveryClass::Interactive,
+        }
     }
 
     fn visit_recipients(
@@ -76,11 +84,12 @@ impl Topic {
                 .chain(conversations.list_former_members(conversation))
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
                 .for_each(visit),
+            Self::Names(..) => {}
         }
     }
 
     fn build_update(self, conversations: &Conversations, sequence: u64, now: Timestamp) -> Update {
-        let conversation = self.get_conversation();
+        let conversation = self.get_conversation().expect("the topic is about a conversation");
         let deletion_count = conversations.get_deletion_count(conversation);
         Update {
             conversation,
@@ -105,6 +114,14 @@ pub struct Notice {
 pub struct ConversationNotice {
     pub(crate) notice: Notice,
     kind: NoticeKind,
+    preview: Preview,
+}
+
+impl ConversationNotice {
+    /// Returns the conversation, and its end at the time of sending.
+    pub fn get_preview(&self) -> (ConversationKey, &Preview) {
+        (self.notice.update.conversation, &self.preview)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -123,8 +140,7 @@ pub(super) fn deliver_topic(
     now: Timestamp,
     effects: &mut Effects,
 ) {
-    let Messaging { conversations, inboxes, .. } = &mut state.messaging;
-    let now = state.clock.resolve_time(now);
+    let Messaging { conversations, inboxes, peer_names, .. } = &mut state.messaging;
     let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
     let excluded_sequence = matches!(topic, Topic::GroupChange(..)).then_some(sequence);
     let mut has_remote_recipient = false;
@@ -133,7 +149,15 @@ pub(super) fn deliver_topic(
             has_remote_recipient = true;
         } else if state.accounts.get(account.index).is_some() {
             let spans = exclude_gaps(spans, &state.streams.gaps, update.conversation);
-            inboxes.merge_update(account, &spans, &update, excluded_sequence.as_slice(), effects);
+            let changes = inboxes.merge_update(
+                account,
+                &spans,
+                &update,
+                excluded_sequence.as_slice(),
+                state.clock,
+                effects,
+            );
+            handle_row_changes(account, changes, peer_names, &mut state.outbox);
         }
     });
     if has_remote_recipient {
@@ -141,20 +165,22 @@ pub(super) fn deliver_topic(
     }
 }
 
-/// Returns the notice of `topic` up to `sequence` for each other cell that has a recipient.
+/// Returns the notice of a conversation's `topic` up to `sequence` for each other cell that has a recipient.
 pub fn build_notices(
     state: &CellState,
     topic: Topic,
     sequence: u64,
+    preview: Preview,
     now: Timestamp,
 ) -> impl Iterator<Item = (CellId, outbox::Notice)> {
     let conversations = &state.messaging.conversations;
     let mut update = topic.build_update(conversations, sequence, now);
-    if let Topic::Records(conversation) = topic {
-        // The sender's cell closes its intent without the message if the send's outcome is unknown.
-        let record = state.streams.get_tail_record(conversation.into(), sequence);
-        update.sender = record.filter(is_live_message).map(|it| it.sender);
-    }
+    // The sender's cell closes its intent without the message if the send's outcome is unknown.
+    let record = match preview.get_record() {
+        Some((progress, record)) if progress.last_sequence == sequence => Some(record),
+        _ => state.streams.get_tail_record(update.conversation.into(), sequence),
+    };
+    update.sender = record.filter(is_live_message).map(|record| record.sender);
     let mut notices = BTreeMap::new();
     topic.visit_recipients(conversations, sequence, |(account, spans)| {
         if account.cell != state.cell {
@@ -173,22 +199,27 @@ pub fn build_notices(
                 let notice = DeletionNoticeV2 { notice, number, first_pending_number: 0 };
                 return (cell, outbox::Notice::DeletionV2(Box::new(notice)));
             }
-            Topic::Records(_) | Topic::Departure(..) | Topic::DeletionV1(..) => NoticeKind::Records,
             Topic::GroupChange(..) => NoticeKind::GroupChange,
             Topic::Deletion(id, _) => NoticeKind::Deletion(Deletion::new(state, id, cell)),
+            _ => NoticeKind::Records,
         };
-        (cell, outbox::Notice::Conversation(ConversationNotice { notice, kind }))
+        let preview = preview.restrict_to_spans(notice.recipients.iter().flat_map(|it| &it.1));
+        (cell, outbox::Notice::Conversation(ConversationNotice { notice, kind, preview }))
     })
 }
 
-pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Item = &'a Notice>) {
+pub(crate) fn prefetch_notices<'a>(
+    state: &CellState,
+    notices: impl Iterator<Item = &'a Notice> + Clone,
+) {
+    state.messaging.previews.prefetch_previews(notices.clone().map(|it| it.update.conversation));
     let recipients = notices.flat_map(|notice| &notice.recipients);
     Inboxes::prefetch_updates(recipients.map(|(index, _)| (&state.messaging.inboxes, *index)));
 }
 
 pub(crate) fn apply_conversation_notice(
     state: &mut CellState,
-    ConversationNotice { notice, kind }: ConversationNotice,
+    ConversationNotice { notice, kind, preview }: ConversationNotice,
     effects: &mut Effects,
 ) {
     let Update { conversation, progress, .. } = notice.update;
@@ -198,6 +229,11 @@ pub(crate) fn apply_conversation_notice(
         NoticeKind::Deletion(it) if it.record_if_new(state, conversation.get_home_cell()) => None,
         NoticeKind::Deletion(_) => return,
     };
+    state.messaging.previews.merge_preview(
+        conversation,
+        preview,
+        state.accounts.get_account_count(),
+    );
     apply_notice(state, &notice, excluded_sequence.as_slice(), effects);
 }
 
@@ -207,12 +243,19 @@ pub(crate) fn apply_notice(
     excluded_sequences: &[u64],
     effects: &mut Effects,
 ) {
-    let update = &Update { now: state.clock.resolve_time(update.now), ..*update };
     for &(index, ref spans) in recipients {
         let account = AccountKey { cell: state.cell, index };
         if state.accounts.get(index).is_some() {
-            let inboxes = &mut state.messaging.inboxes;
-            inboxes.merge_update(account, spans, update, excluded_sequences, effects);
+            let Messaging { inboxes, peer_names, .. } = &mut state.messaging;
+            let changes = inboxes.merge_update(
+                account,
+                spans,
+                update,
+                excluded_sequences,
+                state.clock,
+                effects,
+            );
+            handle_row_changes(account, changes, peer_names, &mut state.outbox);
         }
     }
 }

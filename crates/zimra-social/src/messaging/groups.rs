@@ -177,7 +177,7 @@ fn append_change(
     let body = encode_content(&content);
     let record = Record { sender: actor, idempotency_key: None, created_at: now, body };
     let sequence = state.streams.push_record(conversation.into(), &record);
-    let has_current_rules = state.messaging.inboxes.has_current_rules();
+    let has_current_rules = state.clock.is_running();
     let conversations = &mut state.messaging.conversations;
     match content {
         Content::MemberAdded { account, role } | Content::RoleChanged { account, role } => {

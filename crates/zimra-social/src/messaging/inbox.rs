@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_LISTED_CONVERSATIONS;
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, Timestamp};
 
 use super::Effect;
 use super::change_log::{ChangeKind, ChangeLog};
@@ -21,7 +21,7 @@ use super::unread::{Exclusions, ReadState};
 use super::view::{Progress, Span, list_absences};
 use crate::accounts::RecentWrites;
 use crate::recovery::SKIPPED_POSITION_COUNT;
-use crate::{DenseTable, Effects, PrefetchBatch, prefetch_value};
+use crate::{CellClock, DenseTable, Effects, PrefetchBatch, prefetch_value};
 
 /// A change of a conversation, as each member's inbox merges it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,6 +33,13 @@ pub(super) struct Update {
     /// The author of the last record, who has thereby read the conversation.
     pub(super) sender: Option<AccountKey>,
     pub(super) now: Timestamp,
+}
+
+/// The peers of the direct conversations that an update has added to an inbox, and evicted from it.
+#[derive(Default)]
+pub(super) struct RowChanges {
+    pub(super) added_peer: Option<AccountKey>,
+    pub(super) evicted_peer: Option<AccountKey>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,8 +56,6 @@ pub(crate) struct Inbox {
 pub struct Inboxes {
     pub(crate) inboxes: DenseTable<Inbox>,
     pub(crate) exclusions: Exclusions,
-    /// It is 0 before an [`super::UpgradeRules`].
-    pub(crate) rules_version: u64,
 }
 
 impl Inboxes {
@@ -63,11 +68,6 @@ impl Inboxes {
     pub fn get_row(&self, owner: AccountKey, conversation: ConversationKey) -> Option<&Row> {
         let inbox = self.get_inbox(owner);
         Some(&inbox.rows[inbox.find_row(RowKey::new(owner, conversation)?).ok()?])
-    }
-
-    /// Returns whether the cell has applied an [`super::UpgradeRules`].
-    pub fn has_current_rules(&self) -> bool {
-        self.rules_version > 0
     }
 
     /// Returns which records of `row` are unread for `owner`.
@@ -131,23 +131,27 @@ impl Inboxes {
         spans: &[Span],
         update: &Update,
         excluded_sequences: &[u64],
+        clock: CellClock,
         effects: &mut Effects,
-    ) {
+    ) -> RowChanges {
+        let mut changes = RowChanges::default();
         // An update from before the account joined must not create its row.
         let has_joined = spans.first().is_some_and(|span| {
             span.previous_sequence == 0 || span.previous_sequence < update.progress.last_sequence
         });
         let Some(key) = RowKey::new(owner, update.conversation).filter(|_| has_joined) else {
-            return;
+            return changes;
         };
-        let has_current_rules = self.has_current_rules();
+        let has_current_rules = clock.is_running();
         let (inbox, exclusions) = (self.inboxes.get_or_default(owner.index), &mut self.exclusions);
-        inbox.log.remove_expired_entries(update.now);
+        inbox.log.remove_expired_entries(clock.resolve_time(update.now));
         let previous_position = inbox.log.get_last_position();
         let row_index = inbox.find_row(key).unwrap_or_else(|_| {
             if let Some(evicted_key) = inbox.evict_row() {
                 exclusions.remove_read_ranges((owner.index, evicted_key), u64::MAX);
+                changes.evicted_peer = evicted_key.get_peer().filter(|_| has_current_rules);
             }
+            changes.added_peer = key.get_peer().filter(|_| has_current_rules);
             inbox.insert_row(key)
         });
         let Row { progress: previous, read_sequence: previous_read, .. } = inbox.rows[row_index];
@@ -181,6 +185,20 @@ impl Inboxes {
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
         }
         inbox.report_full_log(owner, effects);
+        changes
+    }
+
+    /// Lists the other cells that hold a peer of `owner`.
+    pub(super) fn list_peer_cells(&self, owner: AccountKey) -> Vec<CellId> {
+        // Direct conversations come first, in the order of their peers' cells.
+        let mut rows = self.get_inbox(owner).rows.as_slice();
+        let cells = std::iter::from_fn(|| {
+            let cell = rows.first()?.key.get_peer()?.cell;
+            let is_in_cell = |row: &Row| row.key.get_peer().is_some_and(|peer| peer.cell == cell);
+            rows = &rows[rows.partition_point(is_in_cell)..];
+            Some(cell)
+        });
+        cells.filter(|&cell| cell != owner.cell).collect()
     }
 
     /// Removes and returns the oldest changes of the account `index`, if its log is full.
@@ -351,8 +369,6 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::CellId;
-
     use super::*;
 
     #[test]
@@ -367,7 +383,14 @@ mod tests {
                 sender: None,
                 now: Timestamp(0),
             };
-            inboxes.merge_update(owner, &[Span::ALL], &update, &[], &mut Effects::new());
+            inboxes.merge_update(
+                owner,
+                &[Span::ALL],
+                &update,
+                &[],
+                CellClock::default(),
+                &mut Effects::new(),
+            );
         }
         let changes = inboxes.list_changes(owner, 0).unwrap();
         assert_eq!(changes.filter(|change| change.kind == ChangeKind::Deleted).count(), 1);
@@ -386,7 +409,14 @@ mod tests {
             let now = Timestamp(0);
             let update =
                 Update { conversation, progress, deleted_sequence: None, sender: None, now };
-            inboxes.merge_update(owner, &[Span::ALL], &update, &[], &mut Effects::new());
+            inboxes.merge_update(
+                owner,
+                &[Span::ALL],
+                &update,
+                &[],
+                CellClock::default(),
+                &mut Effects::new(),
+            );
         }
         assert_eq!(inboxes.get_inbox(owner).rows.len(), MAX_LISTED_CONVERSATIONS);
         assert!(inboxes.get_row(owner, to_group(1)).is_none());

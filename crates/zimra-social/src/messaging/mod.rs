@@ -3,7 +3,10 @@
 //! A conversation's home cell orders its records and decides who may read them ([`Conversations`]).
 //! Each member's home cell holds only numbers ([`Inboxes`]), which it learns from a [`Notice`] or,
 //! if the member asks first, from a [`View`]. [`SendIntents`] name the member's own sends that
-//! those numbers may still lack.
+//! those numbers may still lack. [`Previews`] and [`Names`] let that cell draw the member's list.
+//!
+//! Until a cell's clock runs, its log is that of a version up to 0.3.0, and replay must add no state
+//! that those lacked. `has_current_rules` marks each such branch.
 
 mod change_log;
 mod changes;
@@ -16,6 +19,8 @@ mod groups;
 mod import;
 mod inbox;
 mod intents;
+mod peer_names;
+mod previews;
 mod row;
 mod sends;
 mod unread;
@@ -28,7 +33,7 @@ pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
     EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergePage, MergeView, OpenDirect,
-    OpenIntent, Outcome, RequireMessage, UpgradeRules,
+    OpenIntent, Outcome, RequireMessage, SetPreview,
 };
 pub use content::{Content, decode_content, encode_text, is_live_message};
 pub use conversations::Conversations;
@@ -40,13 +45,16 @@ pub use groups::{check_member_count, locate_group};
 pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
+pub use peer_names::{Names, VersionedNames, build_names_notice, find_peer_names};
+pub(crate) use peer_names::{merge_names, publish_names};
+pub use previews::{Preview, Previews, Summary, find_record, find_summary};
 pub use row::{Row, RowRange};
 pub(crate) use sends::prefetch_sends;
 pub use unread::ReadState;
 pub use view::{Progress, View, get_view};
 
 use self::deletions::AppliedDeletions;
-use crate::streams::StreamKey;
+use crate::streams::{self, StreamKey};
 use crate::{CellState, Effects};
 
 /// The lowest keys, at which searches of tables start.
@@ -60,6 +68,9 @@ pub struct Messaging {
     pub conversations: Conversations,
     /// The inboxes of the accounts whose home is the cell.
     pub inboxes: Inboxes,
+    /// The last records of the inboxes' conversations.
+    pub previews: Previews,
+    pub(crate) peer_names: peer_names::PeerNames,
     /// The deletions of other cells that the inboxes reflect, by cell and its forced recoveries.
     pub(crate) applied_deletions: AppliedDeletions<(CellId, u8)>,
     /// The same for version 0.3.0, which numbered them by conversation. No later deletion adds to it.
@@ -90,6 +101,22 @@ impl From<ConversationKey> for StreamKey {
     }
 }
 
+/// Applies a command of the streams, and keeps a preview of each conversation whose tail it empties.
+pub(crate) fn apply_stream_command(
+    state: &mut CellState,
+    command: streams::Command,
+) -> streams::Outcome {
+    let (has_current_rules, account_count) = (state.clock.is_running(), state.get_account_count());
+    state.streams.apply_command(command, |stream, last_sequence, record| {
+        if let Some(conversation) = stream.to_conversation(state.cell).filter(|_| has_current_rules)
+        {
+            let progress = Progress { last_sequence, deletion_count: 0 };
+            let preview = Preview::new(progress, None, Some(record));
+            state.messaging.previews.merge_preview(conversation, preview, account_count);
+        }
+    })
+}
+
 /// Returns the error for a conversation that does not exist, or that the account is not in.
 pub fn create_not_found_error() -> Error {
     Error::new(ErrorCode::NotFound, "the account is not a member of such a conversation")
@@ -105,7 +132,7 @@ pub(crate) fn apply_command(
             sends::append_message(state, append, effects).map(Outcome::AppendMessage)
         }
         Command::EraseMessage(command) => {
-            let id = state.messaging.inboxes.has_current_rules().then(|| DeletionId::new(state));
+            let id = state.clock.is_running().then(|| DeletionId::new(state));
             let build_topic = |number| match id {
                 Some(id) => Topic::Deletion(id, command.conversation),
                 None => Topic::DeletionV2(command.conversation, number),
@@ -138,9 +165,21 @@ pub(crate) fn apply_command(
             delivery::merge_view(state, merge, &excluded_sequences, effects);
             Ok(Outcome::MergePage(()))
         }
-        Command::UpgradeRules(UpgradeRules) => {
-            state.messaging.inboxes.rules_version = 1;
-            Ok(Outcome::UpgradeRules(()))
+        Command::SetPreview(SetPreview { conversation, preview }) => {
+            let (account_count, previews) =
+                (state.get_account_count(), &mut state.messaging.previews);
+            match preview {
+                Some(preview) if conversation.get_home_cell() == state.cell => {
+                    let deletion_count =
+                        state.messaging.conversations.get_deletion_count(conversation);
+                    if let Some(preview) = preview.convert_to_local(deletion_count) {
+                        previews.merge_preview(conversation, preview, account_count);
+                    }
+                }
+                Some(preview) => previews.merge_preview(conversation, preview, account_count),
+                None => previews.remove_preview(conversation),
+            }
+            Ok(Outcome::SetPreview(()))
         }
         Command::MarkRead(command) => {
             let owner = AccountKey { cell: state.cell, index: command.index };

@@ -23,6 +23,10 @@ impl RowKey {
         }
     }
 
+    pub(super) fn get_peer(self) -> Option<AccountKey> {
+        if let Self::Direct { peer } = self { Some(peer) } else { None }
+    }
+
     pub(super) fn to_conversation(self, owner: AccountKey) -> ConversationKey {
         match self {
             Self::Direct { peer } => ConversationKey::from_pair(owner, peer),

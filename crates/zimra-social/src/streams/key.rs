@@ -117,6 +117,20 @@ impl StreamId {
         first..=Self { owner: *owners.end(), discriminator: u64::MAX }
     }
 
+    /// Reverses [`StreamKey::to_id`] in `cell`, if the stream is a conversation.
+    pub(crate) fn to_conversation(self, cell: CellId) -> Option<ConversationKey> {
+        let (owner, value) =
+            (AccountKey { cell, index: self.owner }, self.discriminator >> KIND_BITS);
+        match self.discriminator % (1 << KIND_BITS) {
+            GROUP_KIND => Some(ConversationKey::Group { creator: owner, number: value as u32 }),
+            DIRECT_KIND => {
+                let cell = CellId(cell.0 ^ (value >> 32) as u32);
+                Some(ConversationKey::from_pair(owner, AccountKey { cell, index: value as u32 }))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns whether the stream holds an author's posts.
     pub fn is_post_list(self) -> bool {
         self.discriminator == ACCOUNT_KIND

@@ -186,7 +186,12 @@ impl Streams {
         Tails::prefetch_ends(ranges.iter().map(|range| (&self.tails, range.stream)));
     }
 
-    pub(crate) fn apply_command(&mut self, command: Command) -> Outcome {
+    /// `visit_last_record` receives the last record of each stream whose tail is trimmed whole.
+    pub(crate) fn apply_command(
+        &mut self,
+        command: Command,
+        visit_last_record: impl FnMut(StreamId, u64, &RecordRef),
+    ) -> Outcome {
         match command {
             Command::SealBatch(SealBatch { partition, manifest }) => {
                 let partition = self.partitions.get_or_default(partition);
@@ -196,7 +201,7 @@ impl Streams {
                 Outcome::SealBatch(())
             }
             Command::TrimBatch(command) => {
-                self.trim_batch(&command);
+                self.trim_batch(&command, visit_last_record);
                 Outcome::TrimBatch(())
             }
             Command::EvictReplyLists(command) => {
@@ -219,7 +224,11 @@ impl Streams {
         })
     }
 
-    fn trim_batch(&mut self, command: &TrimBatch) {
+    fn trim_batch(
+        &mut self,
+        command: &TrimBatch,
+        mut visit_last_record: impl FnMut(StreamId, u64, &RecordRef),
+    ) {
         let Some(partition) = self.partitions.get_mut(&command.partition) else { return };
         let manifest = partition.sealed_batch.take_if(|batch| batch.version == command.version);
         if manifest.is_some() || partition.version == command.version {
@@ -235,7 +244,9 @@ impl Streams {
         for ranges in manifest.ranges.chunks(PREFETCH_BATCH_LENGTH) {
             self.prefetch_ranges(ranges);
             for range in ranges {
-                removed_bytes += self.tails.trim_records(range.stream, range.last);
+                let visit =
+                    |record: &RecordRef| visit_last_record(range.stream, range.last, record);
+                removed_bytes += self.tails.trim_records(range.stream, range.last, visit);
             }
         }
         self.partitions.get_or_default(command.partition).tail_bytes -= removed_bytes;

@@ -108,8 +108,14 @@ impl Tails {
         block.erase_payload(sequence).then(|| block.get_size_bytes() as isize - previous_bytes)
     }
 
-    /// Removes the records up to `last_sequence`, and returns their size in bytes.
-    pub(super) fn trim_records(&mut self, stream: StreamId, last_sequence: u64) -> usize {
+    /// Removes the records up to `last_sequence`, and returns their size in bytes. If the stream's
+    /// last record is among them, it goes to `visit_last_record`.
+    pub(super) fn trim_records(
+        &mut self,
+        stream: StreamId,
+        last_sequence: u64,
+        mut visit_last_record: impl FnMut(&RecordRef),
+    ) -> usize {
         let mut removed_bytes = 0;
         loop {
             let closed_key = self.find_closed_block((stream, 0));
@@ -122,6 +128,9 @@ impl Tails {
             for (sequence, record) in block.list_records(0..=last_sequence) {
                 header.watermarks.add_key(stream, &record);
                 header.archived_sequence = sequence;
+                if closed_key.is_none() && sequence + 1 == block.get_sequences().end {
+                    visit_last_record(&record);
+                }
             }
             removed_bytes += block.get_size_bytes();
             if block.get_sequences().contains(&(header.archived_sequence + 1)) {

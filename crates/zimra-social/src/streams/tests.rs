@@ -38,14 +38,16 @@ fn seal_records(streams: &mut Streams, cutoff: Timestamp) -> Manifest {
     let mut plan = streams.start_plan(0, Timestamp(0));
     while streams.extend_plan(&mut plan, &(Timestamp(cutoff.0 + 1)..Timestamp(u64::MAX))) {}
     let manifest = plan.manifest;
-    streams
-        .apply_command(Command::SealBatch(SealBatch { partition: 0, manifest: manifest.clone() }));
+    streams.apply_command(
+        Command::SealBatch(SealBatch { partition: 0, manifest: manifest.clone() }),
+        |_, _, _| {},
+    );
     manifest
 }
 
 fn trim_batch(streams: &mut Streams, version: u64) {
     let command = TrimBatch { partition: 0, version, is_under_replicated: false };
-    streams.apply_command(Command::TrimBatch(command));
+    streams.apply_command(Command::TrimBatch(command), |_, _, _| {});
 }
 
 fn archive_tail(streams: &mut Streams) {

@@ -6,6 +6,7 @@ mod groups;
 mod intents;
 mod lists;
 mod model;
+mod previews;
 mod recovery;
 mod refusals;
 mod sending;

@@ -269,6 +269,8 @@ fn check_own_write(user: TestUser, actor: usize, conversation: &ModelConversatio
         (row.read_sequence, row.last_sequence),
         (conversation.read_sequences[&actor], conversation.records.len() as u64)
     );
+    let content = row.last_message.as_ref().map(|message| &message.content);
+    assert_eq!(content, conversation.records.last().map(|record| &record.content));
 }
 
 fn check_final_state(subscriber: &Subscriber, reader: usize, conversation: &ModelConversation) {
@@ -282,6 +284,8 @@ fn check_final_state(subscriber: &Subscriber, reader: usize, conversation: &Mode
     );
     assert_eq!(row.map(|row| row.unread_count), row.map(|_| conversation.count_unread(reader)));
     let expected = conversation.list_records(reader);
+    let last_message = row.and_then(|row| row.last_message.clone());
+    assert_eq!(last_message.map(|it| (it.sequence, it.content)).as_ref(), expected.last());
     let history = row.map(|_| user.list_history(id)).unwrap_or_default();
     let history = history.into_iter().map(|message| (message.sequence, message.content));
     assert_eq!(Vec::from_iter(history), expected);

@@ -79,10 +79,14 @@ fn list_and_stream_pass_over_a_lost_account_and_group() {
     recover_cell();
     cluster.move_lease(reader.key.cell);
 
+    // The reader's cell keeps its preview of the lost group until a read finds the loss.
+    assert_eq!(reader.get_conversation(lost_group_id), Err(ErrorCode::NotFound));
     let rows = reader.list_conversations(SyncPosition::Newest, 20).items;
-    let [_, Conversation { kind: ConversationKind::Direct { peer }, .. }] = &rows[..] else {
+    let [_, direct] = &rows[..] else {
         panic!("expected a group and a direct conversation, got {rows:?}");
     };
+    let kind = reader.get_conversation(direct.conversation_id).unwrap().kind;
+    let ConversationKind::Direct { peer } = kind else { panic!("expected a peer, got {kind:?}") };
     assert_eq!((peer.account_id, peer.handle.as_str()), (lost.id, ""));
     assert_eq!(reader.get_conversation(group_id).unwrap().members.unwrap().len(), 2);
     let mut stream = reader.subscribe(Some(cursor));

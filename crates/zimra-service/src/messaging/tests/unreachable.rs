@@ -28,10 +28,11 @@ impl<'a> Fixture<'a> {
         }
     }
 
-    /// Sends to the groups with these indexes. The reader's holder then has none of the records.
+    /// Sends to the groups with these indexes. The texts are too long for a preview, so the reader's
+    /// holder then has none of the records.
     fn send_messages(&self, indexes: impl IntoIterator<Item = usize>) {
         for (creator, conversation_id) in indexes.into_iter().map(|index| self.groups[index]) {
-            creator.send_text(conversation_id, "hello").unwrap();
+            creator.send_text(conversation_id, &"x".repeat(1000)).unwrap();
             self.reader.cluster.advance_time(DELIVERY_TIME / 4);
         }
         self.reader.cluster.move_lease(self.reader.key.cell);

@@ -1,0 +1,277 @@
+//! The last record and title of each conversation that a cell's accounts list, so that a list needs
+//! no other cell and no archive.
+//!
+//! The table is a replicated cache. A preview of another cell's conversation comes with each notice,
+//! and is valid only for a row with its sequence number and no later deletion. One of the cell's own
+//! conversations is kept when its last record leaves the tail. A list fetches what has no preview.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use zimra_protocol::{AccountKey, ConversationKey, codec};
+
+use super::row::Row;
+use super::view::{Progress, Span};
+use crate::checkpoint::checkpoint_fields;
+use crate::streams::{Record, RecordRef};
+use crate::{CellState, Table};
+
+/// A longer message has no preview.
+const MAX_PAYLOAD_BYTES: usize = 512;
+/// The mean for a cell's accounts, which is half of what a handoff may move for each.
+const MAX_BYTES_PER_ACCOUNT: u64 = 2048;
+/// The budget of a smaller cell is that of this many accounts.
+const MIN_ACCOUNT_COUNT: u32 = 16;
+/// An eviction removes the oldest of this many previews.
+const EVICTION_SAMPLE_COUNT: usize = 8;
+
+/// The content of a [`Preview`].
+#[derive(Serialize, Deserialize)]
+struct Fields<'a, R> {
+    /// The record reflects this many deletions, and no tombstone of a later one.
+    progress: Progress,
+    /// The title of another cell's group.
+    title: Option<&'a str>,
+    /// The record `progress.last_sequence`, unless it is long or was not at hand.
+    record: Option<R>,
+}
+
+/// The end of a conversation, encoded in one allocation that notices and replicas' tables share.
+#[derive(Clone)]
+pub struct Preview(Arc<[u8]>);
+
+impl Preview {
+    /// Creates the preview of a conversation whose last record is `record`.
+    pub fn new(
+        progress: Progress,
+        title: Option<&str>,
+        record: Option<&Record<impl AsRef<[u8]> + Serialize>>,
+    ) -> Self {
+        let is_short =
+            |it: &&Record<_>| it.get_payload().map_or(0, <[u8]>::len) <= MAX_PAYLOAD_BYTES;
+        Self(codec::encode(&Fields { progress, title, record: record.filter(is_short) })[..].into())
+    }
+
+    /// Returns the current preview of a conversation whose home is the cell of `state`.
+    pub fn from_state(state: &CellState, conversation: ConversationKey) -> Self {
+        let conversations = &state.messaging.conversations;
+        let progress = Progress {
+            last_sequence: state.streams.get_last_sequence(conversation.into()),
+            deletion_count: conversations.get_deletion_count(conversation),
+        };
+        let title = conversations.get_group(conversation).map(|group| &*group.title);
+        Self::new(progress, title, find_record(state, conversation, progress).as_ref())
+    }
+
+    /// Returns the record, if there is one, with its number and the deletions that it reflects.
+    pub fn get_record(&self) -> Option<(Progress, RecordRef<'_>)> {
+        let Fields { progress, record, .. } = self.decode_fields();
+        Some((progress, record?))
+    }
+
+    /// Returns the preview for a cell whose accounts have `spans`. If none of them can read the
+    /// record, that cell would not learn of its deletion, so it gets only the deletion count.
+    pub(super) fn restrict_to_spans<'a>(&self, mut spans: impl Iterator<Item = &'a Span>) -> Self {
+        let Progress { last_sequence, deletion_count } = self.decode_fields().progress;
+        if last_sequence == 0 || spans.any(|span| span.contains_record(last_sequence)) {
+            return self.clone();
+        }
+        Self::new(Progress { last_sequence: 0, deletion_count }, None, None::<&Record>)
+    }
+
+    /// Returns the preview for the conversation's own cell, unless it lacks any of `deletion_count`
+    /// deletions. That cell erases a deleted record itself, so its previews count none.
+    pub(super) fn convert_to_local(&self, deletion_count: u64) -> Option<Self> {
+        let (progress, record) =
+            self.get_record().filter(|it| it.0.deletion_count == deletion_count)?;
+        Some(Self::new(Progress { deletion_count: 0, ..progress }, None, Some(&record)))
+    }
+
+    fn decode_fields(&self) -> Fields<'_, RecordRef<'_>> {
+        codec::decode(&self.0).expect("a preview was encoded or decoded before")
+    }
+
+    fn get_version(&self) -> (u64, u64, bool) {
+        let Fields { progress, record, .. } = self.decode_fields();
+        (progress.deletion_count, progress.last_sequence, record.is_some())
+    }
+
+    fn measure_entry(&self) -> u64 {
+        (size_of::<ConversationKey>() + self.0.len()) as u64
+    }
+}
+
+/// It omits users' text.
+impl std::fmt::Debug for Preview {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Preview({} bytes)", self.0.len())
+    }
+}
+
+impl Serialize for Preview {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Preview {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        codec::decode::<Fields<RecordRef>>(bytes).map_err(de::Error::custom)?;
+        Ok(Self(bytes.into()))
+    }
+}
+
+/// The previews of one cell.
+#[derive(Default)]
+pub struct Previews {
+    previews: Table<ConversationKey, Preview>,
+    size_bytes: u64,
+    /// The key after which the next eviction samples.
+    eviction_key: Table<(), ConversationKey>,
+}
+
+checkpoint_fields!(Previews { previews, size_bytes, eviction_key });
+
+impl Previews {
+    /// Returns whether `preview` would replace the stored one.
+    pub fn is_newer(&self, conversation: ConversationKey, preview: &Preview) -> bool {
+        self.previews.get(&conversation).is_none_or(|it| it.get_version() < preview.get_version())
+    }
+
+    pub(super) fn prefetch_previews(&self, conversations: impl Iterator<Item = ConversationKey>) {
+        let previews = Table::prefetch_values(conversations.map(|key| (&self.previews, key)));
+        previews.into_iter().for_each(|preview| _ = crate::prefetch_value(&*preview.0));
+    }
+
+    /// Stores `preview` if it is newer, in a cell of `account_count` accounts.
+    pub(crate) fn merge_preview(
+        &mut self,
+        conversation: ConversationKey,
+        preview: Preview,
+        account_count: u32,
+    ) {
+        let stored = self.previews.get_or_insert_with(conversation, || {
+            self.size_bytes += preview.measure_entry();
+            preview.clone()
+        });
+        if stored.get_version() < preview.get_version() {
+            self.size_bytes = self.size_bytes + preview.measure_entry() - stored.measure_entry();
+            *stored = preview;
+        }
+        let max_bytes = u64::from(account_count.max(MIN_ACCOUNT_COUNT)) * MAX_BYTES_PER_ACCOUNT;
+        while self.size_bytes > max_bytes && self.evict_preview().is_some() {}
+    }
+
+    pub(super) fn remove_preview(&mut self, conversation: ConversationKey) {
+        self.size_bytes -= self.previews.remove(&conversation).map_or(0, |it| it.measure_entry());
+    }
+
+    /// Replaces the record `sequence` of one of the cell's own conversations with its tombstone.
+    pub(super) fn erase_record(&mut self, conversation: ConversationKey, sequence: u64) {
+        let Some(stored) = self.previews.get_mut(&conversation) else { return };
+        if let Some((progress, mut record)) = stored.get_record()
+            && progress.last_sequence == sequence
+        {
+            record.erase_payload();
+            let preview = Preview::new(progress, None, Some(&record));
+            self.size_bytes = self.size_bytes + preview.measure_entry() - stored.measure_entry();
+            *stored = preview;
+        }
+    }
+
+    fn evict_preview(&mut self) -> Option<()> {
+        let start =
+            self.eviction_key.get(&()).map_or(Bound::Unbounded, |&key| Bound::Excluded(key));
+        let entries = self.previews.range((start, Bound::Unbounded)).chain(self.previews.iter());
+        let sample = entries.take(EVICTION_SAMPLE_COUNT).map(|(&key, preview)| {
+            (preview.get_record().map(|(_, record)| record.created_at), key)
+        });
+        let sample = Vec::from_iter(sample);
+        self.eviction_key.insert((), sample.last()?.1);
+        self.remove_preview(sample.iter().min()?.1);
+        Some(())
+    }
+}
+
+/// Returns the record `progress.last_sequence` if the cell of `state` has a copy that an account may
+/// see whose inbox counts `progress.deletion_count` deletions.
+pub fn find_record(
+    state: &CellState,
+    conversation: ConversationKey,
+    progress: Progress,
+) -> Option<RecordRef<'_>> {
+    let is_local = conversation.get_home_cell() == state.cell;
+    let read_tail = || state.streams.get_tail_record(conversation.into(), progress.last_sequence);
+    is_local.then(read_tail).flatten().or_else(|| {
+        let fields = state.messaging.previews.previews.get(&conversation)?.decode_fields();
+        let is_valid = fields.progress.last_sequence == progress.last_sequence
+            && (is_local || fields.is_current(progress.deletion_count));
+        fields.record.filter(|_| is_valid)
+    })
+}
+
+impl Fields<'_, RecordRef<'_>> {
+    /// An inbox must count a deletion before its account sees the tombstone.
+    fn is_current(&self, deletion_count: u64) -> bool {
+        match self.record.as_ref().and_then(Record::get_payload) {
+            Some(_) => self.progress.deletion_count >= deletion_count,
+            None => self.progress.deletion_count == deletion_count,
+        }
+    }
+}
+
+/// What a list shows of a conversation, apart from its numbers and its peer.
+pub struct Summary {
+    /// The title of a group.
+    pub title: Option<Arc<str>>,
+    /// The last record that the reader's row has, with its sequence number.
+    pub last_record: Option<(u64, Record)>,
+}
+
+/// Returns the summary of `row`, if the cell of `state` has all of it.
+pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<Summary> {
+    let (conversation, sequence) = (row.key.to_conversation(reader), row.progress.last_sequence);
+    let title = match conversation {
+        ConversationKey::Direct(..) => None,
+        _ if conversation.get_home_cell() == state.cell => {
+            Some(state.messaging.conversations.get_title(conversation, reader)?)
+        }
+        ConversationKey::Group { .. } => {
+            let fields = state.messaging.previews.previews.get(&conversation)?.decode_fields();
+            Some(fields.title.filter(|_| fields.progress.last_sequence == sequence)?.into())
+        }
+    };
+    let last_record = match sequence {
+        0 => None,
+        _ => Some((sequence, find_record(state, conversation, row.progress)?.into_owned())),
+    };
+    Some(Summary { title, last_record })
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::{CellId, Timestamp};
+
+    use super::*;
+    use crate::messaging::encode_text;
+
+    #[test]
+    fn previews_stay_within_the_budget_and_keep_the_newest() {
+        let (mut previews, sender) =
+            (Previews::default(), AccountKey { cell: CellId(1), index: 0 });
+        let to_key =
+            |time: u32| ConversationKey::Group { creator: sender, number: time * 7919 % 5000 };
+        for time in 0..5000 {
+            let (created_at, body) = (Timestamp(time.into()), encode_text(&"x".repeat(500)));
+            let record = Record { sender, idempotency_key: None, created_at, body };
+            let progress = Progress { last_sequence: 1, deletion_count: 0 };
+            previews.merge_preview(to_key(time), Preview::new(progress, None, Some(&record)), 100);
+        }
+        let size_bytes = previews.previews.iter().map(|(_, it)| it.measure_entry()).sum::<u64>();
+        assert_eq!(previews.size_bytes, size_bytes);
+        assert!((99..100).contains(&(size_bytes / MAX_BYTES_PER_ACCOUNT)), "{size_bytes}");
+        assert!((4900..5000).all(|time| previews.previews.contains_key(&to_key(time))));
+    }
+}
