@@ -24,6 +24,7 @@ pub(crate) struct RunPlan {
 /// The files that one generator writes.
 pub(crate) struct GeneratorFiles {
     pub(crate) history: PathBuf,
+    /// The operations of the measurement, and the failed ones of the warm-up.
     pub(crate) samples: PathBuf,
     pub(crate) terminal_moves: PathBuf,
     /// One `Duration`: the CPU time of the process during the measurement.

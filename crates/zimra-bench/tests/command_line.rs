@@ -2,11 +2,13 @@
 //! `cargo test --workspace` builds.
 
 use std::fs::{self, File};
-use std::io::{BufReader, BufWriter};
+use std::io::{BufReader, BufWriter, Read};
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use zimra_admin::{Cluster, Launcher};
 use zimra_config::ClusterConfig;
 use zimra_history::{HistoryReader, HistoryWriter, Record, Reply};
@@ -58,10 +60,72 @@ fn run_keeps_the_promises_and_its_history_can_be_checked() {
     let report = fs::read(directory.join("report")).unwrap();
     let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
     assert!(report["history"]["read_back_write_count"].as_u64().unwrap() > 50);
+    for name in ["frames", "context_switches", "syncs", "calls", "tasks"] {
+        assert!(report["metrics"][format!("per_operation.{name}")].as_f64() > Some(0.0), "{name}");
+    }
+    assert!(report["metrics"]["hosts.steal_cores"].is_number());
 
     assert_command(directory, "check valid", 0, "were kept");
     remove_second_copies(&directory.join("valid"), &directory.join("invalid"));
     assert_command(directory, "check invalid", 3, "P1 SingleCopy");
+}
+
+/// The rate limit refuses the celebrity's second post for longer than the client's timeout.
+#[test]
+fn phase_multiplies_one_kind_and_followers_find_a_refused_post() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let scenario = "profile = 'dev'
+        scale = 0.00002
+        warmup_s = 1
+        duration_s = 4
+        cluster.limits.account_writes = { per_second = 0.08, burst = 1 }
+        load.phases = [{ at_s = 0, duration_s = 4, multipliers = { sends = 0, feed_loads = 4 } }]
+        [population]
+        centres = [{ location = { latitude = 23.8, longitude = 90.4 }, cell_count = 2, weight = 1 }]
+        [[population.celebrities]]
+        location = { latitude = 23.8, longitude = 90.4 }
+        follower_count = 4
+        cell_count = 1
+        post_times_s = [0.5, 1]";
+    fs::write(directory.join("scenario.toml"), scenario).unwrap();
+    let arguments = format!(
+        "run scenario.toml --base-port {port} --report report --set load.posts_per_s=0 \
+         --set load.follow_changes_per_s=0"
+    );
+    assert_command(directory, &arguments, 4, "FAILED CRITERIA");
+    let report = fs::read(directory.join("report")).unwrap();
+    let metrics = &serde_json::from_slice::<serde_json::Value>(&report).unwrap()["metrics"];
+    let get_value = |name: &str| metrics[name].as_f64().unwrap();
+    assert_eq!(["errors.rate_limited", "errors.not_found"].map(get_value), [1.0, 0.0]);
+    // Without the phase, there are about 32 sends and 160 feed loads.
+    assert_eq!(get_value("send.all.count"), 0.0);
+    assert!(get_value("feed_load.all.count") > 400.0);
+}
+
+/// The history goes to a pipe that is read only once, so the run blocks after its load.
+#[test]
+fn interrupt_ends_a_run_that_is_processing_its_history() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    fs::write(directory.join("smoke.toml"), include_str!("smoke.toml")).unwrap();
+    fs::create_dir(directory.join("temporary")).unwrap();
+    assert!(Command::new("mkfifo").arg(directory.join("pipe")).status().unwrap().success());
+    let arguments =
+        format!("run smoke.toml --base-port {port} --history pipe --temp-dir temporary");
+    let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_zimra-bench").unwrap());
+    let command = command.args(arguments.split_whitespace()).current_dir(directory);
+    let mut child = command.stderr(Stdio::null()).spawn().unwrap();
+    let mut pipe = File::open(directory.join("pipe")).unwrap();
+    pipe.read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    child.kill().unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(1));
+    assert_eq!(directory.join("temporary").read_dir().unwrap().count(), 0);
 }
 
 /// The parts join through a directory without a launcher, so a satellite must relay the kill.

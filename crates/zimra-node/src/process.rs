@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -14,11 +15,31 @@ pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static s
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok();
     let metrics = [
         ("cpu_time_us_total", cpu_time.map(|time| time.as_micros() as u64)),
+        ("context_switches_total", count_context_switches()),
+        ("host_steal_time_us_total", measure_steal_time_us()),
         ("private_memory_bytes", measure_private_memory_bytes()),
         ("disk_used_bytes", measure_directory_bytes(directory)),
         ("archive_disk_bytes", measure_directory_bytes(&directory.join(ARCHIVE_DIRECTORY))),
     ];
     metrics.into_iter().filter_map(|(name, value)| Some((name, value?)))
+}
+
+/// Returns how often the process's threads have been given a core.
+fn count_context_switches() -> Option<u64> {
+    let counts = fs::read_dir("/proc/self/task").ok()?.flatten().filter_map(|thread| {
+        let statistics = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        statistics.split_whitespace().nth(2)?.parse::<u64>().ok()
+    });
+    counts.reduce(|sum, count| sum + count)
+}
+
+/// Returns the CPU time that a hypervisor has withheld from the machine since the first call.
+fn measure_steal_time_us() -> Option<u64> {
+    static FIRST_TICK_COUNT: OnceLock<u64> = OnceLock::new();
+    let statistics = fs::read_to_string("/proc/stat").ok()?;
+    let tick_count: u64 = statistics.split_whitespace().nth(8)?.parse().ok()?;
+    let tick_count = tick_count.saturating_sub(*FIRST_TICK_COUNT.get_or_init(|| tick_count));
+    Some(tick_count * 1_000_000 / rustix::param::clock_ticks_per_second())
 }
 
 /// Returns the resident memory that is not backed by a file.

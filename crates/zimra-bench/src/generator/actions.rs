@@ -17,7 +17,7 @@ use super::device::Label;
 use super::session::{Membership, Session};
 use crate::random::generate_text;
 use crate::samples::SampleKind;
-use crate::scenario::{Load, Quantity};
+use crate::scenario::{Load, OperationKind, Quantity};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Action {
@@ -30,6 +30,23 @@ pub(super) enum Action {
     ReadHistory,
     ReadConversation,
     ChangeRelation(Relation),
+}
+
+impl Action {
+    pub(super) fn get_kind(self) -> OperationKind {
+        match self {
+            Self::LoadFirstFeedPage | Self::LoadFeedPage | Self::RefreshFeed => {
+                OperationKind::FeedLoads
+            }
+            Self::SendMessage => OperationKind::Sends,
+            Self::SendBulkMessage => OperationKind::BulkSends,
+            Self::PublishPost => OperationKind::Posts,
+            Self::ReadHistory => OperationKind::HistoryPages,
+            Self::ReadConversation => OperationKind::ConversationReads,
+            Self::ChangeRelation(Relation::Follow) => OperationKind::FollowChanges,
+            Self::ChangeRelation(Relation::Block) => OperationKind::BlockChanges,
+        }
+    }
 }
 
 /// One session's actions a second.

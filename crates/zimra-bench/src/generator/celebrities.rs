@@ -1,19 +1,21 @@
 //! A celebrity's timed posts, and the followers who measure when each arrives.
 //!
 //! The first and the last follower of every cell poll their feeds. The final reads then check the
-//! feed of every follower.
+//! feed of every follower. They recognize a post by the start of its text, because its id depends on
+//! which earlier posts were stored.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use zimra_protocol::api::{Operation, PostRequest, Response, SyncPosition};
-use zimra_protocol::limits::MAX_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, ErrorCode, PostId, PostKey, Timestamp};
+use zimra_protocol::limits::{MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
+use zimra_protocol::{AccountKey, ErrorCode, PostId, Timestamp};
 
 use super::Terminal;
 use super::device::{Device, Label};
 use crate::clock;
 use crate::population::AccountBlock;
+use crate::random::generate_text;
 use crate::samples::{Sample, SampleKind};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,8 +27,20 @@ pub(super) const WHOLE_FEED: PostRequest =
 /// One scheduled post.
 #[derive(Clone, Copy)]
 struct TimedPost {
-    id: PostId,
+    /// Counted across the scenario.
+    number: u16,
     label: Label,
+}
+
+impl TimedPost {
+    /// No generated text contains it.
+    fn format_prefix(self) -> String {
+        format!("#{} ", self.number)
+    }
+
+    fn has_timed_out(self) -> bool {
+        clock::get_time() > self.label.scheduled_at + POLL_TIMEOUT
+    }
 }
 
 fn list_posts(terminal: &Terminal, celebrity_index: usize) -> impl Iterator<Item = TimedPost> {
@@ -36,12 +50,10 @@ fn list_posts(terminal: &Terminal, celebrity_index: usize) -> impl Iterator<Item
     let earlier_count: usize =
         celebrities[..celebrity_index].iter().map(|it| it.post_times_s.len()).sum();
     celebrities[celebrity_index].post_times_s.iter().enumerate().map(move |(index, offset)| {
-        let kind = SampleKind::FanOut((earlier_count + index) as u16);
+        let number = (earlier_count + index) as u16;
         let time = generator.measurement.start + offset.to_duration();
-        TimedPost {
-            id: generator.cipher.encrypt_post(PostKey { author, sequence: index as u32 + 1 }),
-            label: Label::new(kind, time).with_data_cell(author.cell),
-        }
+        let label = Label::new(SampleKind::FanOut(number), time).with_data_cell(author.cell);
+        TimedPost { number, label }
     })
 }
 
@@ -52,15 +64,27 @@ fn get_author(terminal: &Terminal, celebrity_index: usize) -> AccountKey {
 pub(super) fn start_posts(terminal: &Rc<Terminal>, celebrity_index: usize) {
     terminal.connect();
     let device = Device::new(terminal, get_author(terminal, celebrity_index));
-    for TimedPost { label, .. } in list_posts(terminal, celebrity_index) {
-        let device = device.clone();
-        terminal.generator.tasks.spawn_local(async move {
-            let operation = device.generate_post(None, &mut device.terminal.create_rng(label.kind));
-            clock::sleep_until(label.scheduled_at).await;
-            device
-                .execute_operation(Some(Label { kind: SampleKind::Post, ..label }), operation)
-                .await
-        });
+    for post in list_posts(terminal, celebrity_index) {
+        terminal.generator.tasks.spawn_local(publish_post(device.clone(), post));
+    }
+}
+
+/// Repeats the request after a retry signal, for as long as the followers poll.
+async fn publish_post(author: Device, post: TimedPost) {
+    let size = author.get_generator().population.parameters.post_bytes;
+    let text = generate_text(size, &mut author.terminal.create_rng(post.label.kind));
+    let mut text = post.format_prefix() + &text;
+    text.truncate(MAX_TEXT_BYTES);
+    let mut label = Label { kind: SampleKind::Post, ..post.label };
+    clock::sleep_until(label.scheduled_at).await;
+    let request = author.create_request(PostRequest::CreatePost { text, reply_to: None }.into());
+    while let Err(error) = author.execute_request(Some(label), request.clone()).await
+        && error.code.is_retryable()
+        && !post.has_timed_out()
+    {
+        tokio::time::sleep(POLL_INTERVAL + Duration::from_millis(error.retry_after_ms.into()))
+            .await;
+        label = label.to_follow_up();
     }
 }
 
@@ -83,18 +107,19 @@ pub(super) fn start_probes(
         let terminal = terminal.clone();
         tasks.spawn_local(async move {
             clock::sleep_until(post.label.scheduled_at).await;
-            futures::future::join_all(probes.iter().map(|probe| poll_feed(probe, post))).await;
+            let polls = futures::future::join_all(probes.iter().map(|it| poll_feed(it, post)));
+            let Some(post_id) = polls.await.into_iter().flatten().next() else { return };
             for replier in repliers {
-                start_reply(Device::new(&terminal, replier), post, clock::get_time());
+                start_reply(Device::new(&terminal, replier), post, post_id, clock::get_time());
             }
         });
     }
 }
 
-fn start_reply(device: Device, post: TimedPost, time: Timestamp) {
+fn start_reply(device: Device, post: TimedPost, post_id: PostId, time: Timestamp) {
     let mut random = device.terminal.create_rng((device.account, post.label.kind));
     let tasks = device.get_generator().tasks.clone();
-    tasks.spawn_local(async move { device.publish_post(Some(post.id), time, &mut random).await });
+    tasks.spawn_local(async move { device.publish_post(Some(post_id), time, &mut random).await });
 }
 
 pub(super) fn create_follower_device(
@@ -107,27 +132,25 @@ pub(super) fn create_follower_device(
     device
 }
 
-/// Returns the posts in the feed of `follower`.
-async fn load_whole_feed(follower: &Device) -> Vec<PostId> {
-    match follower.execute_operation(None, Operation::Post(WHOLE_FEED)).await {
-        Ok(Response::Feed(page)) => {
-            page.items.decode().iter().flatten().map(|post| post.post_id).collect()
-        }
-        _ => Vec::new(),
-    }
+/// Returns the id of `post` if it is in the feed of `follower`.
+async fn find_post(follower: &Device, post: TimedPost) -> Option<PostId> {
+    let response = follower.execute_operation(None, Operation::Post(WHOLE_FEED)).await;
+    let Ok(Response::Feed(page)) = response else { return None };
+    let (posts, prefix) = (page.items.decode().ok()?, post.format_prefix());
+    posts.iter().find(|other| other.text.starts_with(&prefix)).map(|other| other.post_id)
 }
 
-async fn poll_feed(follower: &Device, TimedPost { id, label }: TimedPost) {
+async fn poll_feed(follower: &Device, post: TimedPost) -> Option<PostId> {
     let mut ticks = tokio::time::interval(POLL_INTERVAL);
-    let error = loop {
+    let post_id = loop {
         ticks.tick().await;
-        if load_whole_feed(follower).await.contains(&id) {
-            break None;
-        }
-        if clock::get_time() > label.scheduled_at + POLL_TIMEOUT {
-            break Some(ErrorCode::NotFound);
+        let post_id = find_post(follower, post).await;
+        if post_id.is_some() || post.has_timed_out() {
+            break post_id;
         }
     };
-    let sample = Sample { error, ..follower.create_sample(label, clock::get_time()) };
+    let error = post_id.is_none().then_some(ErrorCode::NotFound);
+    let sample = Sample { error, ..follower.create_sample(post.label, clock::get_time()) };
     follower.get_generator().write_sample(&sample);
+    post_id
 }

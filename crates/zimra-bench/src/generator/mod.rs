@@ -192,7 +192,9 @@ impl Generator {
                 self.index
             ));
         }
-        if self.measurement.contains(&sample.scheduled_at) {
+        let is_warmup_error =
+            sample.error.is_some() && sample.scheduled_at < self.measurement.start;
+        if is_warmup_error || self.measurement.contains(&sample.scheduled_at) {
             self.write_output(|outputs| write_value(sample, &mut outputs.samples));
         }
     }

@@ -179,10 +179,16 @@ impl Session {
             if time >= interval.end {
                 return clock::sleep_until(interval.end).await;
             }
-            let multipliers = list_phases().map(|it| it.get_multiplier(measurement.start, time));
-            if random.random::<f64>() * peak_multiplier < multipliers.product() {
+            let get_multiplier = |kind| -> f64 {
+                list_phases().map(|it| it.get_multiplier(kind, measurement.start, time)).product()
+            };
+            let threshold = random.random::<f64>() * peak_multiplier;
+            if threshold < get_multiplier(None)
+                && let action = rates.sample_action(random)
+                && threshold < get_multiplier(Some(action.get_kind()))
+            {
                 clock::sleep_until(time).await;
-                self.start_action(rates.sample_action(random), time, random);
+                self.start_action(action, time, random);
             }
         }
     }

@@ -22,18 +22,10 @@ impl Device {
         time: Timestamp,
         random: &mut SmallRng,
     ) -> Option<()> {
-        let operation = self.generate_post(reply_to, random);
+        let text = generate_text(self.get_generator().population.parameters.post_bytes, random);
+        let operation = Operation::Post(PostRequest::CreatePost { text, reply_to });
         let kind = if reply_to.is_some() { SampleKind::Other } else { SampleKind::Post };
         self.execute_write(Label::new(kind, time), operation, random).await
-    }
-
-    pub(super) fn generate_post(
-        &self,
-        reply_to: Option<PostId>,
-        random: &mut SmallRng,
-    ) -> Operation {
-        let text = generate_text(self.get_generator().population.parameters.post_bytes, random);
-        Operation::Post(PostRequest::CreatePost { text, reply_to })
     }
 
     /// Returns `None` if a step failed or would start after the load has ended.

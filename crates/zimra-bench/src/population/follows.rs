@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand_distr::Zipf;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use zimra_protocol::limits::{MAX_FEED_ENTRIES, MAX_FOLLOWED_ACCOUNTS};
@@ -36,10 +37,23 @@ impl Population {
         // The load needs room for further follows.
         let count = self.parameters.following_count.sample(&mut random);
         let count = count.min(MAX_FOLLOWED_ACCOUNTS * 9 / 10);
-        let local_count = (count as f64 * self.parameters.local_follow_share.0).round() as usize;
+        let region = home.region.as_ref().map(|name| &self.parameters.regions[name]);
+        let outside_share = region.map_or(0.0, |region| region.outside_follow_share.0);
+        let outside_count = (count as f64 * outside_share).round() as usize;
+        let local_count = (count - outside_count) as f64 * self.parameters.local_follow_share.0;
+        let local_count = outside_count + local_count.round() as usize;
         let own_index = home.accounts.start + account.index;
         let mut indexes = FxHashSet::with_capacity_and_hasher(count + 1, FxBuildHasher);
         indexes.insert(own_index);
+        for _ in 0..outside_count * DRAWS_PER_FOLLOW {
+            let cell = self.cells.choose(&mut random).expect("the account has a cell");
+            if cell.region.is_none() && !cell.accounts.is_empty() {
+                indexes.insert(random.random_range(cell.accounts.clone()));
+            }
+            if indexes.len() > outside_count {
+                break;
+            }
+        }
         for (scope, count) in
             [(home.city_accounts.clone(), local_count), (self.get_all_accounts(), count)]
         {

@@ -67,3 +67,25 @@ fn all_members_agree_on_their_conversations() {
         memberships.iter().filter(|(_, it)| matches!(it.key, ConversationKey::Group { .. }));
     assert_mean(groups.map(|(_, group)| 1.0 / group.members.len() as f64), 1.0 / 8.0);
 }
+
+#[test]
+fn region_can_follow_mostly_outside_accounts_that_it_outnumbers() {
+    let text = "scale = 0.00005
+        [population.regions.busy]
+        location = { latitude = 6.9, longitude = 4.5 }
+        cell_count = 4
+        account_count = 40_000";
+    for (share, expected_percents) in [(0.0, 0..10), (0.8, 75..85)] {
+        let scenario =
+            Scenario::parse(&format!("{text}\noutside_follow_share = {share}"), &[]).unwrap();
+        let schedule = scenario.build_cluster_config().unwrap().build_schedule().unwrap();
+        let population = Population::new(&scenario, &schedule).unwrap();
+        let cell = population.cells.iter().find(|cell| cell.region.is_some()).unwrap().id;
+        let authors =
+            (0..200).flat_map(|index| population.list_following(AccountKey { cell, index }));
+        let (outside, inside): (Vec<_>, Vec<_>) =
+            authors.partition(|it| population.find_region(it.cell).is_none());
+        let percent = 100 * outside.len() / (outside.len() + inside.len());
+        assert!(expected_percents.contains(&percent), "{percent}% at share {share}");
+    }
+}

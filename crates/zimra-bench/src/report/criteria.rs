@@ -8,13 +8,12 @@ use super::metrics::Metrics;
 use crate::scenario::{Bounds, Scenario};
 
 /// Upper bounds that are pass criteria unless a scenario sets `enforce_targets = false`.
-const LATENCY_TARGETS: [(&str, f64); 18] = [
+const LATENCY_TARGETS: [(&str, f64); 17] = [
     ("local_send.handoff_penalty_ms", 15.0),
     ("far_send.handoff_penalty_ms", 15.0),
     ("feed_load.handoff_penalty_ms", 15.0),
     ("handoffs.in_plane_pause.p99_ms", 10.0),
     ("handoffs.cross_plane_pause.p99_ms", 25.0),
-    ("errors.unexpected", 0.0),
     ("local_send.p99_ms", 60.0),
     ("far_send.over_round_trip.p99_ms", 60.0),
     ("delivery.p99_ms", 400.0),
@@ -41,6 +40,12 @@ const RESOURCE_TARGETS: [(&str, Bounds); 6] = [
 
 pub(super) fn find_latency_target(metric: &str) -> Option<f64> {
     LATENCY_TARGETS.iter().find(|(name, _)| *name == metric).map(|(_, maximum)| *maximum)
+}
+
+/// Returns whether `metric` is a handoff penalty that timeouts have made meaningless.
+pub(super) fn is_void(metric: &str, metrics: &Metrics) -> bool {
+    let class = metric.strip_suffix(".handoff_penalty_ms");
+    class.is_some_and(|class| metrics.get_value(&format!("{class}.timeouts")) > Some(0.0))
 }
 
 const fn create_upper_bound(maximum: f64) -> Bounds {
@@ -99,11 +104,12 @@ pub(super) fn evaluate_criteria(
         Evaluation { metric: metric.to_owned(), value, bounds, verdict }
     };
     let if_slow = if scenario.enforce_targets { Failed } else { Missed };
-    let latencies = LATENCY_TARGETS
-        .into_iter()
-        .map(|(name, maximum)| evaluate(name, create_upper_bound(maximum), if_slow, NotMeasured));
+    let latencies = LATENCY_TARGETS.into_iter().map(|(name, maximum)| {
+        let if_absent = if is_void(name, metrics) { if_slow } else { NotMeasured };
+        evaluate(name, create_upper_bound(maximum), if_slow, if_absent)
+    });
     let resources = RESOURCE_TARGETS.map(|(name, it)| evaluate(name, it, Missed, NotMeasured));
-    let failures = ["satellites.crashes", "faults.unhealthy_groups"]
+    let failures = ["errors.unexpected", "satellites.crashes", "faults.unhealthy_groups"]
         .map(|name| evaluate(name, create_upper_bound(0.0), Failed, Failed));
     let own = scenario.criteria.iter().map(|(name, it)| evaluate(name, *it, Failed, Failed));
     let missing_counts = (list_required_counts(scenario, tenure_length).into_iter())

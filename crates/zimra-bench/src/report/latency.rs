@@ -14,6 +14,7 @@ use super::Observations;
 use super::merge::{Merge, merge_fields};
 use super::metrics::{Distribution, Metrics};
 use super::timeline::{Period, Timeline};
+use super::windows::GOODPUT_TIMEOUT;
 use crate::population::get_centre;
 use crate::samples::{Sample, SampleKind};
 
@@ -51,6 +52,13 @@ fn list_classes(kind: SampleKind) -> &'static [&'static str] {
     }
 }
 
+/// Returns whether the load itself causes the error of `sample`.
+fn is_provoked_error(&Sample { kind, error, .. }: &Sample) -> bool {
+    kind == SampleKind::BulkSend
+        || (kind, error) == (SampleKind::SignIn, Some(ErrorCode::Overloaded))
+        || error == Some(ErrorCode::Blocked)
+}
+
 /// The latencies of one class of operations in one scope.
 #[derive(Default, Serialize, Deserialize)]
 struct ClassLatency {
@@ -59,9 +67,11 @@ struct ClassLatency {
     steady: Distribution,
     handoff: Distribution,
     recovered: Distribution,
+    /// The undisturbed requests that exceeded `GOODPUT_TIMEOUT` or ended with a retry signal.
+    timeout_count: u64,
 }
 
-merge_fields!(ClassLatency { all, undisturbed, steady, handoff, recovered });
+merge_fields!(ClassLatency { all, undisturbed, steady, handoff, recovered, timeout_count });
 
 /// The results that are not split by region and class.
 #[derive(Default, Serialize, Deserialize)]
@@ -75,6 +85,7 @@ struct Totals {
     reconnect_lag: Distribution,
     errors: BTreeMap<ErrorCode, u64>,
     unexpected_error_count: u64,
+    warmup_error_count: u64,
     retry_signals: BTreeMap<ErrorCode, u64>,
     main_operation_count: u64,
 }
@@ -88,6 +99,7 @@ merge_fields!(Totals {
     reconnect_lag,
     errors,
     unexpected_error_count,
+    warmup_error_count,
     retry_signals,
     main_operation_count
 });
@@ -113,7 +125,7 @@ impl<'a> LatencyAnalysis<'a> {
     }
 
     pub(super) fn add_sample(&mut self, sample: &Sample) {
-        use SampleKind::{BulkSend, FanOut, FarSend, LocalSend};
+        use SampleKind::{FanOut, FarSend, LocalSend};
         let Sample { kind, terminal, cells, scheduled_at, latency, .. } = *sample;
         let interval = scheduled_at..scheduled_at + latency;
         let terminal_cell = self.timeline.get_terminal_cell(terminal);
@@ -125,8 +137,15 @@ impl<'a> LatencyAnalysis<'a> {
         } else {
             2 * self.compute_route_delay([terminal_cell, cells[0]], scheduled_at)
         };
+        let is_timeout =
+            latency > GOODPUT_TIMEOUT || sample.error.is_some_and(|it| it.is_retryable());
         for class in list_classes(kind) {
             self.add_latency(class, cells[0], period, scheduled_at, latency, roaming_delay);
+            if is_timeout && period != Period::Disturbed {
+                for scope in self.list_scopes(cells[0]) {
+                    self.classes.entry((scope, class)).or_default().timeout_count += 1;
+                }
+            }
         }
         let latency = latency.saturating_sub(roaming_delay);
         match (kind, period) {
@@ -156,14 +175,15 @@ impl<'a> LatencyAnalysis<'a> {
         }
         if let Some(code) = sample.error {
             *self.totals.errors.entry(code).or_default() += 1;
-            let is_expected = period == Period::Disturbed
-                || kind == BulkSend
-                || (kind, code) == (SampleKind::SignIn, ErrorCode::Overloaded)
-                || code == ErrorCode::Blocked;
+            let is_expected = period == Period::Disturbed || is_provoked_error(sample);
             self.totals.unexpected_error_count += u64::from(!is_expected);
         } else if kind.is_main_operation() {
             self.totals.main_operation_count += 1;
         }
+    }
+
+    pub(super) fn add_warmup_error(&mut self, sample: &Sample) {
+        self.totals.warmup_error_count += u64::from(!is_provoked_error(sample));
     }
 
     pub(super) fn add_delivery(&mut self, &Delivery { sent_at, delay, cells }: &Delivery) {
@@ -216,6 +236,7 @@ impl<'a> LatencyAnalysis<'a> {
             }
         }
         metrics.set_value("errors.unexpected", self.totals.unexpected_error_count as f64);
+        metrics.set_value("errors.warmup", self.totals.warmup_error_count as f64);
         let operation_count = self.totals.main_operation_count as f64;
         metrics.set_value("operations.total", operation_count);
         metrics.set_value("operations.per_s", operation_count / scenario.duration_s.0);
@@ -230,6 +251,11 @@ impl<'a> LatencyAnalysis<'a> {
         outage.is_some_and(|outage| outage.interval.end <= sample.scheduled_at)
     }
 
+    /// Returns the whole world, and the region of `home` if it has one.
+    fn list_scopes(&self, home: CellId) -> impl Iterator<Item = Option<&'a str>> + use<'a> {
+        [None].into_iter().chain(self.timeline.get_cell(home).region.map(Some))
+    }
+
     fn add_latency(
         &mut self,
         class: &'static str,
@@ -240,7 +266,7 @@ impl<'a> LatencyAnalysis<'a> {
         roaming_delay: Duration,
     ) {
         let cell = self.timeline.get_cell(home);
-        for scope in [None].into_iter().chain(cell.region.map(Some)) {
+        for scope in self.list_scopes(home) {
             let class = self.classes.entry((scope, class)).or_default();
             class.all.add_sample(latency);
             let latency = latency.saturating_sub(roaming_delay);
@@ -285,14 +311,17 @@ impl ClassLatency {
     }
 
     fn write_metrics(&self, prefix: &str, metrics: &mut Metrics) {
-        let Self { all, undisturbed, steady, handoff, recovered } = self;
+        let Self { all, undisturbed, steady, handoff, recovered, timeout_count } = self;
         metrics.set_distribution(prefix, undisturbed);
         for (name, distribution) in
             [("all", all), ("steady", steady), ("handoff", handoff), ("recovered", recovered)]
         {
             metrics.set_distribution(&format!("{prefix}.{name}"), distribution);
         }
+        metrics.set_value(format!("{prefix}.timeouts"), *timeout_count as f64);
+        // Timeouts cap both percentiles alike, and refusals lower them.
         let percentiles = handoff.get_quantile_ms(0.99).zip(steady.get_quantile_ms(0.99));
+        let percentiles = percentiles.filter(|_| *timeout_count == 0);
         let penalty_ms = percentiles.map(|(handoff_ms, steady_ms)| handoff_ms - steady_ms);
         metrics.set_value(format!("{prefix}.handoff_penalty_ms"), penalty_ms);
     }

@@ -40,6 +40,7 @@ use crate::monitor::SatelliteLogs;
 use crate::parts::Parts;
 use crate::plan::{GeneratorFiles, RunPlan};
 use crate::population::Population;
+use crate::samples::Sample;
 use crate::scenario::Scenario;
 
 const FORMAT_VERSION: u32 = 1;
@@ -179,9 +180,13 @@ fn analyse_samples<'a>(
             WindowAnalysis::new(observations, timeline),
         )
     };
+    let measurement_start = observations.plan.get_measurement().start;
     let analyse_file = |files: GeneratorFiles| {
         let (mut latency, mut stalls, mut windows) = create_analyses();
-        read_values(&files.samples, |sample| {
+        read_values(&files.samples, |sample: Sample| {
+            if sample.scheduled_at < measurement_start {
+                return latency.add_warmup_error(&sample);
+            }
             latency.add_sample(&sample);
             stalls.add_sample(&sample);
             windows.add_sample(&sample);

@@ -15,6 +15,18 @@ const CPU_TIME_US: &str = "cpu_time_us_total";
 const PRIVATE_MEMORY_BYTES: &str = "private_memory_bytes";
 const REPAIRED_BATCHES: &str = "archive_repaired_batches_total";
 const LINK_BYTES: [&str; 2] = ["peer_sent_bytes_total", "peer_received_bytes_total"];
+const STEAL_TIME_US: &str = "host_steal_time_us_total";
+/// The name of each count for an operation, and the counters that it sums.
+const OPERATION_COUNTS: [(&str, &[&str]); 5] = [
+    (
+        "frames",
+        &["sent_control_frames_total", "sent_interactive_frames_total", "sent_bulk_frames_total"],
+    ),
+    ("context_switches", &["context_switches_total"]),
+    ("syncs", &["wal_syncs_total"]),
+    ("calls", &["received_calls_total"]),
+    ("tasks", &["started_tasks_total"]),
+];
 
 /// Requires the metric `operations.total`.
 pub(super) fn write_metrics(observations: &Observations<'_>, metrics: &mut Metrics) {
@@ -32,6 +44,12 @@ pub(super) fn write_metrics(observations: &Observations<'_>, metrics: &mut Metri
     metrics.set_value("satellites.cores", cpu_time_s / duration_s);
     let operation_count = metrics.get_value("operations.total");
     metrics.set_value("operations.per_core_s", operation_count.map(|count| count / cpu_time_s));
+    let sums = sum_counters(observations);
+    for (name, counters) in OPERATION_COUNTS {
+        let sum: Option<u64> = counters.iter().map(|counter| sums.get(*counter)).sum();
+        let quotient = sum.zip(operation_count).map(|(sum, count)| sum as f64 / count);
+        metrics.set_value(format!("per_operation.{name}"), quotient);
+    }
 
     let memory_mb = list_peaks(PRIVATE_MEMORY_BYTES, 1e6);
     let link_rates = LINK_BYTES.iter().flat_map(|name| list_peaks(name, 1e6 / 8.0));
@@ -40,10 +58,16 @@ pub(super) fn write_metrics(observations: &Observations<'_>, metrics: &mut Metri
     metrics.set_value("busiest_satellite.link_mbit_per_s", link_rates.reduce(f64::max));
 
     let mut host_cpu_times_us = BTreeMap::<usize, u64>::new();
+    let mut steal_times_us = BTreeMap::<usize, Option<u64>>::new();
     for (id, log) in satellites {
-        *host_cpu_times_us.entry(observations.schedule.get_host(*id)).or_default() +=
-            log.totals.get(CPU_TIME_US).unwrap_or(&0);
+        let host = observations.schedule.get_host(*id);
+        *host_cpu_times_us.entry(host).or_default() += log.totals.get(CPU_TIME_US).unwrap_or(&0);
+        // Every satellite reports its whole host's, for as long as it runs.
+        let steal_time_us = steal_times_us.entry(host).or_default();
+        *steal_time_us = log.totals.get(STEAL_TIME_US).copied().max(*steal_time_us);
     }
+    let steal_time_us = steal_times_us.into_values().flatten().reduce(|sum, time| sum + time);
+    metrics.set_value("hosts.steal_cores", steal_time_us.map(|it| it as f64 / 1e6 / duration_s));
     let host_cores = host_cpu_times_us.values().max().map(|it| *it as f64 / 1e6 / duration_s);
     metrics.set_value("busiest_host.cores", host_cores);
 
@@ -90,5 +114,6 @@ pub(super) fn sum_counters(observations: &Observations<'_>) -> BTreeMap<String, 
     for (name, total) in observations.satellites.values().flat_map(|log| &log.totals) {
         *sums.entry(name.clone()).or_default() += total;
     }
+    sums.remove(STEAL_TIME_US);
     sums
 }

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use zimra_history::{Statistics, Violations};
 
-use super::criteria::{Evaluation, Verdict};
+use super::criteria::{Evaluation, Verdict, is_void};
 use super::latency::OPERATION_CLASSES;
 use super::{Outcome, Report};
 
@@ -50,7 +50,8 @@ fn format_number(value: Option<f64>) -> String {
         None => "-".to_owned(),
         Some(value) if value.fract() == 0.0 || value.abs() >= 1000.0 => format!("{value:.0}"),
         Some(value) if value.abs() >= 1.0 => format!("{value:.1}"),
-        Some(value) => format!("{value:.2}"),
+        Some(value) if value.abs() >= 0.1 => format!("{value:.2}"),
+        Some(value) => format!("{value:.3}"),
     }
 }
 
@@ -115,6 +116,7 @@ impl Report {
             "faults",
             "errors",
             "retry_signals",
+            "per_operation",
             "busiest_satellite",
             "generators",
             "worst_city",
@@ -136,21 +138,28 @@ impl Report {
     fn write_headlines(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         writeln!(formatter)?;
         for distance in ["local", "far"] {
-            let [handoff, steady, penalty] =
-                ["handoff.p99_ms", "steady.p99_ms", "handoff_penalty_ms"]
-                    .map(|name| self.format_metric(&format!("{distance}_send.{name}")));
+            let get_name = |suffix| format!("{distance}_send.{suffix}");
+            let [handoff, steady, penalty, timeouts] =
+                ["handoff.p99_ms", "steady.p99_ms", "handoff_penalty_ms", "timeouts"]
+                    .map(|suffix| self.format_metric(&get_name(suffix)));
+            let penalty = if is_void(&get_name("handoff_penalty_ms"), &self.metrics) {
+                format!("void: {timeouts} sends timed out")
+            } else {
+                format!("{penalty} ms")
+            };
             writeln!(
                 formatter,
                 "Handoff send p99, {distance}: {handoff} ms ({steady} ms outside handoffs, penalty \
-                 {penalty} ms)."
+                 {penalty})."
             )?;
         }
-        let [efficiency, rate, cores] =
-            ["operations.per_core_s", "operations.per_s", "satellites.cores"]
+        let [efficiency, rate, cores, steal_cores] =
+            ["operations.per_core_s", "operations.per_s", "satellites.cores", "hosts.steal_cores"]
                 .map(|name| self.format_metric(name));
         writeln!(
             formatter,
-            "Operations per server core-second: {efficiency} ({rate} a second on {cores} cores)."
+            "Operations per server core-second: {efficiency} ({rate} a second on {cores} cores, with \
+             {steal_cores} cores of steal time)."
         )
     }
 }

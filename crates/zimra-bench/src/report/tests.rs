@@ -1,3 +1,4 @@
+use std::path::Path;
 use std::time::Duration;
 
 use zimra_admin::FaultKind;
@@ -5,7 +6,7 @@ use zimra_protocol::{CellId, ErrorCode, codec};
 
 use super::timeline::Period;
 use super::*;
-use crate::samples::{Sample, SampleKind, TerminalMove};
+use crate::samples::{SampleKind, TerminalMove};
 
 const SCENARIO: &str = "scale = 0.00001
     warmup_s = 0
@@ -47,17 +48,96 @@ fn create_logs(cell: CellId) -> SatelliteLogs {
     logs
 }
 
-#[test]
-fn samples_are_split_by_handoffs_and_faults() {
-    let directory = tempfile::tempdir().unwrap();
-    let plan = &RunPlan {
-        scenario: Scenario::parse(SCENARIO, &[]).unwrap(),
-        cluster_directory: directory.path().into(),
-        output_directory: directory.path().into(),
+fn create_plan(directory: &Path, scenario: &str) -> RunPlan {
+    RunPlan {
+        scenario: Scenario::parse(scenario, &[]).unwrap(),
+        cluster_directory: directory.into(),
+        output_directory: directory.into(),
         part: Parts::default().own,
         generator_count: 1,
         load_start: create_time(0),
-    };
+    }
+}
+
+/// Returns the report of local sends, each given by its start, its latency and its error.
+fn build_report(scenario: &str, sends: &[(u64, u64, Option<ErrorCode>)]) -> Report {
+    let directory = tempfile::tempdir().unwrap();
+    let plan =
+        &create_plan(directory.path(), &format!("scale = 0.00001\nwarmup_s = 5\n{scenario}"));
+    let schedule = &plan.scenario.build_cluster_config().unwrap().build_schedule().unwrap();
+    let population = &Population::new(&plan.scenario, schedule).unwrap();
+    let cell = crate::generator::list_terminal_cells(&plan.scenario, population)[0];
+    let samples = sends.iter().flat_map(|&(offset_ms, latency_ms, error)| {
+        codec::encode(&create_send(cell, offset_ms, latency_ms, error))
+    });
+    let files = plan.get_files(0);
+    std::fs::write(files.samples, Vec::from_iter(samples)).unwrap();
+    std::fs::write(files.terminal_moves, []).unwrap();
+    std::fs::write(files.cpu_time, []).unwrap();
+    let mut satellites = create_logs(cell);
+    for (log, steal_time_s) in satellites.values_mut().zip([150, 600, 600]) {
+        log.totals.insert("host_steal_time_us_total".into(), steal_time_s * 1_000_000);
+        log.totals.insert("wal_syncs_total".into(), 2);
+    }
+    let (parts, faults, findings) = (&Parts::default(), Vec::new(), Findings::default());
+    let unhealthy_group_count = 0;
+    Report::new(Observations {
+        parts,
+        plan,
+        population,
+        schedule,
+        satellites,
+        faults,
+        unhealthy_group_count,
+        findings,
+    })
+    .unwrap()
+}
+
+fn get_verdict(report: &Report, metric: &str) -> Verdict {
+    report.criteria.iter().find(|criterion| criterion.metric == metric).unwrap().verdict
+}
+
+#[test]
+fn timeouts_void_the_handoff_penalty() {
+    let timeout = Some(ErrorCode::OutcomeUnknown);
+    for (latency_ms, error, expected) in
+        [(20, None, Verdict::Met), (1800, timeout, Verdict::Failed), (9000, None, Verdict::Failed)]
+    {
+        let report = build_report("", &[(10_100, latency_ms, error), (20_000, latency_ms, error)]);
+        assert_eq!(get_verdict(&report, "local_send.handoff_penalty_ms"), expected);
+        assert_eq!(report.to_string().contains("penalty void"), expected == Verdict::Failed);
+    }
+}
+
+#[test]
+fn unexpected_error_fails_a_run_without_targets() {
+    for (error, expected) in
+        [(None, Outcome::Passed), (Some(ErrorCode::Overloaded), Outcome::CriterionFailed)]
+    {
+        let report = build_report("enforce_targets = false", &[(20_000, 500, error)]);
+        assert_eq!(report.outcome, expected);
+    }
+}
+
+#[test]
+fn errors_of_the_warmup_are_counted_apart() {
+    let report = build_report("", &[(1000, 10, Some(ErrorCode::Overloaded)), (20_000, 10, None)]);
+    let values = ["errors.warmup", "errors.total", "local_send.all.count"];
+    assert_eq!(values.map(|name| report.metrics.get_value(name).unwrap()), [1.0, 0.0, 1.0]);
+}
+
+#[test]
+fn steal_time_counts_once_for_a_host_and_syncs_are_divided_by_the_operations() {
+    let report = build_report("duration_s = 300", &[(20_000, 10, None), (21_000, 10, None)]);
+    let values = ["hosts.steal_cores", "per_operation.syncs"];
+    assert_eq!(values.map(|name| report.metrics.get_value(name).unwrap()), [2.0, 3.0]);
+}
+
+#[test]
+fn samples_are_split_by_handoffs_and_faults() {
+    let directory = tempfile::tempdir().unwrap();
+    let plan = &create_plan(directory.path(), SCENARIO);
     let schedule = &plan.scenario.build_cluster_config().unwrap().build_schedule().unwrap();
     let population = &Population::new(&plan.scenario, schedule).unwrap();
     let cell = crate::generator::list_terminal_cells(&plan.scenario, population)[0];
@@ -122,11 +202,11 @@ fn samples_are_split_by_handoffs_and_faults() {
         failed.map(|criterion| &criterion.metric).collect::<Vec<_>>(),
         [
             "local_send.handoff_penalty_ms",
-            "errors.unexpected",
             "delivery.count",
             "feed_load.count",
             "feed_lag.count",
             "feed_load.handoff.count",
+            "errors.unexpected",
             "celebrity_posts.0.p99_ms"
         ]
     );

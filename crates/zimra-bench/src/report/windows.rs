@@ -16,7 +16,7 @@ use crate::parts::Parts;
 use crate::samples::{Sample, SampleKind};
 
 /// A success counts towards the goodput only within the time in which a write must be answered.
-const GOODPUT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const GOODPUT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The target for a post's delivery to its last follower.
 const FAN_OUT_DURATION: Duration = Duration::from_secs(2);
 

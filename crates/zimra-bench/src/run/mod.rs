@@ -20,7 +20,7 @@ use crate::plan::RunPlan;
 use crate::population::Population;
 use crate::report::{self, Observations, Outcome};
 use crate::scenario::{Override, Scenario};
-use crate::signals::cancel_on_signal;
+use crate::signals::{cancel_on_signal, exit_on_signal};
 use crate::{clock, generator, history_files, progress};
 
 #[derive(clap::Args)]
@@ -123,6 +123,7 @@ impl Arguments {
         let (initial_offset, is_new) = (parts.measure_clock_offset().await?, self.join.is_none());
         let ClusterResults { satellites, mut faults, unhealthy_group_count } =
             stages::run_stages(cluster, is_new, population, parts, plan).await?;
+        exit_on_signal(plan.output_directory.clone())?;
         if is_new {
             stages::remove_satellite_directories(cluster);
         }

@@ -1,5 +1,6 @@
 //! The `[load]` table: what online users do.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
@@ -91,7 +92,11 @@ pub(crate) struct Phase {
     pub(crate) region: Option<String>,
     pub(crate) at_s: Seconds,
     pub(crate) duration_s: Seconds,
+    #[serde(default = "create_unit_multiplier")]
     pub(crate) multiplier: Quantity,
+    /// Further factors, each for one kind of operation.
+    #[serde(default)]
+    pub(crate) multipliers: BTreeMap<OperationKind, Quantity>,
     /// The time in which the multiplier changes linearly from 1 to its value.
     #[serde(default)]
     pub(crate) ramp_s: Seconds,
@@ -101,6 +106,24 @@ pub(crate) struct Phase {
     /// Further sign-ins with a password, from one terminal in the region's first cell.
     #[serde(default)]
     pub(crate) sign_ins_per_s: u32,
+}
+
+fn create_unit_multiplier() -> Quantity {
+    Quantity(1.0)
+}
+
+/// Each is named after its rate in [`Load`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum OperationKind {
+    FeedLoads,
+    Sends,
+    BulkSends,
+    Posts,
+    HistoryPages,
+    FollowChanges,
+    BlockChanges,
+    ConversationReads,
 }
 
 /// Outages of the ground links of one region, or of all terminals.
@@ -133,7 +156,7 @@ impl Load {
         let get_bound = |time_s: f64| {
             (self.list_phases(region))
                 .filter(|phase| (0.0..phase.duration_s.0).contains(&(time_s - phase.at_s.0)))
-                .map(|phase| phase.multiplier.0.max(1.0))
+                .map(|phase| phase.get_full_multiplier(None).max(1.0))
                 .product()
         };
         self.list_phases(region).map(|phase| get_bound(phase.at_s.0)).fold(1.0, f64::max)
@@ -164,13 +187,28 @@ impl Phase {
         start..start + self.duration_s.to_duration()
     }
 
-    pub(crate) fn get_multiplier(&self, start: Timestamp, now: Timestamp) -> f64 {
+    /// Returns the multiplier of `kind` after the ramp, or without a `kind` an upper bound for all.
+    fn get_full_multiplier(&self, kind: Option<OperationKind>) -> f64 {
+        let factor = match kind {
+            Some(kind) => self.multipliers.get(&kind).map_or(1.0, |factor| factor.0),
+            None => self.multipliers.values().map(|factor| factor.0).fold(1.0, f64::max),
+        };
+        self.multiplier.0 * factor
+    }
+
+    /// Returns the multiplier of `kind` at `now`, or without a `kind` an upper bound for all.
+    pub(crate) fn get_multiplier(
+        &self,
+        kind: Option<OperationKind>,
+        start: Timestamp,
+        now: Timestamp,
+    ) -> f64 {
         let interval = self.get_interval(start);
         if !interval.contains(&now) {
             return 1.0;
         }
         let progress = ((now - interval.start).as_secs_f64() / self.ramp_s.0).min(1.0);
-        1.0 + (self.multiplier.0 - 1.0) * progress
+        1.0 + (self.get_full_multiplier(kind) - 1.0) * progress
     }
 }
 

@@ -1,5 +1,6 @@
 //! The scenario file. Its defaults are the peak load, and `docs/benchmarks.md` describes every key.
 
+mod document;
 mod faults;
 mod load;
 mod overrides;
@@ -7,7 +8,6 @@ mod population;
 mod values;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::num::NonZeroU16;
 use std::path::Path;
 
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use zimra_config::ClusterConfig;
 
 pub(crate) use self::faults::{FaultSource, FaultTarget};
-pub(crate) use self::load::{Disconnect, Load, Outage};
+pub(crate) use self::load::{Disconnect, Load, OperationKind, Outage};
 pub(crate) use self::overrides::Override;
 pub(crate) use self::population::{PopulationParameters, Region};
 pub(crate) use self::values::{Quantity, Seconds, Share, SizeDistribution};
@@ -75,14 +75,18 @@ pub(crate) struct Bounds {
 
 impl Scenario {
     pub(crate) fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
-        fs::read_to_string(path)
-            .map_err(anyhow::Error::from)
-            .and_then(|text| Self::parse(&text, overrides))
+        document::load_document(path)
+            .and_then(|document| Self::from_document(document, overrides))
             .with_context(|| format!("cannot load the scenario {}", path.display()))
     }
 
+    #[cfg(test)]
     pub(crate) fn parse(text: &str, overrides: &[Override]) -> Result<Self> {
-        let mut document = toml::Value::Table(text.parse()?);
+        Self::from_document(text.parse()?, overrides)
+    }
+
+    fn from_document(document: toml::Table, overrides: &[Override]) -> Result<Self> {
+        let mut document = toml::Value::Table(document);
         overrides.iter().try_for_each(|it| it.apply_to(&mut document))?;
         let scenario = Self::deserialize(document)
             .map_err(|error| anyhow!("{}", error.to_string().trim_end().replace('\n', " ")))?;

@@ -87,6 +87,9 @@ pub(crate) struct Region {
     #[serde(default)]
     pub(crate) session_count: u32,
     pub(crate) messages_per_conversation: Option<u32>,
+    /// The preloaded follows that go to cells outside every region, however few accounts those have.
+    #[serde(default)]
+    pub(crate) outside_follow_share: Share,
 }
 
 /// An account with dedicated followers, in cells drawn from the whole population.
