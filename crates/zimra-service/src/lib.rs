@@ -18,6 +18,7 @@ mod clock;
 mod dispatch;
 mod host;
 mod messaging;
+mod names;
 mod outbox;
 mod page_position;
 mod publishing;

@@ -1,13 +1,14 @@
 //! Profiles, and the account summaries that appear beside posts and conversations.
 
 use zimra_protocol::api::{AccountSummary, Profile};
-use zimra_protocol::limits::{MAX_BIO_BYTES, MAX_NAME_BYTES};
+use zimra_protocol::limits::MAX_BIO_BYTES;
 use zimra_protocol::{AccountId, AccountKey, Error, IdempotencyKey};
 use zimra_social::CellState;
 use zimra_social::accounts::{Account, UpdateProfile, WriteFingerprint, create_not_found_error};
 
 use super::{GetProfile, GetSummaries};
 use crate::Service;
+use crate::names::normalize_name;
 use crate::validation::{check_size, normalize_handle};
 
 impl Service {
@@ -92,8 +93,7 @@ pub(super) async fn update_profile(
     display_name: Option<&str>,
     bio: Option<&str>,
 ) -> Result<Profile, Error> {
-    let display_name = display_name.map(str::trim);
-    check_size("display_name", display_name.unwrap_or_default(), MAX_NAME_BYTES)?;
+    let display_name = display_name.map(|name| normalize_name("display_name", name)).transpose()?;
     check_size("bio", bio.unwrap_or_default(), MAX_BIO_BYTES)?;
     let command = UpdateProfile {
         index: caller.index,

@@ -1,7 +1,7 @@
 //! Changes to a group's members, roles and title.
 
 use zimra_protocol::api::{MessageRange, Response};
-use zimra_protocol::limits::{DEFAULT_MESSAGE_PAGE_ITEMS, MAX_NAME_BYTES};
+use zimra_protocol::limits::DEFAULT_MESSAGE_PAGE_ITEMS;
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{ChangeGroup, GroupChange, View, get_view, is_live_message};
@@ -9,12 +9,11 @@ use zimra_social::messaging::{ChangeGroup, GroupChange, View, get_view, is_live_
 use super::conversations::get_conversation;
 use super::{Membership, commit_view};
 use crate::Service;
-use crate::validation::check_size;
+use crate::names::normalize_name;
 
 /// Returns `title` without surrounding whitespace.
 pub(super) fn normalize_title(title: &str) -> Result<String, Error> {
-    check_size("title", title.trim(), MAX_NAME_BYTES)?;
-    Ok(title.trim().to_owned())
+    normalize_name("title", title).map(str::to_owned)
 }
 
 pub(super) async fn set_title(

@@ -160,7 +160,7 @@ async fn look_up_handle(caller: Caller, Query(query): Query<LookupQuery>) -> Res
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct ProfileBody {
-    /// At most 256 bytes, in any script.
+    /// At most 256 bytes on one line, in any script, with a visible character and no direction override.
     display_name: Option<String>,
     /// At most 2,048 bytes.
     bio: Option<String>,
