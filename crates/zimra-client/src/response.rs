@@ -1,8 +1,8 @@
 //! Conversion of a [`Response`] to the result type of a typed method.
 
 use zimra_protocol::api::{
-    AccountSummary, Conversation, Credentials, Message, Page, Post, Profile, Receipt, Response,
-    SessionInfo, SyncPage,
+    AccountSummary, Conversation, Credentials, FeedPage, Message, Page, Post, Profile, Receipt,
+    Response, SessionInfo, SyncPage,
 };
 use zimra_protocol::codec::{DecodeError, Encoded};
 use zimra_protocol::{Error, ErrorCode};
@@ -56,7 +56,7 @@ implement_from_response! {
     Page<Post>: Response::Posts(Page { items, next_cursor }) => {
         Self { items: decode_posts(&items)?, next_cursor }
     },
-    SyncPage<Post>: Response::Feed(page) => page.decode().map_err(convert_error)?,
+    FeedPage: Response::Feed(page) => page.decode().map_err(convert_error)?,
     Conversation: Response::Conversation(conversation) => *conversation,
     SyncPage<Conversation>: Response::Conversations(page) => page,
     Acknowledged<Message>: Response::Message(value, receipt) => Self { value, receipt },

@@ -1,9 +1,9 @@
 //! [`Session`]: a typed method for every operation that needs a token.
 
 use zimra_protocol::api::{
-    AccountRequest, AccountSummary, Conversation, ConversationRequest, Message, MessageRange,
-    Operation, Page, PageQuery, Password, Post, PostRequest, Profile, Request, Role, SessionInfo,
-    SyncPage, SyncPosition,
+    AccountRequest, AccountSummary, Conversation, ConversationRequest, FeedPage, Message,
+    MessageRange, Operation, Page, PageQuery, Password, Post, PostRequest, Profile, Request, Role,
+    SessionInfo, SyncPage, SyncPosition,
 };
 use zimra_protocol::{
     AccountId, ConversationId, Cursor, Error, IdempotencyKey, PostId, SessionId, Token,
@@ -111,11 +111,7 @@ impl Session {
 /// Posts and the social graph.
 impl Session {
     /// Returns a page of the account's own and followed posts, newest first.
-    pub async fn get_feed(
-        &self,
-        position: SyncPosition,
-        limit: u32,
-    ) -> Result<SyncPage<Post>, Error> {
+    pub async fn get_feed(&self, position: SyncPosition, limit: u32) -> Result<FeedPage, Error> {
         self.execute(PostRequest::GetFeed { position, limit }).await
     }
 

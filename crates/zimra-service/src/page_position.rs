@@ -1,7 +1,7 @@
 //! [`PagePosition`]: the content of a `next_cursor` of the feed or the conversation list.
 
 /// Positions stay within this many bits, after any permitted number of forced recoveries.
-const BOUNDARY_BITS: u32 = 34;
+pub(crate) const BOUNDARY_BITS: u32 = 34;
 
 /// Where an older page starts, and the `since_cursor` that it repeats from the first page. A later
 /// one would skip what arrived above the pages meanwhile, and an earlier one would repeat items.

@@ -11,8 +11,8 @@ use zimra_admin::list_pids;
 use zimra_client::{Acknowledged, FromResponse, generate_key};
 use zimra_orbit::Location;
 use zimra_protocol::api::{
-    ClientFrame, ConversationRequest, Message, MessageContent, Operation as ApiOperation, Post,
-    PostRequest, Request, Response, ServerFrame, SyncPage, SyncPosition,
+    ClientFrame, ConversationRequest, FeedPage, Message, MessageContent, Operation as ApiOperation,
+    PostRequest, Request, Response, ServerFrame, SyncPosition,
 };
 use zimra_protocol::import::ImportedAccount;
 use zimra_protocol::{ConversationKey, IdCipher, PostKey, WorkerAddress};
@@ -170,7 +170,7 @@ fn check_response(
         ensure!(copy_count >= 2, "a message was acknowledged with {copy_count} synced copies");
         workload.record_sequence(key, value.sequence);
     } else {
-        let posts = SyncPage::<Post>::from_response(response)?.items;
+        let posts = <FeedPage>::from_response(response)?.items;
         let expected =
             workload.get_page(key).map(|author| &workload.get_post(author)[..TEXT_BYTES]);
         ensure!(posts.iter().map(|post| &*post.text).eq(expected), "feed {key} has other posts");

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use zimra_client::{Client, FromResponse, Session};
 use zimra_protocol::Token;
-use zimra_protocol::api::{Operation, Page, Post, Request, Response, SyncPage};
+use zimra_protocol::api::{FeedPage, Operation, Page, Post, Request, Response};
 
 use super::http::{HttpClient, HttpRequest};
 
@@ -129,7 +129,7 @@ impl RouteTimer {
 /// Decodes `response` as the typed methods do, and returns the length of its list.
 fn count_items(response: Response) -> Result<usize> {
     Ok(match response {
-        Response::Feed(_) => SyncPage::<Post>::from_response(response)?.items.len(),
+        Response::Feed(_) => <FeedPage>::from_response(response)?.items.len(),
         Response::Posts(_) => Page::<Post>::from_response(response)?.items.len(),
         Response::Sessions(sessions) => sessions.len(),
         Response::Accounts(page) => page.items.len(),

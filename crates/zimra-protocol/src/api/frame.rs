@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event, Message,
-    Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncEnvelope, SyncPage,
+    AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event,
+    FeedPage, Message, Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncPage,
 };
 use crate::codec::Encoded;
 use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token};
@@ -120,7 +120,7 @@ pub enum Response {
     Accounts(Page<AccountSummary>),
     Post(Encoded<Post>, Option<Receipt>),
     Posts(Page<Encoded<Post>>),
-    Feed(SyncEnvelope<Encoded<Vec<Post>>>),
+    Feed(FeedPage<Encoded<Vec<Post>>>),
     Conversation(Box<Conversation>),
     Conversations(SyncPage<Conversation>),
     Message(Message, Option<Receipt>),

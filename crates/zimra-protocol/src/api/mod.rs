@@ -17,9 +17,8 @@ pub use conversation::{
     MessageContent, MessageRange, Role,
 };
 pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
-pub use post::{Post, PostRequest};
+pub use post::{FeedPage, Post, PostRequest};
 
-use crate::codec::{DecodeError, Encoded};
 use crate::{CellId, Cursor, LeaseNumber, SatelliteId};
 
 /// Selects one page of a list.
@@ -51,28 +50,17 @@ pub enum SyncPosition {
     Since(Cursor),
 }
 
-/// One page of a feed or conversation list, newest first.
-pub type SyncPage<T> = SyncEnvelope<Vec<T>>;
-
-/// The cursors of a [`SyncPage`], and its items in any representation.
+/// One page of a conversation list, newest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SyncEnvelope<Items> {
+pub struct SyncPage<T> {
     /// The page's items.
-    pub items: Items,
+    pub items: Vec<T>,
     /// The cursor of the next older page, if there is one.
     pub next_cursor: Option<Cursor>,
-    /// The cursor from which to ask for newer items. Older pages repeat that of the first page.
+    /// The cursor from which to ask for newer items.
     pub since_cursor: Cursor,
     /// Whether more items follow in the direction of the request.
     pub has_more: bool,
-}
-
-impl SyncEnvelope<Encoded<Vec<Post>>> {
-    /// Decodes the posts.
-    pub fn decode(&self) -> Result<SyncPage<Post>, DecodeError> {
-        let Self { ref items, next_cursor, since_cursor, has_more } = *self;
-        Ok(SyncPage { items: items.decode()?, next_cursor, since_cursor, has_more })
-    }
 }
 
 /// Evidence of where a write was stored. It reveals a location, so a satellite sends it only to a

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AccountSummary, PageQuery, SyncPosition};
-use crate::{AccountId, PostId, Timestamp};
+use crate::codec::{DecodeError, Encoded};
+use crate::{AccountId, Cursor, PostId, Timestamp};
 
 /// A request about posts or the social graph.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,4 +57,29 @@ pub struct Post {
     pub reply_to: Option<PostId>,
     /// The time at which the author's cell accepted the post.
     pub created_at: Timestamp,
+}
+
+/// One page of a feed. Satellites send its posts encoded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPage<Items = Vec<Post>> {
+    /// The posts, newest first.
+    pub items: Items,
+    /// The cursor of the next older page, if there is one.
+    pub next_cursor: Option<Cursor>,
+    /// The cursor from which to ask for newer posts.
+    pub since_cursor: Cursor,
+    /// Whether more posts follow in the direction of the request.
+    pub has_more: bool,
+    /// For [`SyncPosition::Since`], the posts among the feed's entries that have been deleted or hidden
+    /// since the cursor. It may also name earlier ones.
+    pub removed_post_ids: Vec<PostId>,
+}
+
+impl FeedPage<Encoded<Vec<Post>>> {
+    /// Decodes the posts.
+    pub fn decode(&self) -> Result<FeedPage, DecodeError> {
+        let Self { ref items, next_cursor, since_cursor, has_more, ref removed_post_ids } = *self;
+        let (items, removed_post_ids) = (items.decode()?, removed_post_ids.clone());
+        Ok(FeedPage { items, next_cursor, since_cursor, has_more, removed_post_ids })
+    }
 }

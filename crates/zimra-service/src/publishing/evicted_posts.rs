@@ -14,6 +14,7 @@ use zimra_social::CellState;
 use zimra_social::publishing::{FeedPage, PostVersion};
 
 use super::feed::LoadedPage;
+use super::feed_page::SelectedPage;
 use super::fetch::{commit_heads, fetch_versions, list_heads};
 use crate::Service;
 
@@ -54,8 +55,7 @@ impl EvictedPosition {
     pub(super) fn start_page(self, state: &CellState, reader: AccountKey) -> LoadedPage {
         let newest = state.publishing.feeds.get_feed(reader.index).get_newest_boundary();
         let distance = newest.wrapping_sub(self.since) % (1 << SINCE_BITS);
-        let page =
-            FeedPage { newer_boundary: newest.saturating_sub(distance), ..FeedPage::default() };
+        let page = SelectedPage::from_boundary(newest.saturating_sub(distance));
         LoadedPage { page, is_continued: true, ..LoadedPage::default() }
     }
 }
@@ -74,19 +74,19 @@ pub(super) fn is_continued(
     }
 }
 
-/// Fills `loaded` up to `limit` with the evicted posts from `start` on, and returns the next cursor.
+/// Fills `loaded` up to `limit` with the evicted posts from `start` on.
 pub(super) async fn continue_page(
     service: &Service,
     reader: AccountKey,
     start: Option<EvictedPosition>,
     limit: usize,
     loaded: &mut LoadedPage,
-) -> Result<Option<Cursor>, Error> {
+) -> Result<(), Error> {
     let mut candidates = (service.host.read_cell(reader.cell)?.publishing.feeds)
         .get_feed(reader.index)
         .list_evicted_posts(reader);
     // The ring may have evicted entries of the page while that was loading.
-    candidates.retain(|(_, it)| loaded.page.items.iter().all(|item| item.post != it.post));
+    candidates.retain(|(_, it)| loaded.page.entries.items.iter().all(|item| item.post != it.post));
     let mut posts = Vec::new();
     for (slot, version, body) in read_bodies(service, reader, candidates).await? {
         let created_at = body.decode().map_err(|_| ErrorCode::Internal)?.created_at;
@@ -101,10 +101,11 @@ pub(super) async fn continue_page(
     let mut posts = posts.into_iter().skip(start_index);
     let free_count = limit.saturating_sub(loaded.bodies.len());
     loaded.bodies.extend(posts.by_ref().take(free_count).map(|(.., body)| body));
-    let since = loaded.page.newer_boundary;
+    let since = loaded.page.entries.newer_boundary;
     let next =
         posts.next().map(|(_, (sequence, slot), _)| EvictedPosition { slot, sequence, since });
-    Ok(next.map(|position| position.to_cursor(service, reader)))
+    loaded.page.evicted_cursor = next.map(|position| position.to_cursor(service, reader));
+    Ok(())
 }
 
 /// Omits the posts that are deleted, and those whose cell is unreachable.

@@ -1,24 +1,20 @@
 //! Feed loads: the references come from the reader's cell, and the bodies from the cache.
 
-use zimra_protocol::api::{
-    Operation, Post, PostRequest, Request, Response, SyncEnvelope, SyncPosition,
-};
+use zimra_protocol::api::{Operation, Post, PostRequest, Request, Response, SyncPosition};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode};
-use zimra_social::CellState;
-use zimra_social::publishing::{FeedPage, FeedRange};
+use zimra_protocol::{AccountKey, Error};
 
 use super::evicted_posts::{EvictedPosition, continue_page, is_continued};
+use super::feed_page::{SelectedPage, build_response, select_page};
 use super::fetch::{FetchedPost, commit_heads, fetch_versions, list_heads};
 use super::fetch_pacer::postpone_prefetch;
 use super::readers::ACTIVITY_S;
 use super::{add_count, warming};
 use crate::Service;
 use crate::accounts::authenticate_request;
-use crate::page_position::PagePosition;
 use crate::reachability::PageRead;
-use crate::validation::{check_limit, decrypt_cursor};
+use crate::validation::check_limit;
 
 /// Starts loading the activity of `reader` into the processor's cache.
 pub(crate) fn prefetch_reader(service: &Service, reader: AccountKey) {
@@ -32,12 +28,12 @@ pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option
     };
     let (session, state) = authenticate_request(service, request).ok()?;
     let page = select_page(service, &state, session.account, position, limit).ok()?;
-    if is_continued(&state, session.account, position, &page) {
+    if is_continued(&state, session.account, position, &page.entries) {
         return None;
     }
-    let items = service.publishing.cache.borrow_mut().get_page(&page.items)?;
+    let items = service.publishing.cache.borrow_mut().get_page(&page.entries.items)?;
     record_load(service, session.account);
-    Some(build_response(service, session.account, &page, items, None))
+    Some(build_response(service, session.account, page, items))
 }
 
 pub(super) async fn get_feed(
@@ -56,16 +52,18 @@ pub(super) async fn get_feed(
     let misses = if is_first_load { &counters.first_load_misses } else { &counters.load_misses };
     add_count(misses, loaded.has_missed.into());
     if loaded.has_missed {
-        warming::forward_posts(service, reader.cell, None, loaded.page.items.iter().copied());
+        warming::forward_posts(
+            service,
+            reader.cell,
+            None,
+            loaded.page.entries.items.iter().copied(),
+        );
     }
-    let evicted_cursor = match loaded.is_continued {
-        true => {
-            continue_page(service, reader, evicted_start, check_limit(limit)?, &mut loaded).await?
-        }
-        false => None,
-    };
+    if loaded.is_continued {
+        continue_page(service, reader, evicted_start, check_limit(limit)?, &mut loaded).await?;
+    }
     let items = Encoded::from_items(loaded.bodies.iter().map(Encoded::as_bytes));
-    Ok(build_response(service, reader, &loaded.page, items, evicted_cursor))
+    Ok(build_response(service, reader, loaded.page, items))
 }
 
 /// Keeps `reader` active, and returns whether it was inactive.
@@ -85,14 +83,14 @@ pub(super) fn prefetch_first_page(service: &Service, reader: AccountKey) {
     service.spawn_task(async move |service| {
         postpone_prefetch(&service).await;
         let result = load_page(&service, reader, SyncPosition::Newest, DEFAULT_PAGE_ITEMS).await;
-        let versions = result.into_iter().flat_map(|loaded| loaded.page.items);
+        let versions = result.into_iter().flat_map(|loaded| loaded.page.entries.items);
         warming::forward_posts(&service, reader.cell, Some(reader), versions);
     });
 }
 
 #[derive(Default)]
 pub(super) struct LoadedPage {
-    pub(super) page: FeedPage,
+    pub(super) page: SelectedPage,
     pub(super) bodies: Vec<Encoded<Post>>,
     pub(super) has_missed: bool,
     /// See [`is_continued`].
@@ -112,12 +110,16 @@ async fn load_page(
         let (is_continued, page) = {
             let state = service.host.read_cell(reader.cell)?;
             let page = select_page(service, &state, reader, position, limit)?;
-            (is_continued(&state, reader, position, &page), page)
+            (is_continued(&state, reader, position, &page.entries), page)
         };
 
         let cache = &service.publishing.cache;
-        let cached: Vec<_> =
-            page.items.iter().map(|&version| cache.borrow_mut().get_post(version)).collect();
+        let cached: Vec<_> = page
+            .entries
+            .items
+            .iter()
+            .map(|&version| cache.borrow_mut().get_post(version))
+            .collect();
         let miss_count = cached.iter().filter(|body| body.is_none()).count();
         if miss_count > 0 && !std::mem::replace(&mut has_missed, true) {
             let release = service.publishing.fetch_pacer.borrow_mut().queue_fetch(miss_count)?;
@@ -140,7 +142,7 @@ async fn load_page(
         let bodies = cached.into_iter().filter_map(|body| body.or_else(|| fetched.next()?.body));
         let bodies = Vec::from_iter(bodies);
         // No head hides a post that its author's cell lost in a forced recovery, so it is omitted.
-        if bodies.len() == page.items.len() || previous_page.as_ref() == Some(&page) {
+        if bodies.len() == page.entries.items.len() || previous_page.as_ref() == Some(&page) {
             return Ok(LoadedPage { page, bodies, has_missed, is_continued });
         }
         previous_page = Some(page);
@@ -151,10 +153,11 @@ async fn load_page(
 async fn fetch_missing_posts(
     service: &Service,
     position: SyncPosition,
-    page: &FeedPage,
+    page: &SelectedPage,
     cached: &[Option<Encoded<Post>>],
 ) -> Result<PageRead<Vec<FetchedPost>>, Error> {
-    let misses = page.items.iter().zip(cached).map(|(&it, body)| body.is_none().then_some(it));
+    let misses =
+        page.entries.items.iter().zip(cached).map(|(&it, body)| body.is_none().then_some(it));
     let mut cells = Vec::from_iter(misses.clone().map(|miss| Some(miss?.post.author.cell)));
     if let SyncPosition::Since(_) = position {
         // Such a page starts at its oldest post.
@@ -162,49 +165,4 @@ async fn fetch_missing_posts(
     }
     let versions = Vec::from_iter(misses.flatten());
     service.read_page_items(&cells, fetch_versions(service, &versions)).await
-}
-
-fn select_page(
-    service: &Service,
-    state: &CellState,
-    reader: AccountKey,
-    position: SyncPosition,
-    limit: u32,
-) -> Result<FeedPage, Error> {
-    let field = if matches!(position, SyncPosition::Since(_)) { "since" } else { "cursor" };
-    let decrypt = |cursor| {
-        decrypt_cursor(service, CursorKind::Feed, reader, cursor, field)
-            .map(PagePosition::from_bits)
-    };
-    let (range, first_page_boundary) = match position {
-        SyncPosition::Newest => (FeedRange::Newest, 0),
-        SyncPosition::Before(it) => {
-            decrypt(it).map(|it| (FeedRange::Before(it.boundary), it.since))?
-        }
-        SyncPosition::Since(cursor) => (FeedRange::Since(decrypt(cursor)?.boundary), 0),
-    };
-    let feed = state.publishing.feeds.get_feed(reader.index);
-    let mut page = (feed.select_page(range, check_limit(limit)?))
-        .ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field(field))?;
-    page.newer_boundary = page.newer_boundary.max(first_page_boundary);
-    Ok(page)
-}
-
-fn build_response(
-    service: &Service,
-    reader: AccountKey,
-    page: &FeedPage,
-    items: Encoded<Vec<Post>>,
-    evicted_cursor: Option<Cursor>,
-) -> Response {
-    let encrypt = |boundary| {
-        let bits = PagePosition { boundary, since: page.newer_boundary }.to_bits();
-        service.shared.cipher.encrypt_cursor(CursorKind::Feed, reader, bits)
-    };
-    Response::Feed(SyncEnvelope {
-        items,
-        next_cursor: page.older_boundary.map(encrypt).or(evicted_cursor),
-        since_cursor: encrypt(page.newer_boundary),
-        has_more: page.has_more || evicted_cursor.is_some(),
-    })
 }

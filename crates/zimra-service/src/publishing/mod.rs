@@ -8,6 +8,7 @@ mod bodies;
 mod cache;
 mod evicted_posts;
 mod feed;
+mod feed_page;
 mod fetch;
 mod fetch_pacer;
 mod lists;

@@ -64,7 +64,7 @@ impl ExpiredCursors {
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::api::{Request, SyncEnvelope};
+    use zimra_protocol::api::{FeedPage, Request};
     use zimra_protocol::codec::Encoded;
     use zimra_protocol::{CellId, Error, SatelliteId, WorkerAddress};
 
@@ -95,11 +95,12 @@ mod tests {
             (SyncPosition::Since(cursor), 210, false),
             (SyncPosition::Since(cursor), 211, true),
         ] {
-            let page = SyncEnvelope {
+            let page = FeedPage {
                 items: Encoded::new(&Vec::new()),
                 next_cursor: None,
                 since_cursor: encrypt_cursor(newest_position),
                 has_more: false,
+                removed_post_ids: Vec::new(),
             };
             let mut cursors = ExpiredCursors::default();
             let results = [

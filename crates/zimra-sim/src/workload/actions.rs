@@ -5,7 +5,7 @@ use std::cell::Cell;
 use strum::VariantArray;
 use zimra_protocol::api::{
     AccountRequest, ConversationRequest, MessageRange, Operation, PageQuery, PostRequest, Request,
-    Response, Role, SyncEnvelope, SyncPosition,
+    Response, Role, SyncPosition,
 };
 use zimra_protocol::limits::MAX_TEXT_BYTES;
 use zimra_protocol::{AccountId, Cursor};
@@ -75,9 +75,9 @@ struct PageCursors {
 }
 
 impl PageCursors {
-    fn record_page<T>(&self, page: &SyncEnvelope<T>) {
-        self.next.set(page.next_cursor);
-        self.since.set(Some(page.since_cursor));
+    fn record_page(&self, next_cursor: Option<Cursor>, since_cursor: Cursor) {
+        self.next.set(next_cursor);
+        self.since.set(Some(since_cursor));
     }
 
     fn choose_position(&self, random: &Random) -> SyncPosition {
@@ -138,7 +138,9 @@ impl Session {
                 user.posts.borrow_mut().push(post_id);
                 self.device.simulation.workload.posts.borrow_mut().push(post_id);
             }
-            Response::Feed(page) => self.cursors.feed.record_page(&page),
+            Response::Feed(page) => {
+                self.cursors.feed.record_page(page.next_cursor, page.since_cursor)
+            }
             Response::Message(message, _) => {
                 user.record_sequence(message.conversation_id, message.sequence);
                 user.messages.borrow_mut().push((message.conversation_id, message.sequence));
@@ -147,7 +149,7 @@ impl Session {
                 user.record_sequence(row.conversation_id, row.last_sequence);
             }
             Response::Conversations(page) => {
-                self.cursors.conversations.record_page(&page);
+                self.cursors.conversations.record_page(page.next_cursor, page.since_cursor);
                 for row in page.items {
                     user.record_sequence(row.conversation_id, row.last_sequence);
                 }

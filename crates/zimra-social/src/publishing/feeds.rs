@@ -122,7 +122,8 @@ impl Feeds {
     }
 
     /// Stores `feed` in place of the empty feed of the account `index`.
-    pub(super) fn insert_feed(&mut self, index: u32, feed: Feed) {
+    pub(super) fn insert_feed(&mut self, index: u32, mut feed: Feed) {
+        feed.restore_removal_digest();
         let sources = feed.list_active_sources();
         self.followers.extend(sources.map(|(slot, it)| (it.author, Follower { index, slot })));
         *self.feeds.get_or_default(index) = feed;

@@ -13,7 +13,7 @@ use zimra_client::api;
 pub(crate) use account::{Account, Credentials, Profile, Session};
 pub(crate) use conversation::{Conversation, ConversationEvent, Message, ReadEvent, Role};
 pub(crate) use list::{List, ListQuery, SyncList, SyncQuery, convert_items};
-pub(crate) use post::Post;
+pub(crate) use post::{Feed, Post};
 pub(crate) use scalar::{AccountId, ConversationId, Cursor, PostId, SessionId, Time};
 
 /// Where a write was stored. It reveals a location, so only a terminal that was started with

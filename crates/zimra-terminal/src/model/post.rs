@@ -4,7 +4,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use zimra_client::{Acknowledged, api};
 
-use super::{Account, PostId, Receipt, Time};
+use super::{Account, Cursor, PostId, Receipt, Time, convert_items};
 
 /// A post.
 #[derive(Serialize, ToSchema)]
@@ -37,5 +37,32 @@ impl From<api::Post> for Post {
 impl From<Acknowledged<api::Post>> for Post {
     fn from(post: Acknowledged<api::Post>) -> Self {
         Self { receipt: post.receipt.map(Receipt::from), ..post.value.into() }
+    }
+}
+
+/// One page of the feed, newest first.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Feed {
+    items: Vec<Post>,
+    /// The `cursor` of the next older page, or null.
+    #[schema(required)]
+    next_cursor: Option<Cursor>,
+    /// The `since` that returns newer posts.
+    since_cursor: Cursor,
+    /// Whether more posts follow in the direction of the request.
+    has_more: bool,
+    /// With `since`, posts that were deleted or hidden. It may repeat ids, and name unseen posts.
+    removed_post_ids: Vec<PostId>,
+}
+
+impl From<api::FeedPage> for Feed {
+    fn from(page: api::FeedPage) -> Self {
+        Self {
+            items: convert_items(page.items),
+            next_cursor: page.next_cursor.map(Cursor),
+            since_cursor: Cursor(page.since_cursor),
+            has_more: page.has_more,
+            removed_post_ids: page.removed_post_ids.into_iter().map(PostId).collect(),
+        }
     }
 }

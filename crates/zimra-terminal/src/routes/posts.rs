@@ -6,14 +6,14 @@ use serde::Deserialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{self, Page, PostRequest, SyncPage};
+use zimra_client::api::{self, Page, PostRequest};
 use zimra_client::{Acknowledged, Client, PostId};
 
 use super::accounts::AccountSelector;
 use super::{Created, execute_command, respond_created};
 use crate::caller::Caller;
 use crate::extract::{Body, Path, Query};
-use crate::model::{self, List, ListQuery, Post, SyncList, SyncQuery};
+use crate::model::{self, Feed, List, ListQuery, Post, SyncQuery};
 use crate::openapi::RequiredKey;
 use crate::problem::Result;
 
@@ -95,12 +95,12 @@ async fn list_posts(
 /// Lists the caller's own and followed posts, newest first.
 #[utoipa::path(
     get, path = "/v1/feed", tag = "posts", params(SyncQuery),
-    responses((status = OK, description = "A page of the feed.", body = SyncList<Post>))
+    responses((status = OK, description = "A page of the feed.", body = Feed))
 )]
-async fn get_feed(caller: Caller, Query(query): Query<SyncQuery>) -> Result<Json<SyncList<Post>>> {
+async fn get_feed(caller: Caller, Query(query): Query<SyncQuery>) -> Result<Json<Feed>> {
     let request =
         PostRequest::GetFeed { position: query.get_position()?, limit: query.get_limit() };
-    Ok(Json(caller.execute::<SyncPage<api::Post>>(request).await?.into()))
+    Ok(Json(caller.execute::<api::FeedPage>(request).await?.into()))
 }
 
 async fn request_posts(caller: Caller, request: PostRequest) -> Result<Json<List<Post>>> {

@@ -46,7 +46,15 @@ fn check_fixture(archive: &Path) {
     let newcomer = User::sign_up(&server, "newcomer");
     for Recording { token, responses_by_path } in &recordings {
         for (path, expected) in responses_by_path {
-            assert_includes(&newcomer.with_token(token).get(path), expected, path);
+            let (user, mut expected) = (newcomer.with_token(token), expected.clone());
+            if path.starts_with("/v1/feed") {
+                // The recorded cursor has the same position, but no digest of the removed posts.
+                let since = get_text(&expected, "since_cursor");
+                let refresh = user.get(&format!("/v1/feed?since={since}"));
+                assert_eq!(refresh["items"], json!([]));
+                expected["since_cursor"] = refresh["since_cursor"].clone();
+            }
+            assert_includes(&user.get(path), &expected, path);
         }
     }
     assert!(get_metric(&environment, "archive_queries_total") > 0, "no read used the archive");

@@ -7,6 +7,7 @@ mod model;
 mod posts;
 mod recovery;
 mod relations;
+mod removals;
 mod suspension;
 mod unreachable;
 
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{
-    AccountRequest, PageQuery, Post, PostRequest, Profile, Response, SyncPage, SyncPosition,
+    AccountRequest, FeedPage, PageQuery, Post, PostRequest, Profile, Response, SyncPosition,
 };
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountId, CellId, ErrorCode, PostId, SatelliteId};
@@ -111,16 +112,12 @@ fn load_page(
     user: TestUser,
     position: SyncPosition,
     limit: u32,
-) -> Result<SyncPage<Encoded<Post>>, ErrorCode> {
+) -> Result<FeedPage<Vec<Encoded<Post>>>, ErrorCode> {
     match user.execute(PostRequest::GetFeed { position, limit })? {
         Response::Feed(page) => {
-            let SyncPage { items, next_cursor, since_cursor, has_more } = page.decode().unwrap();
-            Ok(SyncPage {
-                items: items.iter().map(Encoded::new).collect(),
-                next_cursor,
-                since_cursor,
-                has_more,
-            })
+            let FeedPage { items, next_cursor, since_cursor, has_more, removed_post_ids } = page;
+            let items = items.decode().unwrap().iter().map(Encoded::new).collect();
+            Ok(FeedPage { items, next_cursor, since_cursor, has_more, removed_post_ids })
         }
         response => panic!("expected a feed, got {response:?}"),
     }

@@ -3,10 +3,12 @@
 //! Leases move in the middle of writes, which runs handlers twice and passes each cell through a
 //! checkpoint. The long waits between steps move posts to the archive.
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use zimra_protocol::Cursor;
 use zimra_protocol::api::Operation;
 use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_social::publishing::BACKFILL_POST_COUNT;
@@ -24,6 +26,8 @@ struct ModelAccount {
     blocked: BTreeSet<usize>,
     /// The author and post index of each entry, newest first.
     feed: VecDeque<(usize, usize)>,
+    /// The `since_cursor` of an app that only refreshes, and the posts that it shows.
+    app: RefCell<(Option<Cursor>, Vec<PostId>)>,
 }
 
 struct Simulation<'a> {
@@ -154,6 +158,26 @@ impl Simulation<'_> {
         assert_eq!(Vec::from_iter(actual), expected, "feed of user {reader}");
         assert!(evicted.is_empty() || expected.len() <= MAX_FEED_ENTRIES / 2);
         self.check_evicted_posts(reader, evicted);
+        self.check_refreshes(reader, retained);
+    }
+
+    /// Of the feed's entries, an app that applies every refresh shows exactly the `visible` ones.
+    fn check_refreshes(&self, reader: usize, visible: &[Post]) {
+        let (cursor, shown) = &mut *self.accounts[reader].app.borrow_mut();
+        let load = |position| load_page(self.users[reader], position, 200);
+        let refresh = cursor.and_then(|cursor| load(SyncPosition::Since(cursor)).ok());
+        let page = refresh.unwrap_or_else(|| {
+            shown.clear();
+            load(SyncPosition::Newest).unwrap()
+        });
+        shown.retain(|post_id| !page.removed_post_ids.contains(post_id));
+        shown.extend(decode_posts(&page.items).iter().map(|post| post.post_id));
+        *cursor = Some(page.since_cursor);
+        for &(author, post_index) in &self.accounts[reader].feed {
+            let post_id = self.accounts[author].posts[post_index].0;
+            let is_visible = visible.iter().any(|post| post.post_id == post_id);
+            assert_eq!(shown.contains(&post_id), is_visible, "post {author}/{post_index}");
+        }
     }
 
     /// Each visible author continues, without a gap, before its oldest entry.

@@ -12,6 +12,7 @@
 //! next older entry, and their rows become hidden padding at the old end, which is overwritten first.
 
 mod evicted;
+mod removals;
 
 use std::cmp::Ordering;
 
@@ -141,6 +142,9 @@ pub struct Feed {
     /// A ring of [`Entry::to_row`], whose newest row has the ring index of `newest_position`.
     entries: PackedRows<2>,
     newest_position: u64,
+    /// See [`Self::get_removal_digest`]. It is derived from `sources`.
+    #[serde(skip)]
+    removal_digest: u32,
 }
 
 impl Feed {
@@ -162,6 +166,7 @@ impl Feed {
             sources: PackedRows::from_rows(&rows),
             entries: PackedRows::from_rows(&entries),
             newest_position: entries.len() as u64,
+            removal_digest: 0,
         })
     }
 
@@ -231,7 +236,7 @@ impl Feed {
             self.hide_entries(slot.into(), |_| true);
             source = Source { sequence: last_skipped, revision: 0, ..source };
         }
-        self.sources.set(slot.into(), Source { is_active: true, ..source }.to_row());
+        self.set_source(slot.into(), Source { is_active: true, ..source });
         self.deliver_head(slot, author, head);
         slot
     }
@@ -239,7 +244,7 @@ impl Feed {
     /// Stops deliveries from `author`. Returns its slot if it was active.
     pub(super) fn deactivate_source(&mut self, author: AccountKey) -> Option<u16> {
         let (slot, source) = self.find_active_source(author)?;
-        self.sources.set(slot.into(), Source { is_active: false, ..source }.to_row());
+        self.set_source(slot.into(), Source { is_active: false, ..source });
         Some(slot)
     }
 
@@ -255,9 +260,10 @@ impl Feed {
             return;
         }
         let AuthorHead { sequence, revision, .. } = *head;
-        self.sources.set(
+        self.replace_source(
             slot,
-            Source { is_hidden: head.is_hidden(), sequence, revision, ..source }.to_row(),
+            source,
+            Source { is_hidden: head.is_hidden(), sequence, revision, ..source },
         );
         let floor = head.get_sequence_floor();
         if source.sequence < floor {
@@ -391,14 +397,20 @@ impl Feed {
 
     /// Returns the visible posts after `boundary` with their positions, newest first.
     fn list_visible_posts(&self, boundary: u64) -> impl Iterator<Item = (u64, PostVersion)> {
+        self.list_posts(boundary).filter_map(|(entry, source, post)| {
+            (source.is_visible() && !entry.is_hidden)
+                .then_some((entry.position, PostVersion { post, revision: source.revision }))
+        })
+    }
+
+    /// Returns the entries after `boundary` with their sources and posts, newest first.
+    fn list_posts(&self, boundary: u64) -> impl Iterator<Item = (Entry, Source, PostKey)> {
         let mut entry_counts: SmallVec<[u8; 256]> = smallvec![0; self.sources.len()];
-        self.list_entries(boundary).filter_map(move |entry| {
+        self.list_entries(boundary).map(move |entry| {
             let source = Source::from_row(self.sources.get(entry.slot));
             let sequence = source.sequence.wrapping_sub(entry_counts[entry.slot].into());
             entry_counts[entry.slot] += 1;
-            let post = PostKey { author: source.author, sequence };
-            (source.is_visible() && !entry.is_hidden)
-                .then_some((entry.position, PostVersion { post, revision: source.revision }))
+            (entry, source, PostKey { author: source.author, sequence })
         })
     }
 
