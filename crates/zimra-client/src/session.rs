@@ -106,6 +106,12 @@ impl Session {
         };
         self.execute(request).await
     }
+
+    /// Deletes the account for good. Its messages become tombstones, and its handle stays taken.
+    pub async fn delete_account(&self, password: &str) -> Result<(), Error> {
+        let password = Password(password.to_owned());
+        self.execute(AccountRequest::DeleteAccount { password }).await
+    }
 }
 
 /// Posts and the social graph.

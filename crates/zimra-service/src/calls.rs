@@ -71,7 +71,9 @@ impl CellCall {
     /// Returns how long the handler usually waits for other satellites, if it has to.
     pub fn estimate_handler_time(&self) -> Duration {
         match self {
-            Self::Messaging(messaging::CellCall::ReadPages(_))
+            Self::Messaging(
+                messaging::CellCall::ReadPages(_) | messaging::CellCall::EraseSender(_),
+            )
             | Self::Publishing(publishing::CellCall::FetchPosts(_)) => ARCHIVE_ROUND_TRIP,
             _ => Duration::ZERO,
         }

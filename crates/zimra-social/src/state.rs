@@ -4,7 +4,7 @@ use bytes::Bytes;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 
-use crate::accounts::{self, Accounts, SignInLimits};
+use crate::accounts::{self, Accounts, Erasures, SignInLimits};
 use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
 use crate::messaging::{self, Messaging, SendIntents};
@@ -37,6 +37,8 @@ pub struct CellState {
     pub clock: CellClock,
     /// The failed and successful sign-ins of each account, by source.
     pub sign_in_limits: SignInLimits,
+    /// What remains to be erased of deleted accounts.
+    pub erasures: Erasures,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -54,7 +56,8 @@ checkpoint_fields!(CellState {
     clock,
     sign_in_limits,
     messaging.previews,
-    messaging.peer_names
+    messaging.peer_names,
+    erasures,
 });
 
 impl CellState {
@@ -70,6 +73,7 @@ impl CellState {
             send_intents: SendIntents::default(),
             clock: CellClock::default(),
             sign_in_limits: SignInLimits::default(),
+            erasures: Erasures::default(),
         }
     }
 

@@ -118,6 +118,9 @@ impl From<&AccountRequest> for HttpRequest {
             LookUpHandle { handle } => Self::new("GET", "/accounts/lookup?handle=*", &[handle]),
             UpdateProfile { display_name, bio } => Self::new("PATCH", "/accounts/me", &[])
                 .with_body(json!({"display_name": display_name, "bio": bio})),
+            DeleteAccount { password } => {
+                Self::new("DELETE", "/accounts/me", &[]).with_body(json!({"password": password}))
+            }
             ChangePassword { current_password, password } => {
                 Self::new("PUT", "/accounts/me/password", &[])
                     .with_body(json!({"current_password": current_password, "password": password}))

@@ -27,6 +27,8 @@ pub enum AccountRequest {
     UpdateProfile { display_name: Option<String>, bio: Option<String> },
     /// Changes the password and revokes the other sessions. Returns `Done`.
     ChangePassword { current_password: Password, password: Password },
+    /// Deletes the caller's account for good. Returns `Done`, also for a repeat by the same session.
+    DeleteAccount { password: Password },
 }
 
 impl AccountRequest {

@@ -86,8 +86,13 @@ impl Operation {
 
     /// Returns whether the operation computes a password hash, which may take seconds under load.
     pub fn hashes_password(&self) -> bool {
-        use AccountRequest::{ChangePassword, SignIn, SignUp};
-        matches!(self, Self::Account(SignUp { .. } | SignIn { .. } | ChangePassword { .. }))
+        use AccountRequest::{ChangePassword, DeleteAccount, SignIn, SignUp};
+        matches!(
+            self,
+            Self::Account(
+                SignUp { .. } | SignIn { .. } | ChangePassword { .. } | DeleteAccount { .. }
+            )
+        )
     }
 }
 

@@ -1,6 +1,7 @@
 //! The handlers of account requests, and the authentication of all requests.
 
 mod authentication;
+mod deletion;
 mod passwords;
 mod profiles;
 mod rate_limiter;
@@ -21,6 +22,7 @@ use zimra_social::define_requests;
 pub(crate) use authentication::{
     admit_request, authenticate_request, check_session, decrypt_session, find_home_cell,
 };
+pub(crate) use deletion::{check_erasure_backlog, erase_accounts};
 pub(crate) use rate_limiter::RateLimiter;
 use sessions::SignInSource;
 use sign_up_limit::{CountSignUp, SignUpBuckets};
@@ -141,6 +143,9 @@ pub(crate) async fn handle_request(
             let (display_name, bio) = (display_name.as_deref(), bio.as_deref());
             let profile = profiles::update_profile(service, caller, key, display_name, bio);
             profile.await.map(Response::Profile)
+        }
+        AccountRequest::DeleteAccount { password } => {
+            deletion::delete_account(service, request, password).await.map(|()| Response::Done)
         }
         AccountRequest::ChangePassword { current_password, password } => {
             let session = admit_session()?;

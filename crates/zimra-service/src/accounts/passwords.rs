@@ -102,7 +102,10 @@ pub(super) fn get_sign_in_hash(
 }
 
 /// Like [`get_sign_in_hash`], for a request of `session` that confirms the password.
-fn get_confirmation_hash(service: &Service, session: SessionKey) -> Result<PasswordHash, Error> {
+pub(super) fn get_confirmation_hash(
+    service: &Service,
+    session: SessionKey,
+) -> Result<PasswordHash, Error> {
     let state = service.host.read_cell(session.account.cell)?;
     let account = state.accounts.require_account(session.account.index)?;
     let session = account.get_session(session.number).ok_or(ErrorCode::Unauthenticated)?;

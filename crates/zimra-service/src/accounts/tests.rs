@@ -352,3 +352,35 @@ fn password_that_was_stored_without_normalization_still_works() {
         assert_eq!(forms.map(|form| sign_in(&cluster, form).err()), [None; 2]);
     }
 }
+
+#[test]
+fn deletion_needs_the_password_and_then_ends_every_session_for_good() {
+    let cluster = TestCluster::new();
+    let phone = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let laptop = sign_in(&cluster, PASSWORD).unwrap();
+    let mut streams = [phone, laptop].map(|device| device.subscribe(None));
+    for _ in 0..10 {
+        assert_eq!(laptop.delete_account("wrong one"), Err(ErrorCode::InvalidCredentials));
+    }
+    assert_eq!(laptop.delete_account(PASSWORD), Err(ErrorCode::RateLimited));
+    assert!(get_profile(&laptop).is_ok());
+
+    for _ in 0..2 {
+        assert_eq!(phone.delete_account(PASSWORD), Ok(()));
+        cluster.advance_time(Duration::from_millis(50));
+        cluster.move_lease(phone.key.cell);
+    }
+    let closed = Some(ErrorCode::Unauthenticated);
+    assert_eq!(streams.each_mut().map(|stream| stream.take_error()), [closed; 2]);
+    let other_secret = TestUser { token: Token { secret: [0; 16], ..phone.token }, ..phone };
+    assert_eq!([laptop, other_secret].map(|it| it.delete_account(PASSWORD).err()), [closed; 2]);
+
+    let service = cluster.get_access_service();
+    let reinstatement =
+        cluster.block_on(service.suspend_account(AccountSelector::Id(phone.id), false));
+    assert_eq!(reinstatement.unwrap_err().code, ErrorCode::NotFound);
+    assert_eq!([phone, laptop].map(|device| get_profile(&device).err()), [closed; 2]);
+    assert_eq!(sign_in(&cluster, PASSWORD).err(), Some(ErrorCode::InvalidCredentials));
+    let sign_up = TestUser::open_session(&cluster, &build_sign_up("amara", PASSWORD, LAGOS));
+    assert_eq!(sign_up.err(), Some(ErrorCode::HandleTaken));
+}

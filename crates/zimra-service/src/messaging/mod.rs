@@ -17,6 +17,7 @@ mod messages;
 mod notices;
 mod pages;
 mod record_cache;
+mod sender_erasure;
 mod stream_position;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ use zimra_social::messaging::{
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
 pub(crate) use notices::{Attachment, accept_attachment, accept_notice, build_envelopes};
+pub(crate) use sender_erasure::EraseSender;
 
 use crate::Service;
 use crate::accounts::{RateLimiter, admit_request};
@@ -75,6 +77,7 @@ define_requests! {
         ChangeGroup -> (View, Vec<u64>),
         ReadPages -> Vec<Option<Page>>,
         PollEvents -> EventBatch,
+        EraseSender -> u64,
     }
 }
 
@@ -111,6 +114,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::ReadPages(call) => {
             Box::pin(pages::read_local_pages(service, cell, call)).await.map(CellReply::ReadPages)
+        }
+        CellCall::EraseSender(call) => {
+            Box::pin(sender_erasure::erase_page(service, call)).await.map(CellReply::EraseSender)
         }
         CellCall::PollEvents(call) => {
             Box::pin(events::answer_poll(service, call)).await.map(CellReply::PollEvents)

@@ -8,10 +8,8 @@ use zimra_protocol::api::{Page, PageQuery, Post};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, CursorKind, Error, PostKey};
-use zimra_social::CellState;
 use zimra_social::accounts::create_not_found_error;
-use zimra_social::publishing::AuthorHead;
-use zimra_social::streams::StreamKey;
+use zimra_social::publishing::{AuthorHead, build_post_finder};
 
 use super::fetch::{commit_heads, fetch_posts};
 use crate::Service;
@@ -94,20 +92,9 @@ pub(super) async fn read_post_page(
     Ok(PostPage { items, next_sequence, head })
 }
 
-/// Returns a function from a number to that of the newest post of `author` up to it, or to 0.
-fn build_post_finder(state: &CellState, author: AccountKey) -> impl Fn(u32) -> u32 + use<> {
-    let stream = StreamKey::Posts(author);
-    let last_sequence = state.streams.get_last_sequence(stream);
-    let gaps = Vec::from_iter(state.streams.gaps.list_sequences(stream));
-    move |sequence| {
-        let sequence = last_sequence.min(sequence.into());
-        gaps.iter().find(|gap| gap.contains(&sequence)).map_or(sequence, |gap| gap.start - 1) as u32
-    }
-}
-
 /// Returns the head of `author`, or `NotFound`, on the holder of its cell.
 pub(super) fn read_head(service: &Service, author: AccountKey) -> Result<AuthorHead, Error> {
     let state = service.host.read_cell(author.cell)?;
-    state.accounts.require_account(author.index)?;
+    state.accounts.get(author.index).ok_or_else(create_not_found_error)?;
     Ok(state.publishing.get_head(author.index))
 }

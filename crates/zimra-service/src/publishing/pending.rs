@@ -1,6 +1,6 @@
 //! Completes the work that a notice leaves in its cell: expansions to many followers, and reply
-//! links that need an archive check. The work is replicated and idempotent, so each holder simply
-//! starts it again.
+//! links that need an archive check. It also runs the erasure of deleted accounts. The work is
+//! replicated and idempotent, so each holder simply starts it again.
 
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReply
 
 use super::notices::append_reply_link;
 use crate::Service;
+use crate::accounts::erase_accounts;
 
 /// The followers of one command, chosen so that applying it takes well under a millisecond.
 const STEP_FOLLOWER_COUNT: usize = 1024;
@@ -31,7 +32,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Resumes the work that the previous holder left.
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
-    for effect in [Effect::ExpansionPending, Effect::ReplyLinkPending] {
+    for effect in [Effect::ExpansionPending, Effect::ReplyLinkPending, Effect::ErasurePending] {
         handle_effect(service, cell, effect);
     }
 }
@@ -57,6 +58,7 @@ fn has_work(service: &Service, cell: CellId, effect: Effect) -> bool {
     service.host.peek_cell(cell).is_some_and(|state| match effect {
         Effect::ExpansionPending => !state.publishing.pending_expansions.is_empty(),
         Effect::ReplyLinkPending => !state.publishing.pending_reply_links.is_empty(),
+        Effect::ErasurePending => !state.erasures.is_empty(),
     })
 }
 
@@ -65,6 +67,7 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
         let result = match effect {
             Effect::ExpansionPending => expand_heads(&service, cell).await,
             Effect::ReplyLinkPending => append_reply_links(&service, cell).await,
+            Effect::ErasurePending => erase_accounts(&service, cell).await,
         };
         if result.is_err() {
             service.sleep_for(RETRY_INTERVAL).await;

@@ -84,6 +84,11 @@ impl<'a> TestUser<'a> {
         self.cluster.execute_request(&self.build_request(operation)).map_err(|error| error.code)
     }
 
+    pub(crate) fn delete_account(&self, password: &str) -> Result<(), ErrorCode> {
+        self.execute(AccountRequest::DeleteAccount { password: Password(password.into()) })
+            .map(drop)
+    }
+
     /// Applies [`TestCluster::set_reachable`] to the current holder of the home cell.
     pub(crate) fn set_cell_reachable(&self, is_reachable: bool) {
         let satellite = self.cluster.get_holder(self.key.cell).address.satellite;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use zimra_protocol::limits::MAX_SESSIONS;
 use zimra_protocol::{Error, ErrorCode, Timestamp};
 
@@ -39,7 +39,7 @@ pub struct Session {
     pub number: u32,
     /// The time of sign-in.
     pub created_at: Timestamp,
-    /// Apart from failed logins, so that nobody else can prevent this session's password change.
+    /// Apart from failed logins, so that nobody else can keep this session from confirming the password.
     pub failed_password_changes: TokenBucket,
     token_hash: TokenHash,
 }
@@ -47,7 +47,7 @@ pub struct Session {
 /// An account in its home cell.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Account {
-    /// The handle, in lowercase.
+    /// The handle, in lowercase. It is empty once the account is deleted.
     pub handle: Box<str>,
     /// Empty until it is set.
     pub(super) display_name: Box<str>,
@@ -70,6 +70,16 @@ pub struct Account {
 }
 
 impl Account {
+    /// Returns what remains of an account that `session` has deleted. The session can only repeat that.
+    pub(super) fn from_deletion(session: Session) -> Self {
+        Self { is_suspended: true, sessions: smallvec![session], ..Self::default() }
+    }
+
+    /// Returns whether the account is deleted. It is then suspended for good.
+    pub fn is_deleted(&self) -> bool {
+        self.is_suspended && self.handle.is_empty()
+    }
+
     /// Returns the display name, which is the handle until it is set.
     pub fn get_display_name(&self) -> &str {
         if self.display_name.is_empty() { &self.handle } else { &self.display_name }
@@ -77,11 +87,17 @@ impl Account {
 
     /// Returns an error unless the session is open with `token_hash` and the account may act.
     pub fn check_session(&self, number: u32, token_hash: &TokenHash) -> Result<(), Error> {
-        // The timing of this comparison can reveal only a prefix of a hash, not of the secret.
-        if self.get_session(number).is_none_or(|session| session.token_hash != *token_hash) {
+        if !self.has_token(number, token_hash) || self.is_deleted() {
             return Err(ErrorCode::Unauthenticated.into());
         }
         self.check_not_suspended()
+    }
+
+    /// Returns whether the session `number` exists and has `token_hash`.
+    #[inline]
+    pub fn has_token(&self, number: u32, token_hash: &TokenHash) -> bool {
+        // The timing of this comparison can reveal only a prefix of a hash, not of the secret.
+        self.get_session(number).is_some_and(|session| session.token_hash == *token_hash)
     }
 
     /// Returns an open session.

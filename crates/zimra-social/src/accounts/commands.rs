@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::Timestamp;
 
-use super::{BucketRate, PasswordHash, SourceHash, TokenHash, WriteFingerprint};
+use super::{
+    BucketRate, DeleteAccount, EraseAccountData, PasswordHash, RecordErasure, SourceHash,
+    TokenHash, WriteFingerprint,
+};
 use crate::define_requests;
 
 /// Adds an account and returns its index. Nobody can reach it until its handle is claimed.
@@ -111,5 +114,8 @@ define_requests! {
         UpdateProfile -> (),
         SetSuspended -> (),
         OpenSession -> u32,
+        DeleteAccount -> (),
+        EraseAccountData -> (),
+        RecordErasure -> (),
     }
 }

@@ -6,6 +6,7 @@
 
 mod account;
 mod commands;
+mod deletion;
 mod import;
 mod recent_writes;
 mod sign_in_limits;
@@ -20,6 +21,7 @@ pub use commands::{
     ChangePassword, Command, CreateAccount, OpenSession, OpenSessionV1, Outcome, PasswordCheck,
     RevokeSession, SetSuspended, UpdateProfile,
 };
+pub use deletion::{DeleteAccount, EraseAccountData, Erasures, RecordErasure};
 pub(crate) use import::import_batch;
 pub(crate) use recent_writes::RecentWrites;
 pub use recent_writes::WriteFingerprint;
@@ -86,9 +88,9 @@ impl Accounts {
         self.get(index).filter(|account| !account.is_suspended)
     }
 
-    /// Returns the account with `index`, or `NotFound`.
+    /// Returns the account with `index`, or `NotFound` if there is none or it is deleted.
     pub fn require_account(&self, index: u32) -> Result<&Account, Error> {
-        self.get(index).ok_or_else(create_not_found_error)
+        self.get(index).filter(|it| !it.is_deleted()).ok_or_else(create_not_found_error)
     }
 
     /// Returns whether the account recently made `write`, or `IdempotencyConflict` if it used the
@@ -114,7 +116,10 @@ impl Accounts {
     }
 
     fn require_account_mut(&mut self, index: u32) -> Result<&mut Account, Error> {
-        self.accounts.get_mut(index).ok_or_else(create_not_found_error)
+        self.accounts
+            .get_mut(index)
+            .filter(|it| !it.is_deleted())
+            .ok_or_else(create_not_found_error)
     }
 
     fn create_account(&mut self, command: CreateAccount) -> u32 {
@@ -263,6 +268,7 @@ pub(crate) fn apply_command(
     if let Command::OpenSession(OpenSession { sign_in: OpenSessionV1 { index, .. }, .. })
     | Command::RevokeSession(RevokeSession { index, .. })
     | Command::ChangePassword(ChangePassword { index, .. })
+    | Command::DeleteAccount(DeleteAccount { index, .. })
     | Command::SetSuspended(SetSuspended { index, .. }) = command
     {
         effects.push(crate::Effect::Accounts(Effect::AccessChanged(index)));
@@ -281,6 +287,17 @@ pub(crate) fn apply_command(
             Outcome::ChangePassword(accounts.change_password(&command, clock)?)
         }
         Command::SetSuspended(command) => Outcome::SetSuspended(set_suspended(state, &command)?),
+        Command::DeleteAccount(command) => {
+            Outcome::DeleteAccount(deletion::delete_account(state, &command, effects)?)
+        }
+        Command::EraseAccountData(EraseAccountData(index)) => {
+            deletion::erase_account_data(state, index);
+            Outcome::EraseAccountData(())
+        }
+        Command::RecordErasure(command) => {
+            state.erasures.record_erasure(&command);
+            Outcome::RecordErasure(())
+        }
         Command::UpdateProfile(command) => Outcome::UpdateProfile(update_profile(state, command)?),
     })
 }

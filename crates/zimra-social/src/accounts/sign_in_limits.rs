@@ -88,6 +88,10 @@ impl SignInLimits {
         self.store_source(attempt, Source { is_known: true, ..self.find_source(attempt) });
     }
 
+    pub(super) fn remove_sources(&mut self, index: u32) {
+        self.sources.remove(&index);
+    }
+
     fn find_source(&self, SignInAttempt { index, source: hash, .. }: SignInAttempt) -> Source {
         let mut sources = self.sources.get(&index).into_iter().flatten().copied();
         sources.find(|source| source.hash == hash).unwrap_or(Source { hash, ..Source::default() })

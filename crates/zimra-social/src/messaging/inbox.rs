@@ -64,6 +64,13 @@ impl Inboxes {
         self.get_inbox(owner).log.get_last_position()
     }
 
+    pub(crate) fn list_conversations(
+        &self,
+        owner: AccountKey,
+    ) -> impl Iterator<Item = ConversationKey> {
+        self.get_inbox(owner).rows.iter().map(move |row| row.key.to_conversation(owner))
+    }
+
     /// Returns the row of a conversation, once this cell knows that `owner` joined it.
     pub fn get_row(&self, owner: AccountKey, conversation: ConversationKey) -> Option<&Row> {
         let inbox = self.get_inbox(owner);

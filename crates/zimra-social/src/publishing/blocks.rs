@@ -74,6 +74,11 @@ impl Blocks {
         self.incoming.get(&(index, other)).is_some_and(|block| block.is_blocked)
     }
 
+    /// No notice has a higher version, so none lifts this block.
+    pub(super) fn insert_permanent_block(&mut self, index: u32, other: AccountKey) {
+        self.incoming.insert((index, other), IncomingBlock { version: u64::MAX, is_blocked: true });
+    }
+
     pub(super) fn build_notice(&self, blocker: AccountKey, target: AccountKey) -> BlockNotice {
         let is_blocked = self.is_blocking(blocker.index, target);
         let block = IncomingBlock { version: self.version, is_blocked };

@@ -72,11 +72,11 @@ fn add_follow(
     former_entries: FormerEntries,
 ) -> Result<(), Error> {
     let publishing = &mut state.publishing;
-    if publishing.is_blocked_between(index, author) {
-        return Err(ErrorCode::Blocked.into());
-    }
     if head.is_hidden() {
         return Err(create_not_found_error());
+    }
+    if publishing.is_blocked_between(index, author) {
+        return Err(ErrorCode::Blocked.into());
     }
     if publishing.authors.get_or_default(index).following_count as usize >= MAX_FOLLOWED_ACCOUNTS
         && !publishing.is_following(AccountKey { cell: state.cell, index }, author)

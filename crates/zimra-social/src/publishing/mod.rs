@@ -6,6 +6,7 @@
 
 mod author;
 mod blocks;
+mod erasure;
 mod feed;
 mod feeds;
 mod follower_index;
@@ -21,6 +22,8 @@ use zimra_protocol::{AccountKey, Error};
 
 pub use author::Author;
 pub use blocks::{BlockNotice, Blocks, SetBlocked};
+pub use erasure::CloseDirect;
+pub(crate) use erasure::{erase_follows, erase_posts};
 pub use feed::{BACKFILL_POST_COUNT, Feed, FeedPage, FeedRange, PostVersion, Source};
 pub use feeds::{DeliverHead, Feeds, FinishExpansion, PendingExpansion};
 pub use follower_index::Follower;
@@ -29,7 +32,10 @@ pub use head::AuthorHead;
 pub(crate) use import::import_batch;
 pub(crate) use notices::apply_notices;
 pub use notices::{Notice, Topic, build_notice};
-pub use posts::{AppendReplyLink, CreatePost, DeletePost, FinishReplyLink, PostContent, ReplyLink};
+pub use posts::{
+    AppendReplyLink, CreatePost, DeletePost, FinishReplyLink, PostContent, ReplyLink,
+    build_post_finder,
+};
 pub(crate) use posts::{handle_display_name_changed, set_author_hidden};
 
 use crate::checkpoint::checkpoint_fields;
@@ -123,6 +129,7 @@ define_requests! {
         DeliverHead -> (),
         FinishExpansion -> (),
         SetFollowing -> (),
+        CloseDirect -> (),
     }
 }
 
@@ -133,6 +140,8 @@ pub enum Effect {
     ExpansionPending,
     /// `pending_reply_links` has a new link.
     ReplyLinkPending,
+    /// The cell's [`crate::accounts::Erasures`] have a new account.
+    ErasurePending,
 }
 
 pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<Outcome, Error> {
@@ -161,6 +170,10 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
         Command::DeliverHead(command) => {
             feeds::deliver_head(&mut state.publishing, &command);
             Outcome::DeliverHead(())
+        }
+        Command::CloseDirect(command) => {
+            erasure::close_direct(state, command);
+            Outcome::CloseDirect(())
         }
         Command::FinishExpansion(command) => {
             feeds::finish_expansion(&mut state.publishing, command);

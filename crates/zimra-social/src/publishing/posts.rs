@@ -162,3 +162,14 @@ pub(super) fn record_reply_link(state: &mut CellState, link: ReplyLink, effects:
         effects.push(crate::Effect::Publishing(Effect::ReplyLinkPending));
     }
 }
+
+/// Returns a function from a number to that of the newest post of `author` up to it, or to 0.
+pub fn build_post_finder(state: &CellState, author: AccountKey) -> impl Fn(u32) -> u32 + use<> {
+    let stream = StreamKey::Posts(author);
+    let last_sequence = state.streams.get_last_sequence(stream);
+    let gaps = Vec::from_iter(state.streams.gaps.list_sequences(stream));
+    move |sequence| {
+        let sequence = last_sequence.min(sequence.into());
+        gaps.iter().find(|gap| gap.contains(&sequence)).map_or(sequence, |gap| gap.start - 1) as u32
+    }
+}

@@ -142,6 +142,11 @@ impl Streams {
         self.erasures.contains_key(&record)
     }
 
+    /// Counts the deleted records whose payload the archive may still have.
+    pub fn count_pending_erasures(&self) -> usize {
+        self.erasures.len()
+    }
+
     /// Starts loading the end of each of `streams` into the processor's cache.
     pub fn prefetch_tails<'a>(streams: impl Iterator<Item = (&'a Self, StreamKey)>) {
         Tails::prefetch_ends(streams.map(|(cell, stream)| (&cell.tails, cell.resolve_key(stream))));

@@ -24,7 +24,7 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
         .routes(routes!(sign_up))
         .routes(routes!(sign_in, list_sessions))
         .routes(routes!(revoke_session))
-        .routes(routes!(get_own_profile, update_profile))
+        .routes(routes!(get_own_profile, update_profile, delete_account))
         .routes(routes!(get_profile))
         .routes(routes!(look_up_handle))
         .routes(routes!(change_password))
@@ -195,6 +195,22 @@ async fn change_password(caller: Caller, Body(body): Body<PasswordBody>) -> Resu
         current_password: Password(body.current_password),
         password: Password(body.password),
     };
+    execute_command(caller, request).await
+}
+
+#[derive(Deserialize, ToSchema)]
+struct DeletionBody {
+    #[schema(format = Password)]
+    password: String,
+}
+
+/// Deletes the caller's account, with its posts and the text of its messages.
+#[utoipa::path(
+    delete, path = "/v1/accounts/me", tag = "accounts", request_body = DeletionBody,
+    responses((status = NO_CONTENT, description = "The account is deleted."))
+)]
+async fn delete_account(caller: Caller, Body(body): Body<DeletionBody>) -> Result<StatusCode> {
+    let request = AccountRequest::DeleteAccount { password: Password(body.password) };
     execute_command(caller, request).await
 }
 

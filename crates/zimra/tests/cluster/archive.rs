@@ -9,14 +9,14 @@ use rustix::process::Signal;
 use crate::harness::{Environment, copy_directory, wait_until};
 use crate::http::{Conversation, User, resume_cluster};
 
-fn list_satellite_directories(environment: &Environment) -> Vec<PathBuf> {
+pub(crate) fn list_satellite_directories(environment: &Environment) -> Vec<PathBuf> {
     let status = environment.get_status("");
     let satellites = status["satellites"].as_array().unwrap().iter();
     satellites.map(|it| environment.get_path(it["data_dir"].as_str().unwrap())).collect()
 }
 
 /// Returns the archive directories whose files contain `text`.
-fn find_archives(satellite_directories: &[PathBuf], text: &str) -> Vec<PathBuf> {
+pub(crate) fn find_archives(satellite_directories: &[PathBuf], text: &str) -> Vec<PathBuf> {
     let has_text = |directory: &PathBuf| {
         directory.exists()
             && Command::new("grep").args(["-rqsF", text]).arg(directory).status().unwrap().success()

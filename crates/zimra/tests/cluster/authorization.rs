@@ -24,6 +24,7 @@ const CASES: &str = r#"
 200 200 200 200 200 401 401  GET /v1/accounts/$owner
 200 200 200 200 200 401 401  GET /v1/accounts/lookup?handle=owner
 204 204 204 204 204 401 401  PUT /v1/accounts/me/password $password_change
+401 401 401 401 401 401 401  DELETE /v1/accounts/me {"password": "wrong password"}
 400 204 204 204 403 401 401  PUT /v1/following/$owner
 200 200 200 200 200 401 401  GET /v1/following
 204 204 204 204 204 401 401  DELETE /v1/following/$owner

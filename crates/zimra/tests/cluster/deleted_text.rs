@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use crate::harness::{DHAKA, Environment, Server, wait_until};
-use crate::http::{User, get_text, list_texts};
+use crate::http::{PASSWORD, User, get_text, list_texts};
 
 const RETENTION_S: u64 = 4;
 const SECRET: &str = "confidential";
@@ -23,6 +23,13 @@ fn list_files_with_text(environment: &Environment, text: &str) -> Vec<String> {
     let mut command = Command::new("grep");
     let output = command.args(["-rlsF", text]).arg(environment.get_path("zimra-data")).output();
     String::from_utf8(output.unwrap().stdout).unwrap().lines().map(str::to_owned).collect()
+}
+
+fn wait_for_purge(environment: &Environment, text: &str) {
+    // A file that is being rewritten can escape one search.
+    wait_until("no file has the deleted text", || {
+        (0..3).all(|_| list_files_with_text(environment, text).is_empty())
+    });
 }
 
 /// A secret post and secret messages, which readers in two cells have received.
@@ -63,10 +70,7 @@ impl Secrets {
         for path in &self.paths {
             self.author.expect_success("DELETE", path, "", Value::Null);
         }
-        // A file that is being rewritten can escape one search.
-        wait_until("no file has the deleted text", || {
-            (0..3).all(|_| list_files_with_text(environment, SECRET).is_empty())
-        });
+        wait_for_purge(environment, SECRET);
         wait_until("a file has the other text", || {
             !list_files_with_text(environment, PUBLIC).is_empty()
         });
@@ -101,4 +105,19 @@ fn deleted_text_leaves_former_replicas_and_the_archive() {
     let files = list_files_with_text(&environment, SECRET);
     assert!(files.iter().any(|path| path.contains("/archive/")), "{files:?}");
     secrets.delete_and_wait_for_purge(&environment);
+}
+
+#[test]
+fn text_of_a_deleted_account_leaves_every_file() {
+    let environment = create_environment();
+    environment.extend_profile("archive_tail_age_s = 0");
+    let lagos = environment.start_cluster("");
+    let secrets = Secrets::write(&environment, &lagos);
+    let profile = json!({"display_name": SECRET, "bio": SECRET});
+    secrets.author.expect_success("PATCH", "/v1/accounts/me", "", profile);
+    wait_until("the secrets are archived", || {
+        environment.get_status("")["metrics"]["archive_records_total"].as_u64() >= Some(4)
+    });
+    secrets.author.expect_success("DELETE", "/v1/accounts/me", "", json!({"password": PASSWORD}));
+    [SECRET, PUBLIC].into_iter().for_each(|text| wait_for_purge(&environment, text));
 }

@@ -1,5 +1,6 @@
 //! Tests of real clusters of processes, through their public interfaces only.
 
+mod accounts;
 mod archive;
 mod authorization;
 mod bad_input;

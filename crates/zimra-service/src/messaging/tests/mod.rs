@@ -9,6 +9,7 @@ mod model;
 mod previews;
 mod recovery;
 mod refusals;
+mod sender_erasure;
 mod sending;
 mod unreachable;
 mod unread;

@@ -3,6 +3,7 @@
 use zimra_protocol::Cursor;
 
 use super::*;
+use crate::testing::user::PASSWORD;
 
 /// Returns the removed posts since `cursor`, and advances it.
 fn refresh_feed(user: TestUser, cursor: &mut Cursor) -> Vec<PostId> {
@@ -13,12 +14,13 @@ fn refresh_feed(user: TestUser, cursor: &mut Cursor) -> Vec<PostId> {
 
 #[test]
 fn refresh_reports_each_kind_of_removal_and_then_nothing() {
-    let remove_post: [fn(TestUser, TestUser, PostId); 5] = [
+    let remove_post: [fn(TestUser, TestUser, PostId); 6] = [
         |author, _, post_id| delete_post(author, post_id).unwrap(),
         |author, reader, _| set_following(reader, author, false).unwrap(),
         |author, reader, _| set_blocked(reader, author, true).unwrap(),
         |author, reader, _| set_blocked(author, reader, true).unwrap(),
         |author, _, _| set_suspended(author, true),
+        |author, _, _| author.delete_account(PASSWORD).unwrap(),
     ];
     for remove_post in remove_post {
         let cluster = TestCluster::new();

@@ -1,0 +1,94 @@
+//! Deletes an account, and then erases its posts, follows and messages in the background.
+//!
+//! The remaining work is replicated, and each step is idempotent, so every holder continues it.
+
+use futures::{StreamExt, stream};
+use zimra_protocol::api::{Password, Request};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
+use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
+
+use super::passwords::{get_confirmation_hash, verify_password};
+use super::{admit_request, decrypt_session};
+use crate::Service;
+use crate::messaging::EraseSender;
+
+const MAX_CONCURRENT_CONVERSATIONS: usize = 16;
+/// A cell erases no more of a deleted account while this many erasures wait for the archive.
+const MAX_PENDING_ERASURES: usize = 16_384;
+
+pub(super) async fn delete_account(
+    service: &Service,
+    request: &Request,
+    password: &Password,
+) -> Result<(), Error> {
+    if is_repeat(service, request)? {
+        return Ok(());
+    }
+    let session = admit_request(service, request)?;
+    let check =
+        verify_password(service, password, get_confirmation_hash(service, session)?).await?;
+    let AccountKey { cell, index } = session.account;
+    service.advance_clock(cell);
+    let command = DeleteAccount { index, session_number: session.number, check };
+    service.propose_command(cell, command).await
+}
+
+/// Returns whether the session of `request` has already deleted its account.
+fn is_repeat(service: &Service, request: &Request) -> Result<bool, Error> {
+    let Some(token) = &request.token else { return Ok(false) };
+    let session = decrypt_session(service, token)?;
+    let state = service.host.read_cell(session.account.cell)?;
+    let account = state.accounts.get(session.account.index);
+    Ok(account
+        .is_some_and(|it| it.is_deleted() && it.has_token(session.number, &token.hash_secret())))
+}
+
+/// Returns `Overloaded` while the archive is behind with the erasures of `cell`, which the cell stores.
+pub(crate) fn check_erasure_backlog(service: &Service, cell: CellId) -> Result<(), Error> {
+    match service.host.read_cell(cell)?.streams.count_pending_erasures() {
+        ..MAX_PENDING_ERASURES => Ok(()),
+        _ => Err(ErrorCode::Overloaded.into()),
+    }
+}
+
+/// Takes one step for each deleted account of `cell` and each of its conversations. So the newest
+/// messages of all conversations go first, and a failure holds back no other step.
+pub(crate) async fn erase_accounts(service: &Service, cell: CellId) -> Result<(), Error> {
+    let (indexes, conversations) = {
+        let erasures = &service.host.read_cell(cell)?.erasures;
+        let indexes = Vec::from_iter(erasures.accounts.iter().map(|(&index, _)| index));
+        (indexes, Vec::from_iter(erasures.conversations.iter().map(|(&key, &next)| (key, next))))
+    };
+    let mut result = Ok(());
+    for index in indexes {
+        result = result.and(erase_local_data(service, cell, index).await);
+    }
+    let steps = stream::iter(conversations).map(|((index, conversation), end_sequence)| {
+        erase_page(service, AccountKey { cell, index }, conversation, end_sequence)
+    });
+    let results = steps.buffer_unordered(MAX_CONCURRENT_CONVERSATIONS);
+    results.fold(result, async |first, next| first.and(next)).await
+}
+
+async fn erase_local_data(service: &Service, cell: CellId, index: u32) -> Result<(), Error> {
+    check_erasure_backlog(service, cell)?;
+    service.propose_in_background(cell, EraseAccountData(index)).await
+}
+
+async fn erase_page(
+    service: &Service,
+    sender: AccountKey,
+    conversation: ConversationKey,
+    end_sequence: u64,
+) -> Result<(), Error> {
+    let home_cell = conversation.get_home_cell();
+    let call = async {
+        service
+            .call_monitored_cell(home_cell, EraseSender { conversation, sender, end_sequence })
+            .await
+    };
+    let first_erased_sequence =
+        service.skip_if_unreachable(home_cell, call).await?.ok_or(ErrorCode::Unavailable)?;
+    let command = RecordErasure { index: sender.index, conversation, first_erased_sequence };
+    service.propose_in_background(sender.cell, command).await
+}

@@ -1,0 +1,135 @@
+//! The messages of a deleted account.
+
+use zimra_protocol::StateMachine;
+use zimra_protocol::api::MessageContent;
+
+use super::*;
+use crate::testing::NetworkFaults;
+use crate::testing::user::{LIMA, PASSWORD};
+
+/// Returns the texts that `reader` can read, and the number of tombstones.
+fn read_texts(reader: TestUser, conversation_id: ConversationId) -> (Vec<String>, usize) {
+    let (mut texts, mut tombstone_count, mut after) = (Vec::new(), 0, 0);
+    loop {
+        let (messages, has_more) =
+            reader.list_page(conversation_id, MessageRange::After(after), 200).unwrap();
+        for message in messages {
+            after = message.sequence;
+            match message.content {
+                MessageContent::Text(text) => texts.push(text),
+                MessageContent::Deleted => tombstone_count += 1,
+                _ => {}
+            }
+        }
+        if !has_more {
+            return (texts, tombstone_count);
+        }
+    }
+}
+
+fn is_erased(user: TestUser) -> bool {
+    user.cluster.get_state(user.key.cell).erasures.is_empty()
+}
+
+#[test]
+fn messages_become_tombstones_in_every_conversation_despite_failovers() {
+    for seed in 0..4 {
+        let cluster = create_cluster();
+        cluster.set_seed(seed);
+        let (near, far, direct) = create_far_pair(&cluster);
+        let (user, peer) = if seed % 2 == 0 { (near, far) } else { (far, near) };
+        let [own_group, group, former_group] =
+            [(user, peer), (peer, user), (peer, user)].map(|(creator, member)| {
+                creator.create_conversation(&[member], Some("title")).unwrap()
+            });
+        let conversations = [direct, own_group, group, former_group];
+        for message_count in [450, 2] {
+            cluster.advance_time(Duration::from_secs(900));
+            for id in conversations {
+                (0..message_count).for_each(|_| drop(user.send_text(id, "secret").unwrap()));
+                peer.send_text(id, "kept").unwrap();
+            }
+        }
+        let (conversation_id, account_id) = (former_group, user.id);
+        user.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        let stream = peer.subscribe(None);
+        let user_handle =
+            cluster.get_state(user.key.cell).accounts.get(0).unwrap().handle.to_string();
+
+        user.delete_account(PASSWORD).unwrap();
+        let jitter = Duration::from_millis(200);
+        let faults = NetworkFaults { loss_probability: 0.2, duplication_probability: 0.2, jitter };
+        cluster.set_network_faults(faults);
+        for step in 0..20 {
+            cluster.advance_time(Duration::from_millis(20 * step));
+            cluster.move_lease([user, peer][step as usize % 2].key.cell);
+        }
+        cluster.set_network_faults(NetworkFaults::default());
+        cluster.advance_time(Duration::from_secs(10));
+        assert!(is_erased(user));
+        let deletions = stream.take_events().into_iter().filter(|event| {
+            matches!(event.body, EventBody::Conversation { deleted_sequence: Some(_), .. })
+        });
+        assert_eq!(deletions.count(), 4 * 452);
+
+        for id in [own_group, group] {
+            assert_eq!(peer.get_conversation(id).unwrap().members.unwrap().len(), 1);
+        }
+        let list = format!("{:?}", peer.list_conversations(SyncPosition::Newest, 20));
+        assert!(!list.contains(&user_handle), "{list}");
+        for cell in [user.key.cell, peer.key.cell] {
+            let checkpoint = Vec::from_iter(cluster.get_state(cell).take_checkpoint()).concat();
+            let checkpoint = String::from_utf8_lossy(&checkpoint);
+            assert!(!checkpoint.contains("secret") && !checkpoint.contains(&user_handle));
+        }
+        assert_eq!(peer.send_text(direct, "late"), Err(ErrorCode::Blocked));
+        cluster.advance_time(Duration::from_secs(900));
+        for id in conversations {
+            assert_eq!(read_texts(peer, id), (vec!["kept".into(); 2], 452));
+        }
+        for cell in [user.key.cell, peer.key.cell] {
+            assert_eq!(cluster.get_state(cell).streams.count_pending_erasures(), 0);
+        }
+    }
+}
+
+#[test]
+fn unreachable_conversation_delays_no_other_and_is_erased_when_it_returns() {
+    let cluster = create_cluster();
+    let (user, peer, _) = create_far_pair(&cluster);
+    let unreachable = TestUser::sign_up(&cluster, "chidi", LIMA);
+    let [group, late_group] = [peer, unreachable]
+        .map(|creator| creator.create_conversation(&[user], Some("title")).unwrap());
+    [group, late_group].into_iter().for_each(|id| drop(user.send_text(id, "secret").unwrap()));
+    unreachable.set_cell_reachable(false);
+    user.delete_account(PASSWORD).unwrap();
+    cluster.advance_time(Duration::from_secs(100));
+    assert_eq!((read_texts(peer, group), is_erased(user)), ((Vec::new(), 1), false));
+
+    cluster.move_lease(user.key.cell);
+    unreachable.set_cell_reachable(true);
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!((read_texts(unreachable, late_group), is_erased(user)), ((Vec::new(), 1), true));
+}
+
+#[test]
+fn send_that_races_with_the_deletion_leaves_no_text() {
+    for seed in 0..40 {
+        let cluster = create_cluster();
+        cluster.set_seed(seed);
+        let (peer, user, direct) = create_far_pair(&cluster);
+        let group = peer.create_conversation(&[user], Some("title")).unwrap();
+        let jitter = Duration::from_secs(seed % 4 * 3);
+        cluster.set_network_faults(NetworkFaults { jitter, ..NetworkFaults::default() });
+        let sends = [direct, group].map(|id| user.build_send(id, "secret"));
+        let mut sends =
+            Box::pin(futures::future::join_all(sends.iter().map(|it| cluster.send_request(it))));
+        assert!(futures::FutureExt::now_or_never(sends.as_mut()).is_none());
+        cluster.set_network_faults(NetworkFaults::default());
+        user.delete_account(PASSWORD).unwrap();
+        drop(sends);
+        cluster.advance_time(Duration::from_secs(20));
+        assert!([direct, group].iter().all(|&id| read_texts(peer, id).0.is_empty()), "seed {seed}");
+    }
+}

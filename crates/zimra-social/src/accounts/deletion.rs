@@ -1,0 +1,112 @@
+//! Deletes an account, and records what remains to be erased.
+//!
+//! One command closes the account and hides it like a suspension. Its posts, follows and messages can
+//! be too many for one command, and the messages are in other cells. So [`Erasures`] lists that work,
+//! and whichever satellite holds the cell does it in idempotent steps.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
+
+use super::{Account, PasswordCheck, apply_verdict, is_password_correct};
+use crate::checkpoint::checkpoint_fields;
+use crate::{CellState, Effect, Effects, Table, messaging, publishing};
+
+/// Deletes an account if the password is correct.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteAccount {
+    /// The account.
+    pub index: u32,
+    /// The caller's session.
+    pub session_number: u32,
+    /// The verification of the password.
+    pub check: PasswordCheck,
+}
+
+/// Erases the next posts and follows of the deleted account with this index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EraseAccountData(pub u32);
+
+/// Records how far a deleted account's messages in one conversation are erased.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordErasure {
+    /// The account.
+    pub index: u32,
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// No message of the account from this sequence number on has a text. 0 means that none has.
+    pub first_erased_sequence: u64,
+}
+
+/// What remains to be erased of one cell's deleted accounts. It is empty in almost every cell.
+#[derive(Default)]
+pub struct Erasures {
+    /// By account index, the newest post that is not erased. It is `None` before the first step.
+    pub accounts: Table<u32, Option<u32>>,
+    /// By account index and conversation, the [`RecordErasure::first_erased_sequence`].
+    pub conversations: Table<(u32, ConversationKey), u64>,
+}
+
+checkpoint_fields!(Erasures { accounts, conversations });
+
+impl Erasures {
+    /// Returns whether all deleted accounts are erased.
+    pub fn is_empty(&self) -> bool {
+        self.accounts.is_empty() && self.conversations.is_empty()
+    }
+
+    pub(super) fn record_erasure(&mut self, command: &RecordErasure) {
+        let key = (command.index, command.conversation);
+        if command.first_erased_sequence == 0 {
+            self.conversations.remove(&key);
+        } else if let Some(sequence) = self.conversations.get_mut(&key) {
+            *sequence = command.first_erased_sequence.min(*sequence);
+        }
+    }
+}
+
+pub(super) fn delete_account(
+    state: &mut CellState,
+    command: &DeleteAccount,
+    effects: &mut Effects,
+) -> Result<(), Error> {
+    let DeleteAccount { index, session_number, check } = *command;
+    if state.accounts.get(index).is_some_and(Account::is_deleted) {
+        return Ok(());
+    }
+    let account = state.accounts.require_account_mut(index)?;
+    account.check_not_suspended()?;
+    let is_correct = is_password_correct(account, check);
+    let session = account.sessions.iter_mut().find(|session| session.number == session_number);
+    let session = session.ok_or(ErrorCode::Unauthenticated)?;
+    let check = PasswordCheck { now: state.clock.resolve_time(check.now), ..check };
+    let failures = &mut session.failed_password_changes;
+    apply_verdict(failures, &mut account.last_failed_attempt, check, is_correct)
+        .map_err(|error| error.with_field("password"))?;
+
+    *account = Account::from_deletion(session.clone());
+    state.sign_in_limits.remove_sources(index);
+    publishing::set_author_hidden(state, index, true);
+    messaging::publish_names(state, index);
+    state.erasures.accounts.insert(index, None);
+    effects.push(Effect::Publishing(publishing::Effect::ErasurePending));
+    Ok(())
+}
+
+pub(super) fn erase_account_data(state: &mut CellState, index: u32) {
+    let Some(&progress) = state.erasures.accounts.get(&index) else { return };
+    let account = AccountKey { cell: state.cell, index };
+    // The first step follows every command that a request of the account had proposed, so each
+    // conversation that it has sent to has a row or an open intent.
+    if progress.is_none() {
+        let intents = state.send_intents.list_account_intents(index).map(|(_, it)| it.conversation);
+        for conversation in state.messaging.inboxes.list_conversations(account).chain(intents) {
+            state.erasures.conversations.insert((index, conversation), u64::MAX);
+        }
+    }
+    let next_sequence = publishing::erase_posts(state, account, progress.unwrap_or(u32::MAX));
+    if publishing::erase_follows(state, account) || next_sequence > 0 {
+        state.erasures.accounts.insert(index, Some(next_sequence));
+    } else {
+        state.erasures.accounts.remove(&index);
+    }
+}

@@ -1,0 +1,67 @@
+//! Sign-in limits and the deletion of an account, through terminals in two cells.
+
+use serde_json::{Value, json};
+
+use crate::archive::{find_archives, list_satellite_directories};
+use crate::harness::{DHAKA, Environment, wait_until};
+use crate::http::{Conversation, PASSWORD, User, get_text};
+
+#[test]
+fn wrong_passwords_at_one_terminal_do_not_lock_the_owner_out_of_another() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let mut owner = User::sign_up(&server, "alice");
+    let guesser = owner.clone();
+    let sign_in = |user: &User, password| {
+        let body = json!({"handle": "alice", "password": password});
+        user.send_request("POST", "/v1/sessions", "", body).0
+    };
+    let terminal = environment.start_terminal(DHAKA);
+    owner.set_terminal(&terminal);
+    wait_until("guesses are throttled", || sign_in(&guesser, "wrong one") == 429);
+    assert_eq!(sign_in(&owner, PASSWORD), 201);
+}
+
+#[test]
+fn deleted_account_leaves_feeds_and_conversations_although_its_holder_fails() {
+    let environment = Environment::new();
+    environment.extend_profile("archive_tail_age_s = 0");
+    let server = environment.start_cluster("");
+    let terminal = environment.start_terminal(DHAKA);
+    let (user, peer) = (User::sign_up(&server, "alice"), User::sign_up(&terminal, "bob"));
+    let post_id = get_text(&user.post("/v1/posts", "post", json!({"text": "post"})), "post_id");
+    peer.expect_success("PUT", &format!("/v1/following/{}", user.account_id), "", Value::Null);
+    let since = get_text(&peer.get("/v1/feed"), "since_cursor");
+    let mut conversation = Conversation::create(&peer, &user);
+    let id = get_text(&peer.get("/v1/conversations")["items"][0], "conversation_id");
+    let directories = list_satellite_directories(&environment);
+    wait_until("the first messages are archived", || {
+        (0..20).for_each(|_| conversation.send_message_with_retries(&user));
+        find_archives(&directories, "message-19").len() == 3
+    });
+
+    let delete_account = |password: &str| {
+        user.send_request("DELETE", "/v1/accounts/me", "", json!({"password": password}))
+    };
+    let (status, problem) = delete_account("wrong one");
+    assert_eq!((status, &problem["field"]), (401, &json!("password")));
+    let holder = environment.get_lagos_status()["owner"]["id"].clone();
+    assert_eq!(delete_account(PASSWORD).0, 204);
+    environment.expect_success(&format!("fault kill --satellite {holder}"));
+    wait_until("the repeat succeeds", || delete_account(PASSWORD).0 == 204);
+
+    let load = |user: &User, path: &str| user.send_request("GET", path, "", Value::Null);
+    wait_until("the token is refused", || load(&user, "/v1/accounts/me").0 == 401);
+    wait_until("a refresh removes the post", || {
+        load(&peer, &format!("/v1/feed?since={since}")).1["removed_post_ids"] == json!([post_id])
+    });
+    for path in [format!("/v1/posts/{post_id}"), format!("/v1/accounts/{}", user.account_id)] {
+        wait_until("the post and the profile are gone", || load(&peer, &path).0 == 404);
+    }
+    wait_until("the oldest messages are tombstones", || {
+        let (_, page) = load(&peer, &format!("/v1/conversations/{id}/messages?after=0&limit=20"));
+        page["items"]
+            .as_array()
+            .is_some_and(|it| it.len() == 20 && it.iter().all(|it| it["kind"] == "deleted"))
+    });
+}
