@@ -70,13 +70,13 @@ impl Cluster {
     /// Starts a new incarnation of `satellite` from the log `records`.
     pub fn restart_satellite(&mut self, satellite: SatelliteId, records: Vec<LogRecord>) {
         self.cores.insert(satellite, self.create_core(satellite, records));
-        self.inputs.push_back((satellite, Input::Backlog(Duration::ZERO)));
+        self.inputs.push_back((satellite, Input::Draining(false)));
     }
 
     /// Sends `frame`, and returns the next frame that the client receives within the timeout.
     pub fn exchange_frame(&mut self, frame: ClientFrame) -> Option<ServerFrame> {
         self.client_frames.push(frame.clone());
-        let input = Input::ClientFrame { connection: CONNECTION, frame };
+        let input = Input::ClientFrame { connection: CONNECTION, frame, age: Duration::ZERO };
         self.inputs.push_back((ACCESS_SATELLITE, input));
         let deadline = self.time + REPLY_TIMEOUT;
         while self.replies.is_empty() && self.run_turn(deadline) {}
@@ -133,6 +133,7 @@ impl Cluster {
             shared: SharedState::new(IdCipher::new([1; 16]), Arc::new(MemoryStore::default())),
             seed,
             replication: Default::default(),
+work_scale: 1,
         };
         NodeCore::new(config, records, self.get_time())
     }

@@ -1,176 +1,252 @@
-//! The receiving side of calls between workers: execute, forward, wait for a holder, or refuse.
+//! [`Callee`]: the receiving side of calls: execute, forward, wait for a holder, or refuse.
+//!
+//! All attempts of a call that arrive while this worker has it share one task, so resending does not
+//! multiply the work of a slow holder. The task ends at the caller's deadline.
 
+use std::cell::RefCell;
+use std::collections::hash_map::Entry;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zimra_protocol::codec::{self, DecodeError};
-use zimra_protocol::{Error, ErrorCode, SatelliteId};
+use rustc_hash::FxHashMap;
+use zimra_protocol::{Error, ErrorCode, LeaseNumber, MonotonicTime, SatelliteId, WorkClass, codec};
 use zimra_service::{WorkerCall, WorkerReply};
 
-use crate::admission::{Permit, TaskKind};
-use crate::caller::convert_after_interruption;
-use crate::replicas::Resolution;
-use crate::wire::{Answer, Caller, PeerMessage, Reply, Route};
+use crate::calls::ATTEMPT_MARGIN;
+use crate::groups::Groups;
+use crate::handlers::Handlers;
+use crate::outgoing::MAX_DEFERRAL;
+use crate::scheduler::Scheduler;
+use crate::wire::{
+    Answer, Attempts, Caller, HolderCall, PeerMessage, Reply, Resolution, Route, Target,
+};
 use crate::worker::Worker;
 
-/// A slower handler's reply is not deferred, because its caller could time out.
-const MAX_DEFERRED_HANDLER_TIME: Duration = Duration::from_millis(600);
+enum Execution {
+    Running(Attempts),
+    /// The caller is waiting for the refusal of the attempts that were in flight.
+    Refused(LeaseNumber, Box<Error>),
+}
 
-impl Worker {
-    pub(crate) fn handle_peer_frame(
-        self: &Rc<Self>,
-        from: SatelliteId,
-        frame: &Bytes,
-    ) -> Result<(), DecodeError> {
-        let now = self.get_time().monotonic;
-        self.router.borrow_mut().peers.record_frame(now, from);
-        let mut remainder = &frame[..];
-        while !remainder.is_empty() {
-            let message = codec::decode_next(&mut remainder)?;
-            match message {
-                PeerMessage::HolderCall(..)
-                | PeerMessage::BackupCall(..)
-                | PeerMessage::WorkerCall(..) => self.counters.received_calls.increment(),
-                PeerMessage::Reply { .. } => self.counters.received_replies.increment(),
-                _ => {}
-            }
-            match message {
-                PeerMessage::Replication(message) => {
-                    self.engine.borrow_mut().handle_message(now, from, frame.slice_ref(message))?;
-                }
-                PeerMessage::HolderCall(caller, route, body) => {
-                    self.accept_holder_call(caller, route, frame.slice_ref(body));
-                }
-                PeerMessage::BackupCall(destination, caller, route, body) => {
-                    if self.is_backup_needed(destination, &route) {
-                        self.accept_holder_call(caller, route, frame.slice_ref(body));
-                    }
-                }
-                PeerMessage::WorkerCall(caller, call) => {
-                    let permit = self.admit_task(TaskKind::PeerCall);
-                    self.spawn_call(caller, permit, async move |worker| {
-                        worker.answer_worker_call(caller, &call).await
-                    });
-                }
-                PeerMessage::Reply { call_id, answer } => {
-                    self.router.borrow_mut().peers.record_reply(now, from);
-                    self.pending_calls.borrow_mut().deliver_answer(call_id, from, answer);
-                }
-                PeerMessage::Elected(target, holder) => self.handle_election(target, holder),
-                PeerMessage::ExpectedPeers(satellites) => {
-                    self.router.borrow_mut().expected_peers.extend(satellites);
-                }
-            }
-        }
-        Ok(())
+pub(crate) struct Callee {
+    worker: Rc<Worker>,
+    groups: Rc<Groups>,
+    scheduler: Rc<Scheduler>,
+    handlers: Rc<Handlers>,
+    executions: RefCell<FxHashMap<Caller, Execution>>,
+}
+
+impl Callee {
+    pub(crate) fn new(
+        worker: Rc<Worker>,
+        groups: Rc<Groups>,
+        scheduler: Rc<Scheduler>,
+        handlers: Rc<Handlers>,
+    ) -> Self {
+        Self { worker, groups, scheduler, handlers, executions: RefCell::default() }
     }
 
-    async fn answer_worker_call(&self, caller: Caller, call: &WorkerCall) {
-        let started_at = self.get_time().monotonic;
-        let result = self.get_service().handle_worker_call(call).await;
-        let now = self.get_time().monotonic;
-        let may_wait = result.as_ref().is_ok_and(WorkerReply::is_deferrable)
-            && caller.address.satellite != self.address.satellite
-            && now - started_at < MAX_DEFERRED_HANDLER_TIME;
-        let answer = result.map(Reply::Worker).into();
-        if may_wait {
-            let reply = caller.build_reply(answer);
-            self.outgoing.borrow_mut().defer_message(now, caller.address, &reply);
-        } else {
-            self.send_reply(caller, answer);
-        }
-    }
-
-    /// Under overload most calls are resent or refused, and neither costs a task.
-    fn accept_holder_call(self: &Rc<Self>, caller: Caller, route: Route, body: Bytes) {
-        if self.join_execution(caller, route) {
-            return;
-        }
-        let is_client_request = route.request_timeout_ms.is_some();
-        let admit_task = || {
-            if is_client_request {
-                // The request is not decoded yet, so it counts as a write.
-                self.check_queue_delay(true)?;
-            }
-            if !self.admission.can_start_handler(is_client_request) {
-                return Err(self.refuse_work());
-            }
-            self.admit_task(TaskKind::PeerCall)
-        };
-        let permit = if route.was_interrupted {
-            admit_task().map_err(convert_after_interruption)
-        } else if is_client_request {
-            self.check_backlog(self.admission.backlog.get()).and_then(|()| admit_task())
-        } else {
-            admit_task()
-        };
-        self.spawn_call(caller, permit, async move |worker| {
-            worker.route_call(caller, route, body).await
-        });
-    }
-
-    fn spawn_call(
+    pub(crate) fn accept_worker_call(
         self: &Rc<Self>,
         caller: Caller,
-        permit: Result<Permit, Error>,
-        handle_call: impl AsyncFnOnce(Rc<Self>) + 'static,
+        timeout_ms: u32,
+        call: WorkerCall,
     ) {
-        match permit {
-            Ok(permit) => {
-                let worker = self.clone();
-                self.spawn_task(Box::pin(async move {
-                    handle_call(worker).await;
-                    drop(permit);
-                }));
-            }
-            Err(error) => self.send_reply(caller, Err(error).into()),
-        }
+        let (callee, deadline) = (self.clone(), self.compute_deadline(timeout_ms));
+        self.worker.spawn_task(Box::pin(async move {
+            let handler = pin!(callee.answer_worker_call(caller, &call, deadline));
+            callee.run_call(deadline, handler).await;
+        }));
     }
 
-    async fn route_call(self: Rc<Self>, caller: Caller, mut route: Route, body: Bytes) {
-        if route.creates_cell && matches!(self.resolve_target(route.target, 0), Resolution::Absent)
-        {
-            self.start_creation_attempt(route.target);
-        }
-        loop {
-            let deadline = self.compute_wait_deadline(&route);
-            match self.wait_for_resolution(route.target, route.lease_number, deadline).await {
-                Resolution::Local(lease_number) => {
-                    let Ok(call) = codec::decode(&body) else {
-                        return self.counters.malformed_frames.increment();
-                    };
-                    if self.answer_call(caller, &mut route, lease_number, &call).await {
-                        return;
+    pub(crate) fn accept_holder_call(self: &Rc<Self>, caller: Caller, route: Route, body: Bytes) {
+        match self.executions.borrow_mut().entry(caller) {
+            Entry::Vacant(entry) => _ = entry.insert(Execution::Running(route.attempts)),
+            Entry::Occupied(entry) => {
+                return match entry.into_mut() {
+                    Execution::Running(attempts) => attempts.merge(route.attempts),
+                    Execution::Refused(lease_number, error) => {
+                        let result = Err(*error.clone());
+                        self.send_answer(caller, Some(*lease_number), route.attempts, result)
                     }
-                    route.was_interrupted = true;
-                }
-                Resolution::Remote(holder) if route.hop_limit > 0 => {
-                    route.hop_limit -= 1;
-                    route.lease_number = holder.lease_number;
-                    self.failovers.borrow_mut().add_caller(route.target, caller.address);
-                    self.counters.forwarded_calls.increment();
-                    let message = PeerMessage::HolderCall(caller, route, &body);
-                    return self.send_message(
-                        self.get_peer_address(holder.satellite),
-                        caller.priority,
-                        &message,
-                    );
-                }
-                Resolution::Remote(_) | Resolution::Absent => {
-                    let refusal = Answer::from(Err(ErrorCode::NotHolder.into()));
-                    let answer = Answer { attempt_count: route.attempt_count, ..refusal };
-                    return self.send_reply(caller, answer);
-                }
-                // The caller has started its next attempt, which a refusal would cut short.
-                Resolution::Pending => {
-                    return self.failovers.borrow_mut().add_caller(route.target, caller.address);
-                }
+                };
             }
+        }
+        let (callee, deadline) = (self.clone(), self.compute_deadline(route.timeout_ms));
+        self.worker.spawn_task(Box::pin(async move {
+            callee
+                .run_call(deadline, pin!(callee.route_call(caller, route, &body, deadline)))
+                .await;
+            callee.executions.borrow_mut().remove(&caller);
+        }));
+    }
+
+    /// Accepts the copy of an attempt if the local replica shows that `destination` may have lost it.
+    pub(crate) fn accept_backup_call(
+        self: &Rc<Self>,
+        destination: SatelliteId,
+        caller: Caller,
+        route: Route,
+        body: Bytes,
+    ) {
+        match self.groups.resolve_target(route.target, route.lease_number) {
+            Resolution::Remote(holder) if holder.satellite == destination => {}
+            Resolution::Absent => {}
+            _ => self.accept_holder_call(caller, route, body),
         }
     }
 
-    pub(crate) fn send_reply(&self, caller: Caller, answer: Answer) {
-        self.send_message(caller.address, caller.priority, &caller.build_reply(answer));
+    fn compute_deadline(&self, timeout_ms: u32) -> MonotonicTime {
+        self.worker.get_time().monotonic + Duration::from_millis(timeout_ms.into())
+    }
+
+    async fn run_call(&self, deadline: MonotonicTime, handler: impl Future<Output = ()> + Unpin) {
+        if self.worker.run_with_deadline(deadline, handler).await.is_none() {
+            self.worker.counters.expired_calls.increment();
+        }
+    }
+
+    async fn answer_worker_call(&self, caller: Caller, call: &WorkerCall, deadline: MonotonicTime) {
+        let flow = caller.address.satellite.0.into();
+        let result = match self.scheduler.admit_task(WorkClass::Admitted, flow, deadline).await {
+            Ok(_permit) => self.handlers.get_service().handle_worker_call(call).await,
+            Err(error) => Err(error),
+        };
+        let now = self.worker.get_time().monotonic;
+        let may_wait = result.as_ref().is_ok_and(WorkerReply::is_deferrable)
+            && caller.address.satellite != self.worker.address.satellite
+            && now + 3 * MAX_DEFERRAL / 2 < deadline;
+        let reply = caller.build_reply(result.map(Reply::Worker).into());
+        if may_wait {
+            self.worker.outgoing.borrow_mut().defer_message(now, caller.address, &reply);
+        } else {
+            self.worker.send_message(caller.address, caller.priority, &reply);
+        }
+    }
+
+    async fn route_call(&self, caller: Caller, route: Route, body: &[u8], deadline: MonotonicTime) {
+        let Route { target, class, .. } = route;
+        if route.creates_cell {
+            self.groups.start_creation_attempt(target);
+        }
+        let (mut permit, mut wait_end) = (None, None);
+        loop {
+            let (lease_number, result) =
+                match self.groups.resolve_target(target, route.lease_number) {
+                    Resolution::Pending => {
+                        // A replica that has missed its retirement never learns of a holder.
+                        let now = self.worker.get_time().monotonic;
+                        let wait_end = *wait_end.get_or_insert(now + 2 * ATTEMPT_MARGIN);
+                        let change = self.groups.replica_changed.listen();
+                        if self.worker.timers.run_until(wait_end, change).await.is_some() {
+                            continue;
+                        }
+                        self.groups.failovers.borrow_mut().add_caller(target, caller.address);
+                        (None, Err(ErrorCode::NotHolder.into()))
+                    }
+                    Resolution::Local(lease_number) if permit.is_none() => {
+                        let flow = match (class, target) {
+                            (WorkClass::Admitted, _) | (_, Target::Directory(_)) => {
+                                caller.address.satellite.0.into()
+                            }
+                            (_, Target::Cell(cell)) => cell.0.into(),
+                        };
+                        match self.scheduler.admit_task(class, flow, deadline).await {
+                            Ok(granted) => permit = Some(granted),
+                            Err(error) => {
+                                break self.finish_call(caller, Some(lease_number), Err(error));
+                            }
+                        }
+                        continue;
+                    }
+                    Resolution::Local(lease_number) => {
+                        let Ok(call) = codec::decode(body) else {
+                            return self.worker.counters.malformed_frames.increment();
+                        };
+                        match self.handlers.execute_call(target, &call).await {
+                            Some(Err(error)) => {
+                                break self.refuse_call(caller, lease_number, &call, error).await;
+                            }
+                            Some(result) => (Some(lease_number), result),
+                            None => {
+                                self.update_attempts(caller, |it| it.was_interrupted = true);
+                                continue;
+                            }
+                        }
+                    }
+                    Resolution::Remote(holder) if route.hop_limit > 0 => {
+                        let route = Route {
+                            lease_number: holder.lease_number,
+                            hop_limit: route.hop_limit - 1,
+                            timeout_ms: (deadline - self.worker.get_time().monotonic).as_millis()
+                                as u32,
+                            attempts: self.update_attempts(caller, |_| {}),
+                            ..route
+                        };
+                        break self.forward_call(holder.satellite, caller, route, body);
+                    }
+                    Resolution::Remote(_) | Resolution::Absent => {
+                        (None, Err(ErrorCode::NotHolder.into()))
+                    }
+                };
+            break self.finish_call(caller, lease_number, result);
+        }
+    }
+
+    fn forward_call(&self, holder: SatelliteId, caller: Caller, route: Route, body: &[u8]) {
+        self.groups.failovers.borrow_mut().add_caller(route.target, caller.address);
+        self.worker.counters.forwarded_calls.increment();
+        let message = PeerMessage::HolderCall(caller, route, body);
+        self.worker.send_message(self.worker.get_peer_address(holder), caller.priority, &message);
+    }
+
+    /// Sends `error`. If another attempt could contradict it, this worker refuses those too, until
+    /// the deadline cancels the task.
+    async fn refuse_call(
+        &self,
+        caller: Caller,
+        lease_number: LeaseNumber,
+        call: &HolderCall,
+        error: Error,
+    ) {
+        self.finish_call(caller, Some(lease_number), Err(error.clone()));
+        if !error.code.is_retryable() && !call.get_traits().is_refusal_final(error.code) {
+            let refusal = Execution::Refused(lease_number, error.into());
+            self.executions.borrow_mut().insert(caller, refusal);
+            self.worker.timers.sleep_until(self.worker.get_task_deadline()).await;
+        }
+    }
+
+    fn finish_call(
+        &self,
+        caller: Caller,
+        lease_number: Option<LeaseNumber>,
+        result: Result<Reply, Error>,
+    ) {
+        self.send_answer(caller, lease_number, self.update_attempts(caller, |_| {}), result);
+    }
+
+    /// Returns the attempts that have joined the call of `caller`, after `update`.
+    fn update_attempts(&self, caller: Caller, update: impl FnOnce(&mut Attempts)) -> Attempts {
+        match self.executions.borrow_mut().get_mut(&caller) {
+            Some(Execution::Running(attempts)) => {
+                update(attempts);
+                *attempts
+            }
+            _ => unreachable!("a call runs until its own task has refused it"),
+        }
+    }
+
+    fn send_answer(
+        &self,
+        caller: Caller,
+        lease_number: Option<LeaseNumber>,
+        attempts: Attempts,
+        result: Result<Reply, Error>,
+    ) {
+        let reply = caller.build_reply(Answer { lease_number, attempts, result });
+        self.worker.send_message(caller.address, caller.priority, &reply);
     }
 }

@@ -9,20 +9,30 @@ use rand::RngCore;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
     AccountKey, CellId, Error, ErrorCode, JobPool, MonotonicTime, Now, Priority, SatelliteId,
-    WorkerAddress, codec,
+    WorkClass, WorkerAddress, codec,
 };
-use zimra_service::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
+use zimra_service::{CallOptions, CellCall, CellReply, Host, Permit, WorkerCall, WorkerReply};
 use zimra_social::{CellState, Command, Outcome};
 
+use crate::caller::CallSender;
+use crate::creation::Creation;
 use crate::directory::{DirectoryEntry, DirectoryKey};
+use crate::groups::Groups;
 use crate::io::{JobFunction, JobResult};
 use crate::proposals::ProposalResult;
+use crate::scheduler::Scheduler;
 use crate::wire::{HolderCall, Reply, Target};
 use crate::worker::Worker;
 
 type HostFuture<T> = LocalBoxFuture<'static, Result<T, Error>>;
 
-pub(crate) struct WorkerHost(pub(crate) Rc<Worker>);
+pub(crate) struct WorkerHost {
+    pub(crate) worker: Rc<Worker>,
+    pub(crate) groups: Rc<Groups>,
+    pub(crate) scheduler: Rc<Scheduler>,
+    pub(crate) sender: Rc<CallSender>,
+    pub(crate) creation: Rc<Creation>,
+}
 
 impl WorkerHost {
     fn find_handle_owner(
@@ -30,10 +40,10 @@ impl WorkerHost {
         handle: &str,
         claim: Option<AccountKey>,
     ) -> HostFuture<Option<AccountKey>> {
-        let worker = self.0.clone();
+        let sender = self.sender.clone();
         let key = DirectoryKey::Handle(handle.into());
         Box::pin(async move {
-            match worker.call_directory(key, claim.map(DirectoryEntry::Account)).await? {
+            match sender.call_directory(key, claim.map(DirectoryEntry::Account)).await? {
                 None => Ok(None),
                 Some(DirectoryEntry::Account(account)) => Ok(Some(account)),
                 Some(DirectoryEntry::Attempt(_)) => Err(ErrorCode::Internal.into()),
@@ -44,24 +54,24 @@ impl WorkerHost {
 
 impl Host for WorkerHost {
     fn get_time(&self) -> Now {
-        self.0.get_time()
+        self.worker.get_time()
     }
 
     fn fill_random(&self, buffer: &mut [u8]) {
-        self.0.random.borrow_mut().fill_bytes(buffer);
+        self.worker.random.borrow_mut().fill_bytes(buffer);
     }
 
     fn read_cell(&self, cell: CellId) -> Result<Ref<'_, CellState>, Error> {
-        self.0.read_cell(cell).ok_or_else(|| ErrorCode::NotHolder.into())
+        self.groups.read_cell(cell).ok_or_else(|| ErrorCode::NotHolder.into())
     }
 
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
-        self.0.peek_cell(cell)
+        self.groups.peek_cell(cell)
     }
 
     fn prefetch_cells(&self, cells: &mut dyn Iterator<Item = CellId>) {
-        let groups = cells.filter_map(|cell| self.0.get_served_group(cell));
-        self.0.engine.borrow().prefetch_replicas(groups);
+        let groups = cells.filter_map(|cell| self.groups.get_served_group(cell));
+        self.groups.engine.borrow().prefetch_replicas(groups);
     }
 
     fn propose(
@@ -70,9 +80,9 @@ impl Host for WorkerHost {
         command: &Command,
         priority: Priority,
     ) -> HostFuture<(Outcome, Receipt)> {
-        let group = self.0.get_served_group(cell);
+        let group = self.groups.get_served_group(cell);
         let proposal =
-            group.map(|group| self.0.propose_command(group, codec::encode(command), priority));
+            group.map(|group| self.groups.propose_command(group, codec::encode(command), priority));
         Box::pin(async move {
             match proposal.ok_or(ErrorCode::NotHolder)?.await? {
                 ProposalResult::Cell(outcome, receipt) => Ok((outcome, receipt)),
@@ -82,7 +92,7 @@ impl Host for WorkerHost {
     }
 
     fn expedite_round(&self) {
-        self.0.expedite_round();
+        self.groups.proposals.borrow_mut().expedite_round();
     }
 
     fn call_cell(
@@ -91,10 +101,10 @@ impl Host for WorkerHost {
         call: CellCall,
         options: CallOptions,
     ) -> HostFuture<CellReply> {
-        let worker = self.0.clone();
+        let sender = self.sender.clone();
         let call = HolderCall::Cell(call);
         Box::pin(async move {
-            match worker.call_holder(Target::Cell(cell), &call, options).await? {
+            match sender.call_holder(Target::Cell(cell), &call, options).await? {
                 Reply::Cell(reply) => Ok(reply),
                 _ => Err(ErrorCode::Internal.into()),
             }
@@ -107,9 +117,9 @@ impl Host for WorkerHost {
         call: WorkerCall,
         options: CallOptions,
     ) -> HostFuture<WorkerReply> {
-        let worker = self.0.clone();
+        let sender = self.sender.clone();
         Box::pin(async move {
-            match worker.call_worker(to, call, options).await? {
+            match sender.call_worker(to, call, options).await? {
                 Reply::Worker(reply) => Ok(reply),
                 _ => Err(ErrorCode::Internal.into()),
             }
@@ -117,23 +127,32 @@ impl Host for WorkerHost {
     }
 
     fn locate_cell(&self, cell: CellId) -> SatelliteId {
-        if self.0.get_served_group(cell).is_some() {
-            return self.0.address.satellite;
+        if self.groups.get_served_group(cell).is_some() {
+            return self.worker.address.satellite;
         }
-        self.0.router.borrow_mut().guess_holder(self.0.get_time(), Target::Cell(cell), 0)
+        self.sender.calls.borrow_mut().router.guess_holder(
+            self.worker.get_time(),
+            Target::Cell(cell),
+            0,
+        )
+    }
+
+    fn admit_work(&self, class: WorkClass, cell: CellId) -> HostFuture<Permit> {
+        let (scheduler, deadline) = (self.scheduler.clone(), self.worker.get_task_deadline());
+        Box::pin(async move { scheduler.admit_task(class, cell.0.into(), deadline).await })
     }
 
     fn get_queue_delay(&self) -> Duration {
-        self.0.get_queue_delay()
+        self.scheduler.admission.borrow().get_queue_delay()
     }
 
-    fn get_longest_queue_delay(&self) -> Duration {
-        self.0.reduce_queue_delays(Duration::max)
+    fn take_hedge_token(&self) -> bool {
+        self.sender.calls.borrow_mut().take_hedge_token(self.worker.get_time().monotonic)
     }
 
     fn create_cell(&self, cell: CellId) -> HostFuture<()> {
-        let worker = self.0.clone();
-        Box::pin(async move { worker.create_cell(cell).await })
+        let creation = self.creation.clone();
+        Box::pin(async move { creation.create_cell(cell).await })
     }
 
     fn claim_handle(&self, handle: &str, account: AccountKey) -> HostFuture<AccountKey> {
@@ -146,16 +165,16 @@ impl Host for WorkerHost {
     }
 
     fn sleep_until(&self, deadline: MonotonicTime) -> LocalBoxFuture<'static, ()> {
-        let worker = self.0.clone();
+        let worker = self.worker.clone();
         Box::pin(async move { worker.timers.sleep_until(deadline).await })
     }
 
     fn spawn_task(&self, task: LocalBoxFuture<'static, ()>) {
-        self.0.spawn_task(task);
+        self.worker.spawn_task(task);
     }
 
     fn run_job(&self, pool: JobPool, work: JobFunction) -> HostFuture<JobResult> {
-        let receiver = self.0.jobs.borrow_mut().submit_job(pool, work);
+        let receiver = self.worker.jobs.borrow_mut().submit_job(pool, work);
         Box::pin(async move { receiver?.await.map_err(|_| ErrorCode::Internal.into()) })
     }
 }

@@ -19,8 +19,8 @@ pub enum Input {
     PeerFrame { from: SatelliteId, frame: Bytes },
     /// A client connected. Connections with the same `terminal` share the sign-up rate limit.
     ClientConnected { connection: ConnectionId, terminal: u64 },
-    /// A client sent a frame.
-    ClientFrame { connection: ConnectionId, frame: ClientFrame },
+    /// A client sent a frame, which has waited for `age`.
+    ClientFrame { connection: ConnectionId, frame: ClientFrame, age: Duration },
     /// A client's connection closed.
     ClientClosed { connection: ConnectionId },
     /// An operator's request, which [`Outputs::reply_to_admin`] answers with the same `id`.
@@ -35,11 +35,6 @@ pub enum Input {
     Draining(bool),
     /// Whether the disk is nearly full.
     DiskFull(bool),
-    /// How long the client frames that follow have waited. The last value before a turn also applies
-    /// to the requests that other satellites forward.
-    Backlog(Duration),
-    /// How long the worker's thread has lately waited for a core, per millisecond of work.
-    RunQueueDelay(Duration),
 }
 
 /// The effects that a core asks of its driver.

@@ -1,23 +1,13 @@
 //! The background jobs that a core has issued, bounded per pool.
 
-use std::time::Duration;
-
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{Error, ErrorCode, JobPool};
 
 use crate::io::{FinishedJob, Job, JobFunction, JobResult, Outputs};
 
-/// At about 25 ms a hash, a longer queue would outlast its requests' timeout.
-pub(crate) const MAX_PASSWORD_HASH_COUNT: usize = 64;
-const FULL_POOL_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-const fn get_job_limit(pool: JobPool) -> usize {
-    match pool {
-        JobPool::PasswordHash => MAX_PASSWORD_HASH_COUNT,
-        JobPool::Archive | JobPool::Cleanup => 4096,
-    }
-}
+/// For each pool.
+const MAX_JOB_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Jobs {
@@ -34,8 +24,8 @@ impl Jobs {
         function: JobFunction,
     ) -> Result<oneshot::Receiver<JobResult>, Error> {
         let unfinished = self.unfinished.entry(pool).or_default();
-        if unfinished.len() >= get_job_limit(pool) {
-            return Err(Error::from(ErrorCode::Overloaded).with_retry_after(FULL_POOL_RETRY_DELAY));
+        if unfinished.len() >= MAX_JOB_COUNT {
+            return Err(ErrorCode::Overloaded.into());
         }
         let (sender, receiver) = oneshot::channel();
         self.next_id += 1;

@@ -1,28 +1,55 @@
-//! Reacts to the replication engine's events: starts and stops serving, and completes proposals.
+//! [`Leases`]: reacts to the replication engine's events. It starts and stops serving, completes
+//! proposals and announces the end of a failover.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::join;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::{Receipt, ServerFrame};
-use zimra_protocol::{CellId, GroupId, JobPool, LeaseNumber, SatelliteId};
+use zimra_protocol::{CellId, GroupId, JobPool, LeaseNumber, Priority, SatelliteId};
 use zimra_replication::{Event, ProposalId};
+use zimra_service::Service;
 
+use crate::caller::CallSender;
+use crate::creation::Creation;
 use crate::group_state::{GroupOutput, GroupState};
+use crate::groups::Groups;
 use crate::io::{ConnectionId, Outputs};
+use crate::placement::Placer;
 use crate::proposals::ProposalResult;
-use crate::replicas::Lease;
-use crate::worker::Worker;
+use crate::wire::{Holder, PeerMessage, Resolution, Target};
+use crate::worker::{TaskHandle, Worker};
 
 /// Further clients change satellite at the scheduled time.
 const MAX_WATCHERS_PER_LEASE: usize = 64 * 1024;
 
-impl Worker {
+pub(crate) struct Lease {
+    number: LeaseNumber,
+    /// The clients that change satellite when the lease ends.
+    watchers: BTreeSet<ConnectionId>,
+    /// Plans the group's placement for as long as the lease is held.
+    _task: TaskHandle,
+}
+
+pub(crate) struct Leases {
+    pub(crate) worker: Rc<Worker>,
+    pub(crate) groups: Rc<Groups>,
+    pub(crate) sender: Rc<CallSender>,
+    pub(crate) creation: Rc<Creation>,
+    pub(crate) placer: Placer,
+    pub(crate) service: Service,
+    pub(crate) held: RefCell<FxHashMap<GroupId, Lease>>,
+}
+
+impl Leases {
     /// Handles all pending events of the engine, and returns whether there were any.
     pub(crate) fn handle_engine_events(self: &Rc<Self>, outputs: &mut impl Outputs) -> bool {
         let mut has_events = false;
-        let poll_event = || self.engine.borrow_mut().poll_event();
+        let poll_event = || self.groups.engine.borrow_mut().poll_event();
         while let Some(event) = poll_event() {
             has_events = true;
             if let Some(lease_event) = self.describe_event(&event) {
@@ -30,7 +57,56 @@ impl Worker {
             }
             self.handle_engine_event(event);
         }
+        let new_groups = std::mem::take(&mut self.groups.replicas.borrow_mut().new_groups);
+        for group in new_groups {
+            if let GroupId::Cell { cell, attempt } = group {
+                let leases = self.clone();
+                self.worker.spawn_task(Box::pin(async move {
+                    if leases.creation.wait_until_superseded(cell, attempt).await {
+                        leases.remove_attempt(group);
+                    }
+                    leases.track_replica(group);
+                }));
+                has_events = true;
+            }
+        }
         has_events
+    }
+
+    /// Follows a replica that was added, changed or removed.
+    pub(crate) fn track_replica(&self, group: GroupId) {
+        self.groups.index_replica(group);
+        self.track_failover(group);
+    }
+
+    /// Detects the start and the end of a failover, after the replica of `group` has changed.
+    fn track_failover(&self, group: GroupId) {
+        let (target, mut failovers) = (Target::from(group), self.groups.failovers.borrow_mut());
+        if self.groups.get_status(group).is_none_or(|status| status.holder.is_none()) {
+            failovers.begin_failover(target);
+        } else if !failovers.is_pending(target) {
+            return;
+        }
+        let holder = match self.groups.resolve_target(target, 0) {
+            Resolution::Local(lease_number) => {
+                Holder { satellite: self.worker.address.satellite, lease_number }
+            }
+            Resolution::Remote(holder) => holder,
+            Resolution::Pending => return,
+            Resolution::Absent => return drop(failovers.end_failover(target)),
+        };
+        let notice = PeerMessage::Elected(target, holder);
+        for caller in failovers.end_failover(target) {
+            self.worker.send_message(caller, Priority::Interactive, &notice);
+        }
+        self.sender.calls.borrow_mut().handle_election(target, holder);
+    }
+
+    /// Removes the replica of a creation attempt that has lost.
+    fn remove_attempt(&self, group: GroupId) {
+        self.groups.engine.borrow_mut().remove_replica(group);
+        self.release_lease(group, false);
+        self.track_replica(group);
     }
 
     fn handle_engine_event(self: &Rc<Self>, event: Event<GroupState>) {
@@ -40,11 +116,11 @@ impl Worker {
             }
             Event::AppliedAfterTransfer { group, output } => {
                 if let (GroupId::Cell { cell, .. }, GroupOutput::Cell(applied)) = (group, output) {
-                    self.get_service().handle_follower_effects(cell, applied.effects);
+                    self.service.handle_follower_effects(cell, applied.effects);
                 }
             }
             Event::ProposalAbandoned { proposal, .. } => {
-                self.proposals.borrow_mut().abandon_proposal(proposal);
+                self.groups.proposals.borrow_mut().abandon_proposal(proposal);
             }
             Event::LeaseAcquired { group, lease_number, by_transfer } => {
                 self.acquire_lease(group, lease_number, by_transfer);
@@ -59,12 +135,7 @@ impl Worker {
             Event::HolderChanged { group }
             | Event::MembershipChanged { group }
             | Event::ReplicaInstalled { group, .. } => self.track_replica(group),
-            Event::SuspicionChanged { satellite } => {
-                if self.engine.borrow().is_suspected(satellite) {
-                    self.congestion.borrow_mut().record_suspicion(self.get_time().monotonic);
-                }
-                self.placement_outdated.notify(usize::MAX);
-            }
+            Event::SuspicionChanged { .. } => self.placer.invalidate_plans(),
             Event::ReplicaRemoved { group, state } => {
                 self.track_replica(group);
                 // If the pool is full, the state is dropped here instead.
@@ -72,7 +143,7 @@ impl Worker {
                     drop(state);
                     Box::new(()) as _
                 });
-                _ = self.jobs.borrow_mut().submit_job(JobPool::Cleanup, drop_state);
+                _ = self.worker.jobs.borrow_mut().submit_job(JobPool::Cleanup, drop_state);
             }
         }
     }
@@ -80,7 +151,7 @@ impl Worker {
     fn describe_event(&self, event: &Event<GroupState>) -> Option<LeaseEvent> {
         // Competing creation attempts reuse lease numbers, but are not the cell.
         let get_active_cell = |group| match group {
-            GroupId::Cell { cell, .. } if self.is_active(group) => Some(cell),
+            GroupId::Cell { cell, .. } if self.groups.is_active(group) => Some(cell),
             _ => None,
         };
         Some(match *event {
@@ -92,7 +163,7 @@ impl Worker {
             }
             Event::ReplicaInstalled { group, checkpoint_bytes } => {
                 let cell = get_active_cell(group)?;
-                let account_count = self.peek_cell(cell)?.get_account_count();
+                let account_count = self.groups.peek_cell(cell)?.get_account_count();
                 LeaseEvent::Staged { cell, checkpoint_bytes, account_count }
             }
             _ => return None,
@@ -108,14 +179,14 @@ impl Worker {
     ) {
         match (group, output) {
             (GroupId::Cell { cell, .. }, GroupOutput::Cell(applied)) => {
-                if self.get_served_group(cell).is_some() {
-                    self.get_service().handle_effects(cell, applied.effects);
+                if self.groups.get_served_group(cell).is_some() {
+                    self.service.handle_effects(cell, applied.effects);
                 } else {
                     // A proposal that was in flight during the transfer.
-                    self.get_service().handle_follower_effects(cell, applied.effects);
+                    self.service.handle_follower_effects(cell, applied.effects);
                 }
-                self.proposals.borrow_mut().complete_proposal(proposal, |lease_number| {
-                    let holder = self.address.satellite;
+                self.groups.proposals.borrow_mut().complete_proposal(proposal, |lease_number| {
+                    let holder = self.worker.address.satellite;
                     ProposalResult::Cell(
                         applied.outcome,
                         Receipt { cell, lease_number, holder, stored_on },
@@ -123,13 +194,15 @@ impl Worker {
                 });
             }
             (_, GroupOutput::Directory(entry)) => {
-                self.proposals
+                self.groups
+                    .proposals
                     .borrow_mut()
                     .complete_proposal(proposal, |_| ProposalResult::Directory(entry));
             }
             _ => {
                 self.start_serving(group);
-                self.proposals
+                self.groups
+                    .proposals
                     .borrow_mut()
                     .complete_proposal(proposal, |_| ProposalResult::Activated);
             }
@@ -137,68 +210,67 @@ impl Worker {
     }
 
     fn acquire_lease(self: &Rc<Self>, group: GroupId, number: LeaseNumber, by_transfer: bool) {
-        if by_transfer { &self.counters.handoffs } else { &self.counters.elections }.increment();
-        if let GroupId::Cell { cell, .. } = group
-            && self.is_active(group)
-            && !(by_transfer && self.is_handoff_due(cell))
-        {
-            self.get_service().handle_cold_lease();
-        }
-        let worker = self.clone();
-        let task = self.spawn_cancellable_task(async move {
+        if by_transfer { &self.worker.counters.handoffs } else { &self.worker.counters.elections }
+            .increment();
+        let leases = self.clone();
+        let task = self.worker.spawn_cancellable_task(async move {
             match group {
                 GroupId::Cell { cell, attempt } => {
-                    let activation = Box::pin(worker.activate_cell(cell, attempt));
-                    join(worker.follow_schedule(group, cell, by_transfer), activation).await;
+                    let activation = Box::pin(async {
+                        if !leases.creation.activate_cell(cell, attempt).await {
+                            leases.remove_attempt(group);
+                        }
+                    });
+                    join(leases.placer.follow_schedule(group, cell, by_transfer), activation).await;
                 }
-                GroupId::Directory(shard) => worker.place_directory_shard(shard).await,
+                GroupId::Directory(shard) => leases.placer.place_directory_shard(shard).await,
             }
         });
-        self.replicas
-            .borrow_mut()
-            .leases
-            .insert(group, Lease { number, watchers: Default::default(), _task: task });
+        let lease = Lease { number, watchers: BTreeSet::new(), _task: task };
+        self.held.borrow_mut().insert(group, lease);
         self.track_replica(group);
     }
 
     /// Starts serving `group` if it is held and active, unless it is served already.
     fn start_serving(&self, group: GroupId) {
-        self.replica_changed.notify(usize::MAX);
-        let mut replicas = self.replicas.borrow_mut();
-        let Some(lease_number) = replicas.leases.get(&group).map(|lease| lease.number) else {
+        self.groups.replica_changed.notify(usize::MAX);
+        let mut replicas = self.groups.replicas.borrow_mut();
+        let Some(lease_number) = self.held.borrow().get(&group).map(|lease| lease.number) else {
             return;
         };
-        if self.is_active(group)
+        if self.groups.is_active(group)
             && replicas.served.insert(group.into(), (group, lease_number)).is_none()
             && let GroupId::Cell { cell, .. } = group
         {
             drop(replicas);
-            self.get_service().handle_lease_acquired(cell);
+            self.service.handle_lease_acquired(cell);
         }
     }
 
     /// Returns whether this worker serves `cell`, and will tell `connection` when that ends.
     pub(crate) fn watch_lease(&self, cell: CellId, connection: ConnectionId) -> bool {
-        let Some(group) = self.get_served_group(cell) else { return false };
-        let mut replicas = self.replicas.borrow_mut();
-        let lease = replicas.leases.get_mut(&group);
+        let Some(group) = self.groups.get_served_group(cell) else { return false };
+        let mut held = self.held.borrow_mut();
+        let lease = held.get_mut(&group);
         let lease = lease.filter(|lease| lease.watchers.len() < MAX_WATCHERS_PER_LEASE);
         lease.map(|lease| lease.watchers.insert(connection)).is_some()
     }
 
-    pub(crate) fn release_lease(&self, group: GroupId, by_transfer: bool) {
-        self.replica_changed.notify(usize::MAX);
-        let mut replicas = self.replicas.borrow_mut();
-        for connection in replicas.leases.remove(&group).into_iter().flat_map(|it| it.watchers) {
-            self.send_to_client(connection, ServerFrame::LeaseReleased);
+    fn release_lease(&self, group: GroupId, by_transfer: bool) {
+        self.groups.replica_changed.notify(usize::MAX);
+        let mut replicas = self.groups.replicas.borrow_mut();
+        for connection in
+            self.held.borrow_mut().remove(&group).into_iter().flat_map(|it| it.watchers)
+        {
+            self.worker.send_to_client(connection, ServerFrame::LeaseReleased);
         }
         if replicas.served.get(&group.into()).is_some_and(|(served, _)| *served == group) {
             replicas.served.remove(&group.into());
             drop(replicas);
             if let GroupId::Cell { cell, .. } = group {
-                let keeps_replica = by_transfer && self.is_accepting_replicas();
-                let drain_duration = keeps_replica.then(|| self.get_drain_duration(cell));
-                self.get_service().handle_lease_released(cell, drain_duration.unwrap_or_default());
+                let keeps_replica = by_transfer && self.groups.is_accepting_replicas();
+                let drain_duration = keeps_replica.then(|| self.placer.get_drain_duration(cell));
+                self.service.handle_lease_released(cell, drain_duration.unwrap_or_default());
             }
         }
     }

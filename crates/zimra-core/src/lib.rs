@@ -8,19 +8,31 @@
 //!   where to send a call;
 //! - the service, whose request handlers run as tasks on the core's single-threaded executor.
 //!
+//! Its parts have their own state, and each uses only those before it:
+//!
+//! | Part | Job |
+//! |---|---|
+//! | `worker` | Time, tasks and output |
+//! | `scheduler`, around `admission` | When work starts, and which is refused |
+//! | `groups` | The replicas, and commands for them |
+//! | `handlers` | Executes a call on its holder |
+//! | `caller`, around `calls`; `callee` | The two sides of calls between workers |
+//! | `creation`, `placement`, `leases` | The life of a group and of its leases |
+//! | `clients`, `host` | Clients' requests, and the service's view of the worker |
+//!
 //! Equal inputs, times and seed give equal outputs.
 
 mod admission;
-mod backup_calls;
 mod callee;
 mod caller;
+mod calls;
 mod clients;
-mod congestion;
 mod creation;
 mod directory;
-mod execution;
 mod failovers;
 mod group_state;
+mod groups;
+mod handlers;
 mod host;
 mod io;
 mod jobs;
@@ -28,19 +40,15 @@ mod leases;
 mod metrics;
 mod node;
 mod outgoing;
-mod peers;
-mod pending_calls;
 mod placement;
 mod proposals;
-mod remote_call;
-mod replicas;
-mod resend_budget;
-mod router;
+mod scheduler;
 mod status;
 mod timers;
 mod wire;
 mod worker;
 
+pub use admission::BURST_DURATION;
 pub use io::{ConnectionId, FinishedJob, Input, Job, Outputs};
 pub use node::{CoreConfig, NodeCore};
 pub use zimra_replication::has_log_entries;

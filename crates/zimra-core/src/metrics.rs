@@ -31,8 +31,8 @@ define_counters! {
     client_requests,
     /// Requests, streams and calls refused by admission control.
     overload_refusals,
-    /// Those of them that were refused because heartbeats were delayed.
-    queue_delay_refusals,
+    /// Calls of other workers that were dropped at their deadline.
+    expired_calls,
     /// Client requests that got a retry signal because their time ran out.
     request_timeouts,
     /// Tasks started, for requests, calls, event streams and background work.
@@ -43,10 +43,6 @@ define_counters! {
     received_replies,
     /// Calls passed on to another satellite's replica.
     forwarded_calls,
-    /// Calls sent again after a refusal or a timeout.
-    resent_calls,
-    /// Calls that were due to be sent again while the resend budget was empty.
-    postponed_resends,
     /// Calls that reached this worker as a holder whose lease was expired or superseded.
     stale_lease_refusals,
     /// Commands given to the replication engine.

@@ -5,21 +5,33 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::executor::LocalPool;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::{CoreRequest, ReplicaFilter, ReplicaStatus};
-use zimra_protocol::api::ClientFrame;
+use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{
-    GroupId, LogRecord, MonotonicTime, Now, Priority, SatelliteId, WorkerAddress,
+    Error, GroupId, LogRecord, MonotonicTime, Now, Priority, SatelliteId, WorkerAddress,
 };
-use zimra_replication::GroupStatus;
+use zimra_replication::{Engine, GroupStatus};
 use zimra_service::{Service, SharedState};
 use zimra_social::CellState;
 
-use crate::clients::Clients;
+use crate::callee::Callee;
+use crate::caller::CallSender;
+use crate::clients::{Clients, RequestContext};
+use crate::creation::Creation;
+use crate::groups::Groups;
+use crate::handlers::Handlers;
 use crate::host::WorkerHost;
-use crate::io::{ConnectionId, Input, Outputs};
+use crate::io::{Input, Outputs};
+use crate::leases::Leases;
+use crate::placement::Placer;
+use crate::scheduler::Scheduler;
+use crate::status::Status;
 use crate::wire::PeerMessage;
 use crate::worker::Worker;
 
@@ -40,39 +52,113 @@ pub struct CoreConfig {
     pub seed: [u8; 32],
     /// The timeouts and bounds of replication.
     pub replication: zimra_replication::Config,
+    /// The number of operations that one stands for, which divides the batches, windows and
+    /// budgets. It is 1 except in a simulation of load.
+    pub work_scale: usize,
 }
 
 /// One worker of one satellite.
 pub struct NodeCore {
     worker: Rc<Worker>,
+    groups: Rc<Groups>,
+    scheduler: Rc<Scheduler>,
+    handlers: Rc<Handlers>,
+    sender: Rc<CallSender>,
+    callee: Rc<Callee>,
+    leases: Rc<Leases>,
     clients: Clients,
+    service: Service,
     tasks: LocalPool,
     inputs: Vec<Input>,
-    /// Each with the time for which it has waited.
-    client_frames: Vec<(ConnectionId, ClientFrame, Duration)>,
+    /// When the next turn is due without input.
+    timeout: Option<MonotonicTime>,
 }
 
 impl NodeCore {
     /// Starts a new incarnation from the log `records` of this worker's groups. The driver then
     /// calls [`Self::advance`] without waiting for input.
     pub fn new(config: CoreConfig, records: Vec<LogRecord>, now: Now) -> Self {
-        let tasks = LocalPool::new();
-        let worker = Rc::new(Worker::new(&config, records, now, tasks.spawner()));
-        let CoreConfig { address, cluster, schedule, shared, .. } = config;
-        worker.engine.borrow_mut().set_hosts(schedule.get_hosts());
+        let CoreConfig { address, cluster, schedule, shared, seed, replication, work_scale } =
+            config;
+        let (tasks, mut random) = (LocalPool::new(), ChaCha12Rng::from_seed(seed));
+        let staging_bytes_per_second = replication.early_staging_bytes_per_second;
+        let mut engine =
+            Engine::new(replication, address.satellite, random.random(), records, now.monotonic);
+        engine.set_hosts(schedule.get_hosts());
         for (group, satellites) in list_directory_groups(&cluster, &schedule, address) {
-            worker.engine.borrow_mut().ensure_fixed_group(now.monotonic, group, satellites);
+            engine.ensure_fixed_group(now.monotonic, group, satellites);
         }
-        let host = Rc::new(WorkerHost(worker.clone()));
-        worker.service.replace(Some(Service::new(host, address, cluster, schedule, shared)));
-        let groups = worker.engine.borrow().list_groups();
-        groups.into_iter().for_each(|group| worker.track_replica(group));
+
+        let worker =
+            Worker::new(address, cluster.clone(), schedule.clone(), random, tasks.spawner());
+        worker.timers.set_time(now);
+        let worker = Rc::new(worker);
+        let scheduler = Rc::new(Scheduler::new(worker.clone(), work_scale));
+        let groups = Rc::new(Groups::new(worker.clone(), engine));
+        let handlers = Rc::new(Handlers::new(worker.clone(), groups.clone()));
+        let sender = CallSender::new(
+            worker.clone(),
+            groups.clone(),
+            scheduler.clone(),
+            handlers.clone(),
+            work_scale,
+        );
+        let callee =
+            Callee::new(worker.clone(), groups.clone(), scheduler.clone(), handlers.clone());
+        let (sender, callee) = (Rc::new(sender), Rc::new(callee));
+        let creation = Rc::new(Creation {
+            worker: worker.clone(),
+            groups: groups.clone(),
+            sender: sender.clone(),
+        });
+        let host = Rc::new(WorkerHost {
+            worker: worker.clone(),
+            groups: groups.clone(),
+            scheduler: scheduler.clone(),
+            sender: sender.clone(),
+            creation: creation.clone(),
+        });
+        let service = Service::new(host, address, cluster, schedule, shared);
+        handlers.service.replace(Some(service.clone()));
+        let placer = Placer {
+            worker: worker.clone(),
+            groups: groups.clone(),
+            sender: sender.clone(),
+            service: service.clone(),
+            staging_bytes_per_second,
+            placement_outdated: Default::default(),
+        };
+        let leases = Rc::new(Leases {
+            worker: worker.clone(),
+            groups: groups.clone(),
+            sender: sender.clone(),
+            creation,
+            placer,
+            service: service.clone(),
+            held: Default::default(),
+        });
+        let context = RequestContext {
+            worker: worker.clone(),
+            groups: groups.clone(),
+            scheduler: scheduler.clone(),
+            sender: sender.clone(),
+            service: service.clone(),
+        };
+        let stored_groups = groups.engine.borrow().list_groups();
+        stored_groups.into_iter().for_each(|group| leases.track_replica(group));
         Self {
-            clients: Clients::new(worker.clone()),
+            clients: Clients::new(context, leases.clone()),
             worker,
+            groups,
+            scheduler,
+            handlers,
+            sender,
+            callee,
+            leases,
+            service,
             tasks,
             inputs: Vec::new(),
-            client_frames: Vec::new(),
+            timeout: Some(now.monotonic),
         }
     }
 
@@ -97,62 +183,57 @@ impl NodeCore {
     /// is paused afterwards.
     pub fn advance(&mut self, now: Now, outputs: &mut impl Outputs) {
         self.set_time(now);
-        self.worker.admission.begin_turn();
+        let lag = self.timeout.map_or(Duration::ZERO, |timeout| now.monotonic - timeout);
+        let network_delay = self.groups.measure_network_delay();
+        self.scheduler.admission.borrow_mut().begin_turn(now.monotonic, lag, network_delay);
         let mut inputs = std::mem::take(&mut self.inputs);
         inputs.drain(..).for_each(|input| self.apply_input(input));
         self.inputs = inputs;
-        self.worker.report_congestion_to_engine();
         // The service learns of every applied command before a request reads the state.
-        self.worker.handle_engine_events(outputs);
-        self.clients.handle_frames(self.client_frames.drain(..), outputs);
+        self.leases.handle_engine_events(outputs);
+        self.clients.dispatch_work(outputs);
         loop {
-            self.worker.pending_calls.borrow_mut().deliver_elections();
+            self.sender.advance_calls();
             self.tasks.run_until_stalled();
-            let is_any_refused = self.worker.submit_proposals();
-            self.worker.engine.borrow_mut().advance(now.monotonic);
-            if !self.worker.handle_engine_events(outputs) && !is_any_refused {
+            let is_any_refused = self.advance_engine(now.monotonic);
+            if !self.leases.handle_engine_events(outputs) && !is_any_refused {
                 break;
             }
         }
         self.flush_outputs(outputs);
+        self.timeout = self.compute_timeout(now.monotonic);
     }
 
-    /// Returns when [`Self::advance`] must next be called without input. It may be in the past.
+    /// Returns when [`Self::advance`] must next be called without input. A later call shows the
+    /// core that its machine is short of CPU time.
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
-        let engine_deadline = self.worker.engine.borrow().poll_timeout();
-        let deadlines = [
-            engine_deadline,
-            self.worker.timers.get_next_deadline(),
-            self.worker.get_round_deadline(),
-            self.worker.outgoing.borrow().get_deadline(),
-        ];
-        deadlines.into_iter().flatten().min()
+        self.timeout
     }
 
     /// Describes the local replicas that `filter` selects, as of the last turn.
     pub fn list_replicas(&self, filter: ReplicaFilter) -> Vec<ReplicaStatus> {
-        self.worker.list_replicas(filter)
+        self.get_status().list_replicas(filter)
     }
 
     /// Returns the metrics of the core and the service. A counter's name ends in `_total`.
     pub fn list_metrics(&self) -> Vec<(&'static str, u64)> {
-        self.worker.list_metrics()
+        self.get_status().list_metrics()
     }
 
     /// Returns the groups with a local replica, in ascending order.
     pub fn list_groups(&self) -> Vec<GroupId> {
-        self.worker.engine.borrow().list_groups()
+        self.groups.engine.borrow().list_groups()
     }
 
     /// Returns the local replica's view of `group`. Unlike [`Self::list_replicas`], it does not
     /// test the read lease, so it has no effect on later turns.
     pub fn get_group_status(&self, group: GroupId) -> Option<GroupStatus> {
-        self.worker.get_status(group)
+        self.groups.get_status(group)
     }
 
     /// Returns the committed state of the local replica, if `group` is an active cell.
     pub fn get_cell_state(&self, group: GroupId) -> Option<Ref<'_, CellState>> {
-        let engine = self.worker.engine.borrow();
+        let engine = self.groups.engine.borrow();
         Ref::filter_map(engine, |engine| engine.get_state(group)?.as_cell()).ok()
     }
 
@@ -160,16 +241,43 @@ impl NodeCore {
         let previous = self.worker.get_time();
         let expected_wall = previous.wall + (now.monotonic - previous.monotonic);
         if (now.wall - expected_wall).max(expected_wall - now.wall) > CLOCK_STEP_THRESHOLD {
-            self.worker.placement_outdated.notify(usize::MAX);
+            self.leases.placer.invalidate_plans();
         }
         self.worker.timers.set_time(now);
     }
 
+    fn get_status(&self) -> Status<'_> {
+        let Self { worker, groups, scheduler, sender, service, .. } = self;
+        Status { worker, groups, scheduler, sender, service }
+    }
+
+    /// Returns whether the engine refused a command, which wakes a task.
+    fn advance_engine(&self, now: MonotonicTime) -> bool {
+        let (mut engine, mut proposals) =
+            (self.groups.engine.borrow_mut(), self.groups.proposals.borrow_mut());
+        let is_any_refused = proposals.submit_proposals(now, &mut engine, &self.worker.counters);
+        engine.advance(now);
+        is_any_refused
+    }
+
+    fn compute_timeout(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        let engine = self.groups.engine.borrow();
+        let timeouts = [
+            engine.poll_timeout(),
+            self.groups.proposals.borrow().get_round_deadline(now, &engine),
+            self.scheduler.admission.borrow().poll_timeout(),
+            self.sender.calls.borrow().poll_timeout(),
+            self.worker.timers.get_next_deadline(),
+            self.worker.outgoing.borrow().get_deadline(),
+        ];
+        timeouts.into_iter().flatten().min().map(|timeout| timeout.max(now))
+    }
+
     fn apply_input(&mut self, input: Input) {
-        let worker = &self.worker;
+        let Self { worker, groups, .. } = &*self;
         match input {
             Input::PeerFrame { from, frame } => {
-                if let Err(error) = worker.handle_peer_frame(from, &frame) {
+                if let Err(error) = self.handle_peer_frame(from, &frame) {
                     worker.counters.malformed_frames.increment();
                     tracing::warn!(%from, %error, "dropped the rest of a malformed frame");
                 }
@@ -177,41 +285,88 @@ impl NodeCore {
             Input::ClientConnected { connection, terminal } => {
                 self.clients.open_connection(connection, terminal)
             }
-            Input::ClientFrame { connection, frame } => {
-                self.client_frames.push((connection, frame, worker.admission.backlog.get()))
+            Input::ClientFrame { connection, frame, age } => {
+                self.clients.handle_frame(connection, frame, age)
             }
             Input::ClientClosed { connection } => self.clients.close_connection(connection),
             Input::Admin { id, request } => {
-                worker.spawn_task(Box::pin(execute_admin_request(worker.clone(), id, request)))
+                let (worker, groups, service) =
+                    (worker.clone(), groups.clone(), self.service.clone());
+                self.worker.spawn_task(Box::pin(async move {
+                    let result = execute_admin_request(&worker, &groups, &service, request).await;
+                    worker.outgoing.borrow_mut().admin_replies.push((id, result));
+                }))
             }
             Input::LogSynced { batch_number } => {
-                worker.engine.borrow_mut().handle_synced(worker.get_time().monotonic, batch_number);
+                groups.engine.borrow_mut().handle_synced(worker.get_time().monotonic, batch_number);
             }
             Input::CheckpointRequested(group) => {
-                worker.engine.borrow_mut().request_checkpoint(group)
+                groups.engine.borrow_mut().request_checkpoint(group)
             }
             Input::JobFinished(job) => worker.jobs.borrow_mut().finish_job(job),
             Input::Draining(is_draining) => {
-                worker.is_draining.set(is_draining);
+                groups.is_draining.set(is_draining);
                 self.update_replica_acceptance();
             }
             Input::DiskFull(is_full) => {
-                worker.is_disk_full.set(is_full);
+                groups.is_disk_full.set(is_full);
                 self.update_replica_acceptance();
             }
-            Input::Backlog(backlog) => worker.admission.backlog.set(backlog),
-            Input::RunQueueDelay(delay) => worker.set_run_queue_delay(delay),
         }
     }
 
+    fn handle_peer_frame(&self, from: SatelliteId, frame: &Bytes) -> Result<(), DecodeError> {
+        let (now, mut calls) = (self.worker.get_time().monotonic, self.sender.calls.borrow_mut());
+        calls.router.peers.record_frame(now, from);
+        let mut remainder = &frame[..];
+        while !remainder.is_empty() {
+            let message = codec::decode_next(&mut remainder)?;
+            match message {
+                PeerMessage::HolderCall(..)
+                | PeerMessage::BackupCall(..)
+                | PeerMessage::WorkerCall(..) => self.worker.counters.received_calls.increment(),
+                PeerMessage::Reply { .. } => self.worker.counters.received_replies.increment(),
+                _ => {}
+            }
+            match message {
+                PeerMessage::Replication(message) => {
+                    let message = frame.slice_ref(message);
+                    self.groups.engine.borrow_mut().handle_message(now, from, message)?;
+                }
+                PeerMessage::HolderCall(caller, route, body) => {
+                    self.callee.accept_holder_call(caller, route, frame.slice_ref(body));
+                }
+                PeerMessage::BackupCall(destination, caller, route, body) => {
+                    self.callee.accept_backup_call(
+                        destination,
+                        caller,
+                        route,
+                        frame.slice_ref(body),
+                    );
+                }
+                PeerMessage::WorkerCall(caller, timeout_ms, body) => {
+                    self.callee.accept_worker_call(caller, timeout_ms, codec::decode(body)?);
+                }
+                PeerMessage::Reply { call_id, answer } => {
+                    calls.handle_answer(now, from, call_id, answer)
+                }
+                PeerMessage::Elected(target, holder) => calls.handle_election(target, holder),
+                PeerMessage::ExpectedPeers(satellites) => {
+                    calls.router.expected_peers.extend(satellites)
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn update_replica_acceptance(&self) {
-        self.worker.engine.borrow_mut().set_accepting_replicas(self.worker.is_accepting_replicas());
-        self.worker.placement_outdated.notify(usize::MAX);
+        self.groups.engine.borrow_mut().set_accepting_replicas(self.groups.is_accepting_replicas());
+        self.leases.placer.invalidate_plans();
     }
 
     fn flush_outputs(&self, outputs: &mut impl Outputs) {
         let worker = &self.worker;
-        let mut engine = worker.engine.borrow_mut();
+        let mut engine = self.groups.engine.borrow_mut();
         while let Some((batch_number, operations)) = engine.poll_log_batch() {
             outputs.write_log(batch_number, operations);
         }
@@ -225,7 +380,7 @@ impl NodeCore {
         }
         worker.outgoing.borrow_mut().flush(worker.get_time().monotonic, outputs);
         worker.jobs.borrow_mut().flush(outputs);
-        for satellite in worker.router.borrow_mut().expected_peers.drain(..) {
+        for satellite in self.sender.calls.borrow_mut().router.expected_peers.drain(..) {
             if satellite != worker.address.satellite {
                 outputs.prepare_connection(satellite);
             }
@@ -235,7 +390,7 @@ impl NodeCore {
 
 impl Drop for NodeCore {
     fn drop(&mut self) {
-        self.worker.service.take();
+        self.handlers.service.take();
     }
 }
 
@@ -252,18 +407,21 @@ fn list_directory_groups(
         })
 }
 
-async fn execute_admin_request(worker: Rc<Worker>, id: u64, request: CoreRequest) {
-    let service = worker.get_service();
-    let result = match request {
+async fn execute_admin_request(
+    worker: &Worker,
+    groups: &Groups,
+    service: &Service,
+    request: CoreRequest,
+) -> Result<(), Error> {
+    match request {
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
         CoreRequest::Archive { cell } => service.archive_cell(cell).await,
         CoreRequest::Suspend { account, is_suspended } => {
             service.suspend_account(account, is_suspended).await
         }
         CoreRequest::ForceRecovery { group } => {
-            worker.engine.borrow_mut().force_recovery(worker.get_time().monotonic, group);
+            groups.engine.borrow_mut().force_recovery(worker.get_time().monotonic, group);
             Ok(())
         }
-    };
-    worker.outgoing.borrow_mut().admin_replies.push((id, result));
+    }
 }

@@ -17,9 +17,8 @@ use crate::wire::PeerMessage;
 
 /// A frame takes no further message beyond this size.
 const FRAME_TARGET_BYTES: usize = 64 * 1024;
-/// Deferred messages travel alone in the first turn after the minimum, and start one at the maximum.
-const MIN_DEFERRAL: Duration = Duration::from_millis(450);
-const MAX_DEFERRAL: Duration = Duration::from_millis(550);
+/// Deferred messages start a turn at this age, and travel alone in any turn in its last fifth.
+pub(crate) const MAX_DEFERRAL: Duration = Duration::from_millis(550);
 
 /// The deferred messages for one satellite.
 struct Deferred {
@@ -111,7 +110,7 @@ impl Outgoing {
             if let Entry::Occupied(entry) = self.deferred.entry(satellite)
                 && entry.get().since == since
             {
-                if now < since + MIN_DEFERRAL {
+                if now < since + MAX_DEFERRAL * 4 / 5 {
                     break;
                 }
                 for (worker, frame) in entry.remove().frames {

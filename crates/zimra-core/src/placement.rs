@@ -3,14 +3,19 @@
 //! A placement is only a goal. The engine moves towards it when that is safe, so a wrong clock or a
 //! wrong suspicion causes a needless move and nothing worse.
 
+use std::rc::Rc;
 use std::time::Duration;
 
+use event_listener::Event;
 use rand::Rng;
 use smallvec::SmallVec;
 use zimra_orbit::{Location, Schedule};
 use zimra_protocol::{CellId, GroupId, Priority, SatelliteId, Timestamp};
 use zimra_replication::Placement;
+use zimra_service::Service;
 
+use crate::caller::CallSender;
+use crate::groups::Groups;
 use crate::wire::PeerMessage;
 use crate::worker::Worker;
 
@@ -37,11 +42,22 @@ struct Planner<'a> {
 #[derive(Debug)]
 struct Plan {
     placement: Placement,
-    /// The next holder, once it is time to warm its caches.
+    /// The next holder. Its cache is kept warm, because a failover may make it the holder at any time.
     successor: Option<SatelliteId>,
+    /// Whether it is time for the successor to open its connections.
+    is_handoff_near: bool,
     tenure_end: Timestamp,
     /// When the plan next changes by the schedule alone.
     valid_until: Timestamp,
+}
+
+/// What the service and the next holder have been told.
+#[derive(Clone, Copy, PartialEq)]
+struct Preparation {
+    successor: SatelliteId,
+    is_near: bool,
+    /// Whether the successor is due to hold the lease now, and was not prepared for that in time.
+    is_unscheduled: bool,
 }
 
 impl Planner<'_> {
@@ -57,7 +73,7 @@ impl Planner<'_> {
     fn compute_plan(&self, time: Timestamp, is_usable: impl Fn(SatelliteId) -> bool) -> Plan {
         let tenure_end = self.schedule.get_tenure(self.cell, time).end;
         let staging_start = tenure_end - self.staging_lead;
-        let warming_start = tenure_end - self.schedule.get_tenure_length() / 3;
+        let preparation_start = tenure_end - self.schedule.get_tenure_length() / 3;
         let voters = self.schedule.select_voters(self.cell, time, &is_usable);
         let next_voters = self.schedule.select_voters(self.cell, tenure_end, &is_usable);
         // The previous holder's clock may be ahead of this one. Its transfer is not undone.
@@ -72,45 +88,64 @@ impl Planner<'_> {
         let draining = draining.filter(|satellite| time < self.drain_end && is_usable(*satellite));
         let learners =
             staged.chain(draining).filter(|satellite| !voters.contains(satellite)).collect();
-        let step_times = [self.drain_end, staging_start, warming_start]
+        let step_times = [self.drain_end, staging_start, preparation_start]
             .into_iter()
             .filter(|start| *start > time);
         Plan {
             placement: Placement { leader, voters, learners },
-            successor: Some(self.select_leader(next_voters))
-                .filter(|next| time >= warming_start && *next != self.holder),
+            successor: Some(self.select_leader(next_voters)).filter(|next| *next != self.holder),
+            is_handoff_near: time >= preparation_start,
             tenure_end,
             valid_until: step_times.fold(tenure_end, Timestamp::min),
         }
     }
 }
 
-impl Worker {
+/// Plans the placements of the groups that this worker holds.
+pub(crate) struct Placer {
+    pub(crate) worker: Rc<Worker>,
+    pub(crate) groups: Rc<Groups>,
+    pub(crate) sender: Rc<CallSender>,
+    pub(crate) service: Service,
+    pub(crate) staging_bytes_per_second: u64,
+    pub(crate) placement_outdated: Event,
+}
+
+impl Placer {
+    /// Makes every placement be planned again before its scheduled time.
+    pub(crate) fn invalidate_plans(&self) {
+        self.placement_outdated.notify(usize::MAX);
+    }
+
     /// Keeps the placement of a held cell up to date. It runs until it is cancelled.
     pub(crate) async fn follow_schedule(&self, group: GroupId, cell: CellId, by_transfer: bool) {
-        let holder = self.address.satellite;
+        let holder = self.worker.address.satellite;
         let mut planner = Planner {
-            schedule: &self.schedule,
+            schedule: &self.worker.schedule,
             cell,
             holder,
             by_transfer,
             staging_lead: self.choose_staging_lead(group),
-            initial_voters: self.get_status(group).map(|status| status.voters).unwrap_or_default(),
+            initial_voters: self
+                .groups
+                .get_status(group)
+                .map(|status| status.voters)
+                .unwrap_or_default(),
             drain_end: Timestamp(0),
         };
-        let drain_end = self.get_time().monotonic + self.get_drain_duration(cell);
+        let drain_end = self.worker.get_time().monotonic + self.get_drain_duration(cell);
         // Satellites whose clocks disagree by a whole tenure would otherwise pass the lease to and
         // fro without serving. An elected holder does not wait, because its clients are elsewhere.
         let minimum_lease_duration = if by_transfer {
-            (self.schedule.get_tenure_length() / 8).min(Duration::from_secs(1))
+            (self.worker.schedule.get_tenure_length() / 8).min(Duration::from_secs(1))
         } else {
             Duration::ZERO
         };
-        let earliest_transfer = self.get_time().monotonic + minimum_lease_duration;
-        let mut prepared_successor = None;
+        let earliest_transfer = self.worker.get_time().monotonic + minimum_lease_duration;
+        let mut preparation = None;
         let mut late_at = None;
         loop {
-            let now = self.get_time();
+            let now = self.worker.get_time();
             // The wall clock may have stepped since the last plan.
             planner.drain_end =
                 now.wall + (drain_end - now.monotonic) - (now.monotonic - drain_end);
@@ -125,60 +160,56 @@ impl Worker {
                 plan.placement.leader = holder;
                 deadline = deadline.min(earliest_transfer);
             } else {
-                self.expedite_round();
+                self.groups.proposals.borrow_mut().expedite_round();
                 let late_at = late_at.get_or_insert(now.monotonic + LATE_HANDOFF_DELAY);
                 if now.monotonic >= *late_at {
-                    self.counters.late_handoffs.increment();
-                    *late_at = now.monotonic + self.schedule.get_tenure_length();
+                    self.worker.counters.late_handoffs.increment();
+                    *late_at = now.monotonic + self.worker.schedule.get_tenure_length();
                 }
                 deadline = deadline.min(*late_at);
             }
-            // A new or newly elected holder serves a little later, and only then can it warm a cache.
-            if self.get_served_group(cell).is_none() && plan.successor.take().is_some() {
+            if self.groups.get_served_group(cell).is_none() {
+                // A new holder serves a little later, and only then can it warm a cache.
+                deadline = deadline.min(now.monotonic + READINESS_POLL_INTERVAL);
+            } else if self.prepare_successor(cell, &plan, &mut preparation) {
+                plan.placement.leader = holder;
                 deadline = deadline.min(now.monotonic + READINESS_POLL_INTERVAL);
             }
-            if let Some(successor) = plan.successor.filter(|_| plan.successor != prepared_successor)
-            {
-                self.prepare_successor(cell, successor, plan.tenure_end);
-            }
-            prepared_successor = plan.successor;
-            self.engine.borrow_mut().set_placement(now.monotonic, group, plan.placement);
-            self.timers.run_until(deadline, self.placement_outdated.listen()).await;
+            self.groups.engine.borrow_mut().set_placement(now.monotonic, group, plan.placement);
+            self.worker.timers.run_until(deadline, self.placement_outdated.listen()).await;
         }
-    }
-
-    /// Returns whether a transfer of `cell` now would be on schedule. Otherwise it is late, or it
-    /// leaves a draining satellite, or it returns the cell to an owner that had failed.
-    pub(crate) fn is_handoff_due(&self, cell: CellId) -> bool {
-        let now = self.get_time().wall;
-        self.schedule.get_tenure(cell, now + LATE_HANDOFF_DELAY).start + LATE_HANDOFF_DELAY >= now
     }
 
     /// Returns the last instant of this satellite's tenure if that has ended, but the lease should
     /// stay until the successor's cache is warm. It stays only while the clients can stay too.
     fn postpone_handoff(&self, cell: CellId, time: Timestamp) -> Option<Timestamp> {
-        if !self.is_accepting_replicas() || !self.get_service().is_warming_successor(cell) {
+        if !self.groups.is_accepting_replicas() || !self.service.is_warming_successor(cell) {
             return None;
         }
-        let last_instant = self.schedule.get_tenure(cell, time).start - Duration::from_micros(1);
-        let tenure = self.schedule.get_tenure(cell, last_instant);
-        (tenure.owner == self.address.satellite
-            && time < self.schedule.get_latest_handoff(Location::from_cell(cell)?, tenure))
+        let last_instant =
+            self.worker.schedule.get_tenure(cell, time).start - Duration::from_micros(1);
+        let tenure = self.worker.schedule.get_tenure(cell, last_instant);
+        (tenure.owner == self.worker.address.satellite
+            && time < self.worker.schedule.get_latest_handoff(Location::from_cell(cell)?, tenure))
         .then_some(last_instant)
     }
 
     /// Moves the lease of a held directory shard away while this satellite is not usable. It runs
     /// until it is cancelled.
     pub(crate) async fn place_directory_shard(&self, shard: u16) {
-        let holder = self.address.satellite;
-        let voters = self.schedule.get_directory_satellites(shard);
+        let holder = self.worker.address.satellite;
+        let voters = self.worker.schedule.get_directory_satellites(shard);
         loop {
             let leader =
                 [holder].into_iter().chain(voters).find(|satellite| self.is_usable(*satellite));
             let placement =
                 Placement { leader: leader.unwrap_or(holder), voters, learners: SmallVec::new() };
-            let now = self.get_time().monotonic;
-            self.engine.borrow_mut().set_placement(now, GroupId::Directory(shard), placement);
+            let now = self.worker.get_time().monotonic;
+            self.groups.engine.borrow_mut().set_placement(
+                now,
+                GroupId::Directory(shard),
+                placement,
+            );
             self.placement_outdated.listen().await;
         }
     }
@@ -186,42 +217,59 @@ impl Worker {
     /// Returns how long the previous holder of `cell` remains a learner. Its replica tells it which
     /// of its event streams must poll the successor, until the clients have moved the others.
     pub(crate) fn get_drain_duration(&self, cell: CellId) -> Duration {
-        let account_count = self.peek_cell(cell).map_or(0, |state| state.get_account_count());
+        let account_count =
+            self.groups.peek_cell(cell).map_or(0, |state| state.get_account_count());
         if account_count < LARGE_CELL_ACCOUNT_COUNT {
             return Duration::ZERO;
         }
-        self.schedule.get_client_overlap()
+        self.worker.schedule.get_client_overlap()
     }
 
     fn is_usable(&self, satellite: SatelliteId) -> bool {
-        if satellite == self.address.satellite {
-            return self.is_accepting_replicas();
+        if satellite == self.worker.address.satellite {
+            return self.groups.is_accepting_replicas();
         }
-        !self.engine.borrow().is_suspected(satellite)
+        !self.groups.engine.borrow().is_suspected(satellite)
     }
 
     /// Returns a lead that covers the cell's size. Its random part spreads the checkpoints of cells
     /// that hand off together.
     fn choose_staging_lead(&self, group: GroupId) -> Duration {
-        let tenure_length = self.schedule.get_tenure_length();
-        let checkpoint_bytes = self.get_status(group).map_or(0, |status| status.checkpoint_bytes);
+        let tenure_length = self.worker.schedule.get_tenure_length();
+        let checkpoint_bytes =
+            self.groups.get_status(group).map_or(0, |status| status.checkpoint_bytes);
         let copy_duration_ms = checkpoint_bytes * 1000 / self.staging_bytes_per_second;
-        let random_lead = tenure_length.mul_f64(self.random.borrow_mut().random_range(0.05..0.25));
+        let random_lead =
+            tenure_length.mul_f64(self.worker.random.borrow_mut().random_range(0.05..0.25));
         (random_lead + Duration::from_millis(copy_duration_ms)).min(tenure_length.mul_f64(0.9))
     }
 
-    fn prepare_successor(&self, cell: CellId, successor: SatelliteId, handoff_time: Timestamp) {
-        let now = self.get_time();
-        let handoff_at = now.monotonic + (handoff_time - now.wall);
-        self.get_service().prepare_handoff(cell, successor, handoff_at);
-        if let Some(peers) = self.router.borrow_mut().peers.list_peers_for(now.monotonic, successor)
-        {
-            self.send_message(
-                self.get_peer_address(successor),
-                Priority::Bulk,
-                &PeerMessage::ExpectedPeers(peers),
-            );
+    /// Brings the next holder's `preparation` up to `plan`. Returns whether the lease must stay here
+    /// meanwhile: an owner that returns after a failure would otherwise get it with a cold cache.
+    fn prepare_successor(
+        &self,
+        cell: CellId,
+        plan: &Plan,
+        preparation: &mut Option<Preparation>,
+    ) -> bool {
+        let (now, Placement { leader, voters, .. }) = (self.worker.get_time(), &plan.placement);
+        let holder = self.worker.address.satellite;
+        let was_scheduled = |it: Preparation| it.successor == *leader && !it.is_unscheduled;
+        let is_unscheduled = *leader != holder && !preparation.is_some_and(was_scheduled);
+        let successor = if *leader != holder { Some(*leader) } else { plan.successor };
+        let Some(successor) = successor else { return false };
+        let is_near = plan.is_handoff_near || *leader != holder;
+        let next = Preparation { successor, is_near, is_unscheduled };
+        if preparation.replace(next) != Some(next) {
+            let delay = if *leader == holder { plan.tenure_end - now.wall } else { Duration::ZERO };
+            self.service.prepare_handoff(cell, successor, now.monotonic + delay);
+            let peers = &mut self.sender.calls.borrow_mut().router.peers;
+            if is_near && let Some(peers) = peers.list_peers_for(now.monotonic, successor) {
+                let to = self.worker.get_peer_address(successor);
+                self.worker.send_message(to, Priority::Bulk, &PeerMessage::ExpectedPeers(peers));
+            }
         }
+        is_unscheduled && voters.contains(&holder) && self.service.is_warming_successor(cell)
     }
 }
 
@@ -266,20 +314,21 @@ mod tests {
     }
 
     #[test]
-    fn holder_stages_then_warms_then_transfers() {
+    fn holder_warms_then_stages_then_prepares_then_transfers() {
         let fixture = Fixture::new();
         let planner = fixture.create_planner(0, true);
         let initial = planner.compute_plan(fixture.tenure.start, |_| true);
         assert_eq!(initial.placement.voters, fixture.owners[..3]);
         assert!(initial.placement.learners.is_empty());
+        assert_eq!(initial.successor, Some(fixture.owners[1]));
         assert_eq!(initial.valid_until, fixture.tenure.end - STAGING_LEAD);
 
         let staging = planner.compute_plan(initial.valid_until, |_| true);
         assert_eq!(staging.placement.learners[..], [fixture.owners[3]]);
-        assert_eq!(staging.successor, None);
+        assert!(!staging.is_handoff_near);
 
         let warming = planner.compute_plan(staging.valid_until, |_| true);
-        assert_eq!(warming.successor, Some(fixture.owners[1]));
+        assert_eq!((warming.successor, warming.is_handoff_near), (Some(fixture.owners[1]), true));
         assert_eq!(warming.placement.leader, fixture.owners[0]);
 
         let transfer = planner.compute_plan(warming.valid_until, |_| true);

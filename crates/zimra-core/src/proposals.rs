@@ -16,11 +16,12 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, Priority};
-use zimra_replication::{ProposalId, ProposeError};
+use zimra_replication::{Engine, ProposalId, ProposeError};
 use zimra_social::Outcome;
 
 use crate::directory::DirectoryEntry;
-use crate::worker::Worker;
+use crate::group_state::GroupState;
+use crate::metrics::Counters;
 
 /// Background commands of this total size are a round of their own.
 const FULL_ROUND_BYTES: usize = 2 * 1024;
@@ -42,6 +43,7 @@ type ResultSender = oneshot::Sender<Result<ProposalResult, Error>>;
 /// The engine bounds the uncommitted commands, and ends every proposal in bounded time.
 #[derive(Default)]
 pub(crate) struct Proposals {
+    round_interval: Duration,
     queued: Vec<(GroupId, Bytes, ResultSender)>,
     queued_bytes: usize,
     has_urgent_command: bool,
@@ -51,6 +53,10 @@ pub(crate) struct Proposals {
 }
 
 impl Proposals {
+    pub(crate) fn new(round_interval: Duration) -> Self {
+        Self { round_interval, ..Self::default() }
+    }
+
     /// Resolves `proposal` with the result built from the lease number under which it was made.
     pub(crate) fn complete_proposal(
         &mut self,
@@ -66,69 +72,69 @@ impl Proposals {
     pub(crate) fn abandon_proposal(&mut self, proposal: ProposalId) {
         self.in_flight.remove(&proposal);
     }
-}
 
-impl Worker {
     /// Queues `command` now. After `NotHolder` the command may or may not be applied.
-    pub(crate) fn propose_command(
-        &self,
+    pub(crate) fn queue_command(
+        &mut self,
         group: GroupId,
         command: Bytes,
         priority: Priority,
     ) -> impl Future<Output = Result<ProposalResult, Error>> + use<> {
         let (sender, receiver) = oneshot::channel();
-        let mut proposals = self.proposals.borrow_mut();
-        proposals.queued_bytes += command.len();
-        proposals.has_urgent_command |= priority < Priority::Bulk;
-        proposals.queued.push((group, command, sender));
+        self.queued_bytes += command.len();
+        self.has_urgent_command |= priority < Priority::Bulk;
+        self.queued.push((group, command, sender));
         receiver.map(|result| result.unwrap_or_else(|_| Err(ErrorCode::NotHolder.into())))
     }
 
     /// Returns when the queued commands are due, or `None` if there are none.
-    pub(crate) fn get_round_deadline(&self) -> Option<MonotonicTime> {
-        let proposals = self.proposals.borrow();
-        proposals.queued.first()?;
-        let now = self.get_time().monotonic;
-        if proposals.last_round_at == now {
+    pub(crate) fn get_round_deadline(
+        &self,
+        now: MonotonicTime,
+        engine: &Engine<GroupState>,
+    ) -> Option<MonotonicTime> {
+        self.queued.first()?;
+        if self.last_round_at == now {
             return Some(now);
         }
-        let engine = self.engine.borrow();
         let next_heartbeat = engine.get_next_heartbeat();
-        if !proposals.has_urgent_command && proposals.queued_bytes < FULL_ROUND_BYTES {
-            return Some(next_heartbeat.min(proposals.last_round_at + BACKGROUND_IDLE_INTERVAL));
+        if !self.has_urgent_command && self.queued_bytes < FULL_ROUND_BYTES {
+            return Some(next_heartbeat.min(self.last_round_at + BACKGROUND_IDLE_INTERVAL));
         }
         let percent = if engine.has_log_batch() || next_heartbeat <= now {
             EARLIEST_ROUND_PERCENT
-        } else if proposals.was_sync_shared {
+        } else if self.was_sync_shared {
             LATEST_ROUND_PERCENT
         } else {
             100
         };
-        let interval = Duration::from_millis(self.cluster.commit_interval_ms.into());
-        Some(proposals.last_round_at + interval * percent / 100)
+        Some(self.last_round_at + self.round_interval * percent / 100)
     }
 
     /// Makes the queued commands due in this turn, so that they precede a transfer of their lease.
-    pub(crate) fn expedite_round(&self) {
-        self.proposals.borrow_mut().last_round_at = MonotonicTime::default();
+    pub(crate) fn expedite_round(&mut self) {
+        self.last_round_at = MonotonicTime::default();
     }
 
     /// Gives the due commands to the engine. Returns whether it refused any, which wakes a task.
-    pub(crate) fn submit_proposals(&self) -> bool {
-        let now = self.get_time().monotonic;
-        if self.get_round_deadline().is_none_or(|deadline| now < deadline) {
+    pub(crate) fn submit_proposals(
+        &mut self,
+        now: MonotonicTime,
+        engine: &mut Engine<GroupState>,
+        counters: &Counters,
+    ) -> bool {
+        if self.get_round_deadline(now, engine).is_none_or(|deadline| now < deadline) {
             return false;
         }
-        self.counters.commit_rounds.increment();
-        let (mut proposals, mut engine) = (self.proposals.borrow_mut(), self.engine.borrow_mut());
-        proposals.was_sync_shared = engine.has_log_batch();
+        counters.commit_rounds.increment();
+        self.was_sync_shared = engine.has_log_batch();
         let Proposals {
             queued, queued_bytes, has_urgent_command, last_round_at, in_flight, ..
-        } = &mut *proposals;
+        } = self;
         (*queued_bytes, *has_urgent_command, *last_round_at) = (0, false, now);
         let mut is_any_refused = false;
         for (group, command, sender) in queued.drain(..) {
-            self.counters.proposals.increment();
+            counters.proposals.increment();
             match engine.propose(now, group, command) {
                 Ok(proposal) => {
                     let lease_number = engine.get_lease(group).map_or(0, |hint| hint.lease_number);

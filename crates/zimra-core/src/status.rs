@@ -1,38 +1,49 @@
 //! What a core reports to operators.
 
-use zimra_protocol::GroupId;
 use zimra_protocol::admin::{ReplicaFilter, ReplicaStatus};
+use zimra_protocol::{GroupId, WorkClass};
+use zimra_service::Service;
 
-use crate::admission::TaskKind;
+use crate::caller::CallSender;
 use crate::group_state::GroupState;
+use crate::groups::Groups;
+use crate::scheduler::Scheduler;
 use crate::wire::Target;
 use crate::worker::Worker;
 
-impl Worker {
+pub(crate) struct Status<'a> {
+    pub(crate) worker: &'a Worker,
+    pub(crate) groups: &'a Groups,
+    pub(crate) scheduler: &'a Scheduler,
+    pub(crate) sender: &'a CallSender,
+    pub(crate) service: &'a Service,
+}
+
+impl Status<'_> {
     pub(crate) fn list_replicas(&self, filter: ReplicaFilter) -> Vec<ReplicaStatus> {
         let groups = match filter {
             ReplicaFilter::None => Vec::new(),
             ReplicaFilter::Cell(cell) => {
-                let replicas = self.replicas.borrow();
+                let replicas = self.groups.replicas.borrow();
                 replicas
                     .groups
                     .get(&Target::Cell(cell))
                     .map(|groups| groups.to_vec())
                     .unwrap_or_default()
             }
-            ReplicaFilter::All => self.engine.borrow().list_groups(),
+            ReplicaFilter::All => self.groups.engine.borrow().list_groups(),
         };
         groups.into_iter().filter_map(|group| self.describe_replica(group)).collect()
     }
 
     fn describe_replica(&self, group: GroupId) -> Option<ReplicaStatus> {
-        let now = self.get_time().monotonic;
-        let engine = self.engine.borrow();
+        let now = self.worker.get_time().monotonic;
+        let engine = self.groups.engine.borrow();
         let status = engine.get_status(group)?;
         let is_serving = engine.read_state(now, group).is_some_and(|state| state.is_active());
         let outbox_age_ms = match group {
             GroupId::Cell { cell, .. } if is_serving => {
-                self.get_service().get_outbox_age(cell).as_millis() as u64
+                self.service.get_outbox_age(cell).as_millis() as u64
             }
             _ => 0,
         };
@@ -58,18 +69,26 @@ impl Worker {
     }
 
     pub(crate) fn list_metrics(&self) -> Vec<(&'static str, u64)> {
-        let replicas = self.replicas.borrow();
+        use WorkClass::{Admitted, CachedRead, Fill, Password, Stream, Write};
+        let replicas = self.groups.replicas.borrow();
         let is_cell = |target: &&Target| matches!(target, Target::Cell(_));
+        let admission = self.scheduler.admission.borrow();
+        let count_started = |class| admission.count_started(class);
+        let request_classes = [Write, CachedRead, Fill, Password];
         let gauges = [
             ("cell_replicas", replicas.groups.keys().filter(is_cell).count()),
             ("cells_served", replicas.served.keys().filter(is_cell).count()),
-            ("requests_in_flight", self.admission.count_tasks(TaskKind::ClientRequest)),
-            ("peer_calls_in_flight", self.admission.count_tasks(TaskKind::PeerCall)),
-            ("event_streams", self.admission.count_tasks(TaskKind::EventStream)),
+            ("requests_in_flight", request_classes.map(count_started).into_iter().sum()),
+            ("peer_calls_in_flight", count_started(Admitted)),
+            ("event_streams", count_started(Stream)),
+            ("admission_queue_length", admission.count_queued()),
         ];
-        let mut metrics = self.counters.list_values();
+        let mut metrics = self.worker.counters.list_values();
+        let statistics = &self.sender.calls.borrow().statistics;
+        metrics.push(("resent_calls_total", statistics.resend_count));
+        metrics.push(("postponed_resends_total", statistics.postponed_resend_count));
         metrics.extend(gauges.map(|(name, value)| (name, value as u64)));
-        metrics.extend(self.get_service().list_metrics());
+        metrics.extend(self.service.list_metrics());
         metrics
     }
 }

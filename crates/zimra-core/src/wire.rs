@@ -5,9 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{ConversationRequest, Operation, PostRequest, Request, Response};
 use zimra_protocol::{
-    CellId, Error, ErrorCode, GroupId, LeaseNumber, Priority, SatelliteId, WorkerAddress,
+    CellId, Error, ErrorCode, GroupId, LeaseNumber, Priority, SatelliteId, WorkClass, WorkerAddress,
 };
-use zimra_service::{CellCall, CellReply, WorkerCall, WorkerReply};
+use zimra_service::{CellCall, CellReply, WorkerReply};
 
 use crate::directory::{DirectoryCall, DirectoryEntry};
 
@@ -17,8 +17,9 @@ pub(crate) enum PeerMessage<'a> {
     Replication(#[serde(with = "serde_bytes")] &'a [u8]),
     /// An encoded [`HolderCall`], which is forwarded without being decoded.
     HolderCall(Caller, Route, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// A call that the receiving worker executes itself.
-    WorkerCall(Caller, WorkerCall),
+    /// An encoded `WorkerCall`, which the receiving worker executes itself within the given
+    /// milliseconds.
+    WorkerCall(Caller, u32, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The answer to a call, sent straight to the caller by the worker that executed it.
     Reply { call_id: u64, answer: Answer },
     /// The satellites that the sender calls, which its successor will therefore call too.
@@ -34,6 +35,19 @@ pub(crate) enum PeerMessage<'a> {
 pub(crate) struct Holder {
     pub(crate) lease_number: LeaseNumber,
     pub(crate) satellite: SatelliteId,
+}
+
+/// Where the local replica says that a call must go.
+#[derive(Clone, Copy)]
+pub(crate) enum Resolution {
+    /// This worker serves the target under the given lease.
+    Local(LeaseNumber),
+    /// Another satellite holds the lease.
+    Remote(Holder),
+    /// The replica knows no usable holder, but should learn of one soon.
+    Pending,
+    /// There is no local replica.
+    Absent,
 }
 
 /// Where a reply goes.
@@ -84,17 +98,59 @@ pub(crate) struct Route {
     pub(crate) lease_number: LeaseNumber,
     /// How many more times the call may be forwarded.
     pub(crate) hop_limit: u8,
-    /// How long the call may wait for a holder, after which its caller has resent it.
-    pub(crate) wait_limit_ms: u32,
+    /// The time that is left until the caller's deadline.
+    pub(crate) timeout_ms: u32,
     /// Whether a worker without a replica starts an attempt to create the cell.
     pub(crate) creates_cell: bool,
-    /// For a client's request, the time left until its caller gives up. An overloaded worker
-    /// refuses such a call, but not for its own backlog if it `was_interrupted`.
-    pub(crate) request_timeout_ms: Option<u32>,
-    /// Whether an execution may have begun: in an earlier attempt, or under a lease that ended.
+    pub(crate) class: WorkClass,
+    pub(crate) attempts: Attempts,
+}
+
+/// The attempts of a call that a callee has joined.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Attempts {
+    pub(crate) count: u8,
+    /// The highest of their numbers, which start at 1.
+    pub(crate) newest: u8,
+    /// Whether an execution has begun under a lease that then ended.
     pub(crate) was_interrupted: bool,
-    /// One, plus the further attempts that arrived during an interrupted execution.
-    pub(crate) attempt_count: u32,
+}
+
+impl Attempts {
+    pub(crate) fn from_number(number: u8) -> Self {
+        Self { count: 1, newest: number, was_interrupted: false }
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.count = self.count.saturating_add(other.count);
+        self.newest = self.newest.max(other.newest);
+        self.was_interrupted |= other.was_interrupted;
+    }
+}
+
+/// What the attempts of a call depend on, besides its destination.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CallTraits {
+    /// The class of a client's request. Any other call is admitted work.
+    pub(crate) request_class: Option<WorkClass>,
+    pub(crate) creates_cell: bool,
+    /// Whether no user waits for the call, so that it leaves most of the resend budget to others.
+    pub(crate) is_optional: bool,
+    /// Whether the call is a client's read, which has no outcome that could be unknown.
+    pub(crate) is_read: bool,
+    /// Whether one attempt could change users' data after another was refused.
+    pub(crate) may_write_after_refusal: bool,
+    /// Whether the call appends to a stream, which stores its refusals.
+    pub(crate) is_append: bool,
+}
+
+impl CallTraits {
+    /// Returns whether every other attempt is refused too if one is refused with `code`.
+    pub(crate) fn is_refusal_final(self, code: ErrorCode) -> bool {
+        !self.may_write_after_refusal
+            || code == ErrorCode::IdempotencyConflict
+            || self.is_append && matches!(code, ErrorCode::Blocked | ErrorCode::NotFound)
+    }
 }
 
 /// A call that only the holder of its target executes. Each may be executed more than once.
@@ -111,32 +167,27 @@ pub(crate) enum HolderCall {
 }
 
 impl HolderCall {
-    pub(crate) fn is_client_request(&self) -> bool {
-        matches!(self, Self::Client { .. })
-    }
-
-    /// Returns whether one attempt could change users' data after another was refused.
-    pub(crate) fn may_write_after_refusal(&self) -> bool {
+    pub(crate) fn get_traits(&self) -> CallTraits {
         match self {
-            Self::Client { request, .. } => request.operation.is_write(),
-            Self::Cell(call) => call.may_write_after_refusal(),
-            Self::Directory(_) | Self::CreateCell => false,
+            Self::Client { request: Request { operation, .. }, .. } => CallTraits {
+                request_class: Some(operation.get_work_class()),
+                is_read: !operation.is_write(),
+                may_write_after_refusal: operation.is_write(),
+                is_append: matches!(
+                    operation,
+                    Operation::Conversation(ConversationRequest::SendMessage { .. })
+                        | Operation::Post(PostRequest::CreatePost { .. })
+                ),
+                ..CallTraits::default()
+            },
+            Self::Cell(call) => CallTraits {
+                is_optional: matches!(call, CellCall::Outbox(_)),
+                may_write_after_refusal: call.may_write_after_refusal(),
+                ..CallTraits::default()
+            },
+            Self::Directory(_) => CallTraits::default(),
+            Self::CreateCell => CallTraits { creates_cell: true, ..CallTraits::default() },
         }
-    }
-
-    /// Returns whether every other attempt is refused too if one is refused with `code`.
-    pub(crate) fn is_refusal_final(&self, code: ErrorCode) -> bool {
-        // A key stays used, and a stream stores its refusals.
-        let is_stored = match (self, code) {
-            (_, ErrorCode::IdempotencyConflict) => true,
-            (Self::Client { request, .. }, ErrorCode::Blocked | ErrorCode::NotFound) => matches!(
-                request.operation,
-                Operation::Conversation(ConversationRequest::SendMessage { .. })
-                    | Operation::Post(PostRequest::CreatePost { .. })
-            ),
-            _ => false,
-        };
-        is_stored || !self.may_write_after_refusal()
     }
 
     /// Returns how long a healthy holder may wait for other satellites before it answers.
@@ -152,15 +203,15 @@ impl HolderCall {
 pub(crate) struct Answer {
     /// The lease under which the call was executed.
     pub(crate) lease_number: Option<LeaseNumber>,
-    /// The number of attempts that `result` answers.
-    pub(crate) attempt_count: u32,
+    /// Those that `result` answers.
+    pub(crate) attempts: Attempts,
     pub(crate) result: Result<Reply, Error>,
 }
 
 /// The answer to one attempt that needed no lease.
 impl From<Result<Reply, Error>> for Answer {
     fn from(result: Result<Reply, Error>) -> Self {
-        Self { lease_number: None, attempt_count: 1, result }
+        Self { lease_number: None, attempts: Attempts::from_number(1), result }
     }
 }
 

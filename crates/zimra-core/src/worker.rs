@@ -1,37 +1,26 @@
-//! The state that a core shares with its tasks. Other modules add the methods.
+//! [`Worker`]: what every part of a core shares: its identity, the time, its tasks and its output.
 //!
-//! No borrow of a field is held across an await.
+//! No part holds a borrow of a field across an await.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 
-use event_listener::Event;
 use futures::FutureExt;
 use futures::executor::LocalSpawner;
 use futures::future::{AbortHandle, LocalBoxFuture, abortable};
 use futures::task::LocalSpawn;
-use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
-use zimra_protocol::{LogRecord, Now, Priority, SatelliteId, WorkerAddress};
-use zimra_replication::Engine;
-use zimra_service::Service;
+use zimra_protocol::api::ServerFrame;
+use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
 
-use crate::admission::Admission;
-use crate::congestion::Congestion;
-use crate::execution::ExecutingCalls;
-use crate::failovers::Failovers;
-use crate::group_state::GroupState;
+use crate::io::ConnectionId;
 use crate::jobs::Jobs;
 use crate::metrics::Counters;
-use crate::node::CoreConfig;
 use crate::outgoing::Outgoing;
-use crate::pending_calls::PendingCalls;
-use crate::proposals::Proposals;
-use crate::replicas::Replicas;
-use crate::resend_budget::ResendBudget;
-use crate::router::Router;
 use crate::timers::Timers;
 use crate::wire::PeerMessage;
 
@@ -41,28 +30,11 @@ pub(crate) struct Worker {
     pub(crate) schedule: Arc<Schedule>,
     pub(crate) timers: Timers,
     pub(crate) counters: Counters,
-    pub(crate) admission: Admission,
-    pub(crate) congestion: RefCell<Congestion>,
     pub(crate) random: RefCell<ChaCha12Rng>,
-    pub(crate) engine: RefCell<Engine<GroupState>>,
-    pub(crate) staging_bytes_per_second: u64,
-    pub(crate) replicas: RefCell<Replicas>,
-    pub(crate) failovers: RefCell<Failovers>,
-    pub(crate) resend_budget: RefCell<ResendBudget>,
-    pub(crate) router: RefCell<Router>,
-    pub(crate) proposals: RefCell<Proposals>,
-    pub(crate) pending_calls: RefCell<PendingCalls>,
-    pub(crate) executing_calls: RefCell<ExecutingCalls>,
     pub(crate) jobs: RefCell<Jobs>,
     pub(crate) outgoing: RefCell<Outgoing>,
-    pub(crate) is_draining: Cell<bool>,
-    pub(crate) is_disk_full: Cell<bool>,
-    /// Notified when the holder, readability or membership of any local replica changes.
-    pub(crate) replica_changed: Event,
-    /// Notified when placements must be planned again before their scheduled time.
-    pub(crate) placement_outdated: Event,
-    /// The service refers to the worker in turn, so the core clears this when it is dropped.
-    pub(crate) service: RefCell<Option<Service>>,
+    /// The deadline of the request that the running task serves.
+    task_deadline: Cell<MonotonicTime>,
     spawner: LocalSpawner,
 }
 
@@ -77,47 +49,22 @@ impl Drop for TaskHandle {
 
 impl Worker {
     pub(crate) fn new(
-        config: &CoreConfig,
-        records: Vec<LogRecord>,
-        now: Now,
+        address: WorkerAddress,
+        cluster: Arc<ClusterConfig>,
+        schedule: Arc<Schedule>,
+        random: ChaCha12Rng,
         spawner: LocalSpawner,
     ) -> Self {
-        let mut random = ChaCha12Rng::from_seed(config.seed);
-        let replication = config.replication.clone();
-        let timers = Timers::default();
-        timers.set_time(now);
         Self {
-            address: config.address,
-            cluster: config.cluster.clone(),
-            schedule: config.schedule.clone(),
-            timers,
+            address,
+            cluster,
+            schedule,
+            timers: Timers::default(),
             counters: Counters::default(),
-            admission: Admission::default(),
-            congestion: RefCell::default(),
-            staging_bytes_per_second: replication.early_staging_bytes_per_second,
-            engine: Engine::new(
-                replication,
-                config.address.satellite,
-                random.random(),
-                records,
-                now.monotonic,
-            )
-            .into(),
-            replicas: RefCell::default(),
-            failovers: RefCell::default(),
-            resend_budget: RefCell::default(),
-            router: Router::new(config.schedule.clone()).into(),
-            proposals: RefCell::default(),
-            pending_calls: PendingCalls::new(&mut random).into(),
             random: random.into(),
-            executing_calls: RefCell::default(),
             jobs: RefCell::default(),
             outgoing: RefCell::default(),
-            is_draining: Cell::new(false),
-            is_disk_full: Cell::new(false),
-            replica_changed: Event::new(),
-            placement_outdated: Event::new(),
-            service: RefCell::new(None),
+            task_deadline: Cell::new(MonotonicTime::NEVER),
             spawner,
         }
     }
@@ -126,12 +73,25 @@ impl Worker {
         self.timers.get_time()
     }
 
-    pub(crate) fn get_service(&self) -> Service {
-        self.service.borrow().clone().expect("tasks run only while the core has its service")
+    /// Returns the time at which the running task will be cancelled.
+    pub(crate) fn get_task_deadline(&self) -> MonotonicTime {
+        self.task_deadline.get()
     }
 
-    pub(crate) fn is_accepting_replicas(&self) -> bool {
-        !self.is_draining.get() && !self.is_disk_full.get()
+    /// Runs `work` until `deadline`, which the calls that it makes inherit. Its spawned tasks do not.
+    pub(crate) async fn run_with_deadline<F: Future + Unpin>(
+        &self,
+        deadline: MonotonicTime,
+        mut work: F,
+    ) -> Option<F::Output> {
+        let work = poll_fn(|context| {
+            let outer_deadline = self.task_deadline.get();
+            self.task_deadline.set(deadline.min(outer_deadline));
+            let poll = Pin::new(&mut work).poll(context);
+            self.task_deadline.set(outer_deadline);
+            poll
+        });
+        self.timers.run_until(deadline, work).await
     }
 
     /// Returns the worker of `satellite` that carries the same groups as this one.
@@ -146,6 +106,10 @@ impl Worker {
         message: &PeerMessage,
     ) {
         self.outgoing.borrow_mut().push_message(to, priority, message);
+    }
+
+    pub(crate) fn send_to_client(&self, connection: ConnectionId, frame: ServerFrame) {
+        self.outgoing.borrow_mut().client_frames.push((connection, frame));
     }
 
     pub(crate) fn spawn_task(&self, task: LocalBoxFuture<'static, ()>) {

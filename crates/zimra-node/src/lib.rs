@@ -25,7 +25,6 @@ mod launcher_relay;
 mod lease_events;
 mod pacer;
 mod process;
-mod run_queue;
 mod satellite;
 mod sockets;
 mod terminal_threads;

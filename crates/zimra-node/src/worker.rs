@@ -20,15 +20,11 @@ use zimra_transport::{AcceptedSocket, Event};
 
 use crate::admin;
 use crate::event_loop::{EventLoop, Mailbox};
-use crate::run_queue::RunQueueMonitor;
 use crate::satellite::Satellite;
 use crate::terminal_threads::TerminalThreads;
 
 /// A longer turn delays heartbeats enough to deserve a warning.
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
-/// New connections are `CONNECT_INTERVAL_FACTOR` times the run queue delay beyond this apart.
-const CONNECT_PACING_THRESHOLD: Duration = Duration::from_millis(3);
-const CONNECT_INTERVAL_FACTOR: u32 = 30;
 
 /// What other threads send to a worker.
 pub(crate) enum Message {
@@ -57,6 +53,7 @@ pub(crate) fn run_worker(
         shared: satellite.shared.clone(),
         seed: rand::random(),
         replication: Default::default(),
+        work_scale: 1,
     };
     let terminal_threads = TerminalThreads::new(satellite.clone(), index, mailbox);
     let mut worker = Worker {
@@ -67,10 +64,6 @@ pub(crate) fn run_worker(
         status_requests: Vec::new(),
         is_draining: false,
         is_disk_full: false,
-        recent_turn_durations: [Duration::ZERO; 3],
-        reported_backlog: Duration::ZERO,
-        run_queue: RunQueueMonitor::new(),
-        longest_queue_delay: Duration::ZERO,
     };
     let mut messages = Vec::new();
     loop {
@@ -94,11 +87,6 @@ struct Worker {
     /// The satellite's state as last reported to the core.
     is_draining: bool,
     is_disk_full: bool,
-    reported_backlog: Duration,
-    recent_turn_durations: [Duration; 3],
-    run_queue: RunQueueMonitor,
-    /// Among the client frames of this turn.
-    longest_queue_delay: Duration,
 }
 
 impl Worker {
@@ -142,9 +130,8 @@ impl Worker {
                 Input::ClientConnected { connection: ConnectionId(connection.0), terminal }
             }
             Event::TerminalFrame { connection, frame, queue_delay } => {
-                self.report_backlog(queue_delay);
-                self.longest_queue_delay = self.longest_queue_delay.max(queue_delay);
-                Input::ClientFrame { connection: ConnectionId(connection.0), frame }
+                let connection = ConnectionId(connection.0);
+                Input::ClientFrame { connection, frame, age: queue_delay }
             }
             Event::TerminalClosed { connection } => {
                 Input::ClientClosed { connection: ConnectionId(connection.0) }
@@ -170,13 +157,6 @@ impl Worker {
         if self.deadline.is_none_or(|deadline| deadline > now.monotonic) {
             return;
         }
-        let longest_queue_delay = mem::take(&mut self.longest_queue_delay);
-        self.report_backlog(longest_queue_delay);
-        if let Some(delay) = self.run_queue.poll_delay(now.monotonic) {
-            self.core.handle_input(Input::RunQueueDelay(delay));
-            let interval = CONNECT_INTERVAL_FACTOR * delay.saturating_sub(CONNECT_PACING_THRESHOLD);
-            self.io.event_loop.endpoint.set_connect_interval(interval);
-        }
         self.core.advance(now, &mut self.io);
         if let Some((batch_number, operations)) = self.io.log_batch.take() {
             self.io.satellite.wal.submit_batch(self.io.index, batch_number, operations);
@@ -184,20 +164,8 @@ impl Worker {
         self.deadline = self.core.poll_timeout();
 
         let duration = self.io.satellite.clock.read_time().monotonic - now.monotonic;
-        self.recent_turn_durations.rotate_right(1);
-        self.recent_turn_durations[0] = duration;
         if duration > SLOW_TURN_DURATION {
             tracing::warn!(worker = self.io.index, duration_ms = duration.as_millis(), "slow turn");
-        }
-    }
-
-    /// Input waits in the kernel during a turn, and then for the read budget. The shortest recent
-    /// turn counts, because a single long one is no overload.
-    fn report_backlog(&mut self, queue_delay: Duration) {
-        let backlog =
-            self.recent_turn_durations.into_iter().min().unwrap_or_default() + queue_delay;
-        if mem::replace(&mut self.reported_backlog, backlog) != backlog {
-            self.core.handle_input(Input::Backlog(backlog));
         }
     }
 

@@ -12,6 +12,7 @@ pub mod api;
 mod cipher;
 pub mod codec;
 mod error;
+mod fair_queue;
 pub mod hash;
 mod idempotency_key;
 mod ids;
@@ -28,13 +29,14 @@ mod time;
 
 pub use cipher::{CursorKind, IdCipher};
 pub use error::{Error, ErrorCode};
+pub use fair_queue::FairQueue;
 pub use idempotency_key::IdempotencyKey;
 pub use ids::{CellId, GroupId, LeaseNumber, SatelliteId, WorkerAddress};
 pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
 pub use public_ids::{AccountId, ConversationId, Cursor, ParseIdError, PostId, SessionId, Token};
-pub use scheduling::{JobPool, Priority};
+pub use scheduling::{JobPool, Priority, WorkClass};
 pub use state_machine::StateMachine;
 pub use time::{MonotonicTime, Now, Timestamp};
 

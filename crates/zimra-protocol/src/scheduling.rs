@@ -23,3 +23,38 @@ pub enum JobPool {
     /// Freeing the memory of retired replicas.
     Cleanup,
 }
+
+/// The classes between which a worker divides its time. Replication precedes them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorkClass {
+    /// A call that continues work which another worker has admitted.
+    Admitted,
+    /// A client's write.
+    Write,
+    /// A feed load, for as long as it needs only the cache.
+    CachedRead,
+    /// The start of an event stream.
+    Stream,
+    /// A read that may need other cells or the archive: a session's first loads, and cache misses.
+    Fill,
+    /// A request that hashes a password.
+    Password,
+    /// A cache fill that nobody waits for.
+    Prefetch,
+    /// One step of a long job that must not be refused, such as a fan-out.
+    Background,
+}
+
+impl WorkClass {
+    /// Every class, most urgent first.
+    pub const ALL: [Self; 8] = [
+        Self::Admitted,
+        Self::Write,
+        Self::CachedRead,
+        Self::Stream,
+        Self::Fill,
+        Self::Password,
+        Self::Prefetch,
+        Self::Background,
+    ];
+}

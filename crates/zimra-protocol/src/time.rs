@@ -46,6 +46,11 @@ define_clock_reading! {
     MonotonicTime
 }
 
+impl MonotonicTime {
+    /// A time that no clock reaches.
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
 define_clock_reading! {
     /// Microseconds since the Unix epoch on a wall clock, which may be offset or step. The schedule
     /// and displayed times use it; no safety property does.

@@ -66,6 +66,17 @@ impl Default for Config {
 }
 
 impl Config {
+    /// Returns the longest time between two turns while a failure timeout runs. It exceeds the
+    /// interval of a standby's heartbeats, so that it causes no turn while they arrive.
+    pub(crate) fn get_watchdog_interval(&self) -> Duration {
+        self.heartbeat_interval * 5 / 2
+    }
+
+    /// Returns the time between two turns above which the process counts as having been paused.
+    pub(crate) fn get_pause_threshold(&self) -> Duration {
+        self.get_watchdog_interval() + self.heartbeat_interval
+    }
+
     /// Returns how long after sending a heartbeat a holder may rely on the promise that answers it.
     pub(crate) fn get_lease_duration(&self) -> Duration {
         self.election_timeout.saturating_sub(self.lease_margin)

@@ -26,8 +26,6 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) now: MonotonicTime,
     /// Leaders schedule their periodic work for this time too, so that it costs no extra wake-up.
     pub(crate) next_heartbeat_at: MonotonicTime,
-    /// Prolongs every timeout that detects a failure.
-    pub(crate) grace_period: Duration,
     pub(crate) catch_up: CatchUp,
     pub(crate) is_accepting_replicas: bool,
     /// The host of each satellite, by its id. Those that are not listed share one.
@@ -58,7 +56,6 @@ impl<M: StateMachine> Context<M> {
             satellite,
             now,
             next_heartbeat_at: now,
-            grace_period: Duration::ZERO,
             catch_up: CatchUp::default(),
             is_accepting_replicas: true,
             hosts: Arc::default(),
@@ -97,7 +94,7 @@ impl<M: StateMachine> Context<M> {
     }
 
     pub(crate) fn is_disk_stalled(&self) -> bool {
-        self.disk.is_stalled(self.now, self.config.disk_stall_timeout + self.grace_period)
+        self.disk.is_stalled(self.now, self.config.disk_stall_timeout)
     }
 
     pub(crate) fn probe_idle_disk(&mut self) {

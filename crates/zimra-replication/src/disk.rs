@@ -102,13 +102,22 @@ impl Disk {
         Some(batch.completions)
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.unsynced.is_empty()
+    }
+
+    /// Keeps a `pause` of this process, in which it could not sync, from counting as a stall.
+    pub(crate) fn exclude_pause(&mut self, pause: Duration) {
+        self.unsynced.iter_mut().for_each(|batch| batch.opened_at = batch.opened_at + pause);
+    }
+
     pub(crate) fn is_stalled(&self, now: MonotonicTime, timeout: Duration) -> bool {
         self.unsynced.front().is_some_and(|batch| now - batch.opened_at >= timeout)
     }
 
     /// Opens an empty batch after `interval` without one, so that a stall shows without traffic.
     pub(crate) fn probe_if_idle(&mut self, now: MonotonicTime, interval: Duration) {
-        if self.unsynced.is_empty() && now - self.last_opened_at >= interval {
+        if self.is_idle() && now - self.last_opened_at >= interval {
             self.open_batch(now);
         }
     }

@@ -34,7 +34,7 @@ pub(crate) struct Sender {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Heartbeat { sent_at: MonotonicTime, notices: Vec<(GroupId, Notice)> },
+    Heartbeat { sent_at: MonotonicTime, grace_period_ms: u16, notices: Vec<(GroupId, Notice)> },
     HeartbeatResponse(HeartbeatResponse),
     Group(GroupId, GroupMessage),
 }

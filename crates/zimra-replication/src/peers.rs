@@ -2,6 +2,9 @@
 //!
 //! A response renews the read leases of all those groups (see `promises.rs`), reports the peer's
 //! health, and acknowledges the notices that its heartbeat carried.
+//!
+//! A slow peer is not a dead one. Queues on either machine or on the route show in the round trips,
+//! and prolong the timeouts of both sides: the heartbeat carries the grace period to the follower.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +25,9 @@ const MAX_NOTICES_PER_HEARTBEAT: usize = 4096;
 /// How much each response may raise the estimate of the shortest round trip, as routes change.
 const ROUND_TRIP_DRIFT: Duration = Duration::from_millis(1);
 
+/// The grace period as a multiple of the queue delay. A sample's weight is its inverse.
+const GRACE_FACTOR: u32 = 4;
+
 struct PendingNotice {
     notice: Notice,
     /// Every heartbeat since this time has carried the notice.
@@ -35,8 +41,8 @@ pub(crate) struct Peer {
     promise_expires_at: MonotonicTime,
     /// The round trip without queueing.
     min_round_trip: Option<Duration>,
-    /// The latest round trips, with queueing.
-    recent_round_trips: [Duration; 3],
+    /// The moving average of the round trip, with queueing.
+    smoothed_round_trip: Duration,
     responded_at: MonotonicTime,
     /// Counting heartbeats, rather than time, keeps a pause of this process from causing suspicion.
     unanswered_count: u32,
@@ -83,18 +89,14 @@ impl Peer {
         self.min_round_trip.unwrap_or_default()
     }
 
-    /// Returns the median of the latest round trips, or the last one if that shows that a queue has
-    /// drained. It is `None` once the peer has stopped answering, or answers too late for any write.
-    pub(crate) fn get_recent_round_trip(
-        &self,
-        config: &Config,
-        now: MonotonicTime,
-    ) -> Option<Duration> {
-        let mut round_trips = self.recent_round_trips;
-        round_trips.sort_unstable();
-        let round_trip = round_trips[1].min(self.recent_round_trips[0]);
-        (now - self.responded_at < config.election_timeout && round_trip < config.proposal_timeout)
-            .then_some(round_trip)
+    /// Returns `None` until the peer has answered, and once it has stopped answering.
+    pub(crate) fn get_smoothed_round_trip(&self) -> Option<Duration> {
+        (self.is_reachable() && self.response.is_some()).then_some(self.smoothed_round_trip)
+    }
+
+    /// Returns the time by which queueing prolongs the timeouts between this engine and the peer.
+    fn get_grace_period(&self, config: &Config) -> Duration {
+        GRACE_FACTOR * self.smoothed_round_trip.saturating_sub(self.get_response_timeout(config))
     }
 
     /// Returns the time after which a response of this peer is overdue.
@@ -115,16 +117,12 @@ impl Peer {
         response: HeartbeatResponse,
     ) -> bool {
         let round_trip = now - response.sent_at;
-        // Once a long queue has drained, its samples say nothing about the present.
-        if round_trip < 3 * config.heartbeat_interval
-            && self.recent_round_trips[0] >= round_trip + config.election_timeout
-        {
-            self.recent_round_trips = Default::default();
-        }
         // The responses that a pause has held back arrive together, and are one late sample.
         if now - self.responded_at >= config.heartbeat_interval / 2 {
-            self.recent_round_trips.rotate_right(1);
-            (self.recent_round_trips[0], self.responded_at) = (round_trip, now);
+            let sample = round_trip.min(config.election_timeout);
+            self.smoothed_round_trip =
+                (self.smoothed_round_trip * (GRACE_FACTOR - 1) + sample) / GRACE_FACTOR;
+            self.responded_at = now;
         }
         if round_trip >= config.election_timeout
             || self.response.is_some_and(|last| response.sent_at < last.sent_at)
@@ -147,10 +145,10 @@ impl Peer {
         !was_steady
     }
 
-    fn build_heartbeat(&mut self, now: MonotonicTime) -> Message {
+    fn build_heartbeat(&mut self, config: &Config, now: MonotonicTime) -> Message {
         self.unanswered_count = self.unanswered_count.saturating_add(1);
         self.unanswered_since.get_or_insert(now);
-        self.build_uncounted_heartbeat(now)
+        self.build_uncounted_heartbeat(config, now)
     }
 
     /// Returns whether the peer is a standby that is near and has just answered, so that its
@@ -165,7 +163,7 @@ impl Peer {
             && self.response.is_some_and(|last| now - last.sent_at < 3 * half_interval)
     }
 
-    fn build_uncounted_heartbeat(&mut self, now: MonotonicTime) -> Message {
+    fn build_uncounted_heartbeat(&mut self, config: &Config, now: MonotonicTime) -> Message {
         let mut notices = Vec::new();
         for (&group, pending) in &mut self.notices {
             if notices.len() < MAX_NOTICES_PER_HEARTBEAT {
@@ -175,7 +173,8 @@ impl Peer {
                 pending.sent_since = None;
             }
         }
-        Message::Heartbeat { sent_at: now, notices }
+        let grace_period_ms = self.get_grace_period(config).as_millis() as u16;
+        Message::Heartbeat { sent_at: now, grace_period_ms, notices }
     }
 }
 
@@ -238,20 +237,23 @@ impl Peers {
     }
 
     /// Returns the reachable peers that have left `election_timeout` of heartbeats unanswered.
-    pub(crate) fn list_timed_out(
-        &self,
-        config: &Config,
-        grace_period: Duration,
-    ) -> Vec<SatelliteId> {
+    pub(crate) fn list_timed_out(&self, config: &Config) -> Vec<SatelliteId> {
         let has_timed_out = |peer: &Peer| {
             let interval_count =
                 peer.unanswered_count.saturating_add(peer.has_skipped_heartbeat.into());
             peer.is_reachable()
                 && interval_count * config.heartbeat_interval
-                    >= config.election_timeout + grace_period
+                    >= config.election_timeout + peer.get_grace_period(config)
         };
         let timed_out = self.by_satellite.iter().filter(|(_, peer)| has_timed_out(peer));
         timed_out.map(|(&satellite, _)| satellite).collect()
+    }
+
+    /// Returns the factor by which checkpoints yield to the queues in front of the slowest peer.
+    pub(crate) fn compute_staging_slowdown(&self, config: &Config) -> u64 {
+        let reachable = self.by_satellite.values().filter(|peer| peer.is_reachable());
+        let grace_period = reachable.map(|peer| peer.get_grace_period(config)).max();
+        1 + grace_period.unwrap_or_default().div_duration_f64(config.max_replication_lag) as u64
     }
 
     pub(crate) fn send_periodic_heartbeats(
@@ -263,7 +265,7 @@ impl Peers {
         self.added.clear();
         for (&satellite, peer) in &mut self.by_satellite {
             if !peer.may_skip_heartbeat(config, now) || outbox.has_frame_for(satellite) {
-                outbox.send(satellite, &peer.build_heartbeat(now));
+                outbox.send(satellite, &peer.build_heartbeat(config, now));
             } else {
                 peer.has_skipped_heartbeat = true;
             }
@@ -271,19 +273,29 @@ impl Peers {
     }
 
     /// Sends an additional heartbeat to each peer with a notice that none has carried.
-    pub(crate) fn send_new_notices(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+    pub(crate) fn send_new_notices(
+        &mut self,
+        config: &Config,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
         for (&satellite, peer) in &mut self.by_satellite {
             if peer.unanswered_count <= 1 && peer.notices.values().any(|it| it.sent_since.is_none())
             {
-                outbox.send(satellite, &peer.build_uncounted_heartbeat(now));
+                outbox.send(satellite, &peer.build_uncounted_heartbeat(config, now));
             }
         }
     }
 
-    pub(crate) fn send_first_heartbeats(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+    pub(crate) fn send_first_heartbeats(
+        &mut self,
+        config: &Config,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
         for satellite in self.added.drain(..) {
             if let Some(peer) = self.by_satellite.get_mut(&satellite) {
-                outbox.send(satellite, &peer.build_heartbeat(now));
+                outbox.send(satellite, &peer.build_heartbeat(config, now));
             }
         }
     }

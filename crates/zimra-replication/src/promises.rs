@@ -11,6 +11,8 @@
 //! ordered, so ending a promise upon seeing another incarnation would let a delayed frame of a dead
 //! process cancel a promise to the live one.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use zimra_protocol::MonotonicTime;
 
@@ -20,7 +22,14 @@ use crate::message::{Epoch, Sender};
 struct Promise {
     epoch: Epoch,
     expires_at: MonotonicTime,
-    is_extended: bool,
+    /// The sender's latest allowance for queueing. Keeping a promise for longer is always safe.
+    grace_period: Duration,
+}
+
+impl Promise {
+    fn get_end(&self) -> MonotonicTime {
+        self.expires_at + self.grace_period
+    }
 }
 
 pub(crate) struct Promises {
@@ -38,32 +47,30 @@ impl Promises {
     pub(crate) fn renew(&mut self, config: &Config, now: MonotonicTime, sender: Sender) -> Epoch {
         let promise = self.by_sender.entry(sender).or_insert_with(|| {
             self.last_epoch.0 += 1;
-            Promise { epoch: self.last_epoch, expires_at: now, is_extended: false }
+            Promise { epoch: self.last_epoch, expires_at: now, grace_period: Duration::ZERO }
         });
         promise.expires_at = now + config.election_timeout;
-        promise.is_extended = false;
         promise.epoch
     }
 
+    pub(crate) fn set_grace_period(&mut self, sender: Sender, grace_period: Duration) {
+        self.by_sender.entry(sender).and_modify(|promise| promise.grace_period = grace_period);
+    }
+
+    /// Prolongs every promise by a `pause` of this engine.
+    pub(crate) fn exclude_pause(&mut self, pause: Duration) {
+        for promise in self.by_sender.values_mut() {
+            promise.expires_at = promise.expires_at + pause;
+        }
+    }
+
     pub(crate) fn get_next_expiry(&self) -> Option<MonotonicTime> {
-        self.by_sender.values().map(|promise| promise.expires_at).min()
+        self.by_sender.values().map(Promise::get_end).min()
     }
 
     /// Ends the promises that are due, and returns their recipients.
-    pub(crate) fn remove_expired(&mut self, config: &Config, now: MonotonicTime) -> Vec<Sender> {
-        let mut expired = Vec::new();
-        self.by_sender.retain(|&sender, promise| {
-            // A timer that fires this late shows that this process was not running, so the
-            // sender's heartbeats may be waiting in a socket buffer.
-            if now - promise.expires_at > config.heartbeat_interval && !promise.is_extended {
-                promise.expires_at = now + 2 * config.heartbeat_interval;
-                promise.is_extended = true;
-            }
-            if promise.expires_at <= now {
-                expired.push(sender);
-            }
-            promise.expires_at > now
-        });
-        expired
+    pub(crate) fn remove_expired(&mut self, now: MonotonicTime) -> Vec<Sender> {
+        let expired = self.by_sender.extract_if(|_, promise| promise.get_end() <= now);
+        expired.map(|(sender, _)| sender).collect()
     }
 }

@@ -24,6 +24,11 @@ impl Service {
         accounts::find_home_cell(self, request)
     }
 
+    /// Returns the home cell that `token` names, without authenticating it.
+    pub fn find_token_cell(&self, token: &Token) -> Option<CellId> {
+        Some(self.shared.cipher.decrypt_session(token.session_id)?.account.cell)
+    }
+
     /// Starts loading the accounts of the next `requests` into the processor's cache.
     pub fn prefetch_requests<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
         let requests = PrefetchBatch::from_iter(requests.filter_map(|request| {
@@ -188,11 +193,6 @@ impl Service {
         publishing::handle_lease_acquired(self, cell);
         outbox::handle_lease_acquired(self, cell);
         archive::handle_lease_acquired(self, cell);
-    }
-
-    /// Reports a lease that no planned handoff has prepared, so that the cell's readers will miss.
-    pub fn handle_cold_lease(&self) {
-        publishing::start_fetch_pacing(self);
     }
 
     /// Drops the volatile state of `cell`. For `drain_duration`, the core expects to go on calling

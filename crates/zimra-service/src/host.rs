@@ -2,16 +2,35 @@
 
 use std::any::Any;
 use std::cell::Ref;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, JobPool, MonotonicTime, Now, Priority, SatelliteId, WorkerAddress,
+    AccountKey, CellId, Error, JobPool, MonotonicTime, Now, Priority, SatelliteId, WorkClass,
+    WorkerAddress,
 };
 use zimra_social::{CellState, Command, Outcome};
 
 use crate::{CellCall, CellReply, WorkerCall, WorkerReply};
+
+/// The time in which a request or a call ends. It leaves time for the ground link within the 2 s in
+/// which a write must be answered.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
+/// The pause before background work that has failed is tried again.
+pub const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Counts its work as unfinished until it is dropped.
+#[derive(Clone, Default)]
+pub struct Permit(Rc<()>);
+
+impl Permit {
+    /// Returns the number of its live clones.
+    pub fn count_clones(&self) -> usize {
+        Rc::strong_count(&self.0) - 1
+    }
+}
 
 /// The result of a blocking job.
 pub type JobOutput = Box<dyn Any + Send>;
@@ -74,8 +93,15 @@ pub trait Host {
     /// Returns the time that queues on this machine and its links currently add to a round trip.
     fn get_queue_delay(&self) -> Duration;
 
-    /// Returns the longest time that queues add to the round trip to any responsive follower.
-    fn get_longest_queue_delay(&self) -> Duration;
+    /// Returns whether the worker's budget for repeated calls allows a hedge.
+    fn take_hedge_token(&self) -> bool;
+
+    /// Waits until the worker has time for work of `class` in `cell`, or fails with `Overloaded`.
+    fn admit_work(
+        &self,
+        class: WorkClass,
+        cell: CellId,
+    ) -> LocalBoxFuture<'static, Result<Permit, Error>>;
 
     /// Creates `cell` unless it exists, and resolves once it is active.
     fn create_cell(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
@@ -96,7 +122,7 @@ pub trait Host {
     /// Resolves at `deadline`, or in the next turn if that has passed.
     fn sleep_until(&self, deadline: MonotonicTime) -> LocalBoxFuture<'static, ()>;
 
-    /// Runs `task` on this worker. It is first polled after the caller returns or yields.
+    /// Runs `task` on this worker, without the caller's deadline. It is first polled after the caller returns or yields.
     fn spawn_task(&self, task: LocalBoxFuture<'static, ()>);
 
     /// Runs blocking `work` on a thread of `pool`. It fails with `Overloaded` if the queue is full.
@@ -110,7 +136,7 @@ pub trait Host {
 /// How a call is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CallOptions {
-    /// The time after which the call fails.
+    /// The time after which the call fails, unless the calling request's deadline comes first.
     pub timeout: Duration,
     /// The class of the call's frames.
     pub priority: Priority,
@@ -121,7 +147,7 @@ pub struct CallOptions {
 impl Default for CallOptions {
     fn default() -> Self {
         Self {
-            timeout: Duration::from_millis(1700),
+            timeout: REQUEST_TIMEOUT,
             priority: Priority::Interactive,
             handler_time: Duration::ZERO,
         }

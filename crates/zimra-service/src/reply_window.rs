@@ -23,8 +23,8 @@ use zimra_protocol::api::{
 use zimra_protocol::limits::{DEFAULT_PAGE_ITEMS, MAX_FRAME_BYTES, MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
 use zimra_protocol::{AccountKey, Error, ErrorCode, Token, codec};
 
-use crate::Service;
 use crate::accounts::decrypt_session;
+use crate::{Permit, Service};
 
 /// An account starts no read while its running reads have reserved this much.
 const MAX_RESERVED_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -161,18 +161,21 @@ impl ReplyWindow {
         Some(None)
     }
 
-    /// Answers the request `id` with the result of `handler`, within the bounds of its account.
+    /// Answers the request `id` with the result of `handler`, within the bounds of its account. A
+    /// read that waits for them gives up its `permit`, so that it delays no other account.
     pub async fn answer_request(
         &self,
         service: &Service,
         id: u64,
         request: Request,
+        permit: Permit,
         handler: impl AsyncFnOnce(Request) -> Result<Response, Error>,
     ) {
         let result = match request.token.zip(count_reply_items(&request.operation)) {
             None => handler(request).await,
             Some((token, item_count)) => {
-                let read = self.answer_read(service, id, token, item_count, handler(request));
+                let read =
+                    self.answer_read(service, id, token, item_count, permit, handler(request));
                 let Err(error) = Box::pin(read).await else { return };
                 Err(error)
             }
@@ -187,12 +190,15 @@ impl ReplyWindow {
         id: u64,
         token: Token,
         item_count: u32,
+        permit: Permit,
         read: impl Future<Output = Result<Response, Error>>,
     ) -> Result<(), Error> {
         let account = decrypt_session(service, &token)?.account;
+        let permit = self.check_usage(account, Usage::can_reserve).then_some(permit);
         self.wait_briefly(service, account, Usage::can_reserve).await?;
         let _reservation = self.add_reservation(account, item_count as usize);
         let response = read.await?;
+        drop(permit);
         self.wait_briefly(service, account, Usage::can_send).await?;
         let size_bytes = codec::measure_size(&response);
         if size_bytes > SEGMENT_BYTES && self.is_saturated() {

@@ -13,8 +13,7 @@ const TOKENS_PER_RETRY: u32 = 10;
 pub(super) const MAX_RETRY_BURST: u32 = 512;
 /// The time without a refusal after which an overload has ended, and the budget is full again.
 const BUDGET_RESET_DELAY: Duration = Duration::from_secs(3);
-/// Each refusal prolongs batching by this time.
-const BATCHING_TIME_PER_REFUSAL: Duration = Duration::from_millis(250);
+/// Each refusal prolongs batching by its retry delay, up to this time.
 const MAX_BATCHING_TIME: Duration = Duration::from_secs(1);
 /// The remaining time of batching, in intervals between batches.
 const BATCHING_INTERVAL_COUNT: u32 = 5;
@@ -32,12 +31,12 @@ impl RetryBudget {
         self.spent_tokens = self.spent_tokens.saturating_sub(1);
     }
 
-    /// Returns whether a retry is allowed. Reads leave half of the budget to writes.
+    /// Returns whether a retry is allowed. Reads leave most of the budget to writes.
     pub(super) fn take_retry(&mut self, now: MonotonicTime, is_write: bool) -> bool {
         if std::mem::replace(&mut self.reset_at, now + BUDGET_RESET_DELAY) <= now {
             self.spent_tokens = 0;
         }
-        let burst = if is_write { MAX_RETRY_BURST } else { MAX_RETRY_BURST / 2 };
+        let burst = if is_write { MAX_RETRY_BURST } else { MAX_RETRY_BURST / 16 };
         let is_allowed = self.spent_tokens + TOKENS_PER_RETRY <= burst * TOKENS_PER_RETRY;
         self.spent_tokens += TOKENS_PER_RETRY * u32::from(is_allowed);
         is_allowed
@@ -45,8 +44,8 @@ impl RetryBudget {
 }
 
 /// Sends requests in batches after refusals. A packet and its system calls cost a satellite more
-/// than most requests do, and it cannot save them by refusing. Occasional refusals, such as those of
-/// one roaming user's cell, delay the other requests only a little.
+/// than most requests do, and it cannot save them by refusing. A refusal by another satellite has no
+/// retry delay, so an overloaded far cell delays no other request.
 #[derive(Default)]
 pub(super) struct Batching {
     ends_at: MonotonicTime,
@@ -54,9 +53,8 @@ pub(super) struct Batching {
 }
 
 impl Batching {
-    pub(super) fn record_refusal(&mut self, now: MonotonicTime) {
-        self.ends_at =
-            (self.ends_at.max(now) + BATCHING_TIME_PER_REFUSAL).min(now + MAX_BATCHING_TIME);
+    pub(super) fn record_refusal(&mut self, now: MonotonicTime, retry_delay: Duration) {
+        self.ends_at = (self.ends_at.max(now) + retry_delay).min(now + MAX_BATCHING_TIME);
     }
 
     pub(super) fn is_active(&self, now: MonotonicTime) -> bool {

@@ -22,7 +22,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::oneshot;
 use zimra_orbit::{Location, Schedule};
-use zimra_protocol::api::{AccountRequest, ClientFrame, Operation, Request, Response, ServerFrame};
+use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
 use zimra_protocol::{Cursor, Error, MonotonicTime, Now, SatelliteId, Token};
 
 use self::pool::{Pool, Work};
@@ -134,13 +134,10 @@ impl<N: Network> Context<N> {
         }
     }
 
-    /// Tests `satellite` with a read that nobody waits for. A ping would not do: a satellite that is
-    /// cut off from the others still answers it. The result is that of [`Self::try_send`].
+    /// Asks whether `satellite` holds the lease. A ping would not do: a satellite that is cut off from
+    /// the others still answers it. The result is that of [`Self::try_send`].
     fn try_send_probe(&mut self, satellite: SatelliteId, token: Token) -> bool {
-        let operation = Operation::Account(AccountRequest::GetProfile { account_id: None });
-        let request = Request { token: Some(token), idempotency_key: None, operation };
-        let id = self.allocate_frame_id();
-        self.try_send(satellite, &ClientFrame::Request { id, request, elapsed_ms: 0 })
+        self.try_send(satellite, &ClientFrame::Probe { token })
     }
 }
 
@@ -234,7 +231,7 @@ impl<N: Network> Dispatcher<N> {
     pub fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
         let context = &mut self.context;
         context.pool.record_frame(satellite, &frame, context.now.monotonic);
-        if matches!(frame, ServerFrame::Response { .. }) && pool::is_proof_of_service(&frame) {
+        if pool::is_proof_of_requests(&frame) {
             context.router.remove_suspect(satellite);
         }
         match frame {
@@ -253,7 +250,7 @@ impl<N: Network> Dispatcher<N> {
             ServerFrame::AcknowledgementRequest => {
                 context.try_send(satellite, &ClientFrame::Acknowledge);
             }
-            ServerFrame::Pong => {}
+            ServerFrame::Pong | ServerFrame::Serving => {}
             ServerFrame::LeaseHeld => context.router.handle_lease_held(satellite),
             ServerFrame::LeaseReleased => {
                 context.router.handle_lease_released(satellite, context.now);

@@ -145,7 +145,10 @@ impl<N: Network> Pool<N> {
                 connection.add_outstanding(now);
             }
             ClientFrame::Unsubscribe { .. } => connection.remove_outstanding(),
-            ClientFrame::Ping | ClientFrame::WatchLease { .. } | ClientFrame::Acknowledge => {}
+            ClientFrame::Ping
+            | ClientFrame::WatchLease { .. }
+            | ClientFrame::Probe { .. }
+            | ClientFrame::Acknowledge => {}
         }
         self.network.send_frame(satellite, frame);
         true
@@ -170,7 +173,9 @@ impl<N: Network> Pool<N> {
         connection.succeeded_at = succeeded_at.or(connection.succeeded_at);
         if let ServerFrame::Response { .. } = frame {
             connection.remove_outstanding();
-            connection.responded_at = succeeded_at.or(connection.responded_at);
+        }
+        if is_proof_of_requests(frame) {
+            connection.responded_at = Some(now);
         }
     }
 
@@ -249,12 +254,20 @@ impl<N: Network> Pool<N> {
     }
 }
 
+/// Returns whether `frame` shows that its satellite completes [`Work::Requests`].
+pub(super) fn is_proof_of_requests(frame: &ServerFrame) -> bool {
+    matches!(frame, ServerFrame::Response { .. } | ServerFrame::Serving)
+        && is_proof_of_service(frame)
+}
+
 /// Returns whether only a satellite that serves sends `frame`. One that is cut off from the others
 /// still sends pongs and other errors. Leaving an overloaded satellite would add the cost of
 /// forwarding to the same holder.
-pub(super) fn is_proof_of_service(frame: &ServerFrame) -> bool {
+fn is_proof_of_service(frame: &ServerFrame) -> bool {
     match frame {
-        ServerFrame::Response { result: Ok(_), .. } | ServerFrame::Events { .. } => true,
+        ServerFrame::Response { result: Ok(_), .. }
+        | ServerFrame::Events { .. }
+        | ServerFrame::Serving => true,
         ServerFrame::Response { result: Err(error), .. }
         | ServerFrame::StreamClosed { error, .. } => error.code == ErrorCode::Overloaded,
         ServerFrame::Pong

@@ -228,7 +228,9 @@ impl PendingRequest {
         let is_shed = error.code == ErrorCode::Overloaded
             || (error.code == ErrorCode::Unavailable && error.retry_after_ms > 0);
         if error.code == ErrorCode::Overloaded && !self.hashes_password {
-            context.batching.record_refusal(now);
+            context
+                .batching
+                .record_refusal(now, Duration::from_millis(error.retry_after_ms.into()));
         }
         // Only a success resolves an unknown outcome, so such a write is retried until its deadline.
         let may_retry = !is_shed

@@ -5,6 +5,7 @@
 //! once, however often the stream moves.
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
@@ -19,6 +20,10 @@ use super::{BatchSender, Context, EventBatch, MIN_SCAN_INTERVAL, NEVER, Network,
 
 /// The time within which a satellite should send the first frame of a subscription.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stream leaves a failed satellite after the election and the writes that waited for it. On any
+/// satellite but the holder it would cost a call for each event, and one each second without any.
+const FAILOVER_DELAYS: Range<Duration> =
+    CONFIRMATION_TIMEOUT..CONFIRMATION_TIMEOUT.saturating_mul(2);
 /// The interval at which a paused stream checks whether its reader has caught up.
 const READER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -129,9 +134,9 @@ impl Stream {
         self.subscription.map(|subscription| subscription.satellite)
     }
 
-    /// Schedules a new subscription at a random time within `spread`.
-    fn schedule_move<N>(&mut self, spread: Duration, context: &mut Context<N>) {
-        let time = context.now.monotonic + spread.mul_f64(context.rng.random());
+    /// Schedules a new subscription at a random time within `delays`.
+    fn schedule_move<N>(&mut self, delays: Range<Duration>, context: &mut Context<N>) {
+        let time = context.now.monotonic + context.rng.random_range(delays);
         self.subscribe_at = self.subscribe_at.min(time);
     }
 
@@ -139,11 +144,14 @@ impl Stream {
     fn follow_route<N>(&mut self, context: &mut Context<N>) {
         let Some(Subscription { satellite, state, .. }) = self.subscription else { return };
         if context.router.is_suspected(satellite) {
-            // The subscriptions then share their packets with the requests that move.
-            self.schedule_move(Duration::ZERO, context);
-        } else if state == SubscriptionState::Confirmed && satellite != context.router.get_primary()
-        {
-            self.schedule_move(context.router.get_drain_time(), context);
+            self.schedule_move(FAILOVER_DELAYS, context);
+        } else if state == SubscriptionState::Confirmed {
+            if satellite == context.router.get_primary() {
+                // A suspicion has ended before the stream moved.
+                self.subscribe_at = NEVER;
+            } else {
+                self.schedule_move(Duration::ZERO..context.router.get_drain_time(), context);
+            }
         }
     }
 
@@ -297,7 +305,7 @@ impl Streams {
         for stream in self.streams.values_mut() {
             if stream.get_satellite() == Some(satellite) {
                 stream.take_subscription(&mut self.keys);
-                stream.schedule_move(Duration::ZERO, context);
+                stream.schedule_move(FAILOVER_DELAYS, context);
             }
         }
         self.scan_at = context.now.monotonic;

@@ -4,9 +4,10 @@
 //! worker moves each connection that it reads to one of these threads, until that connection closes.
 //! A connection's frames stay in order, because it travels through the same mailbox as its replies.
 //!
-//! A thread stops reading until the worker has taken its previous events, so an overloaded worker's
-//! input still waits in the kernel. That also bounds the replies in the thread's mailbox.
+//! A thread never waits for the worker. It refuses the requests that a blocked worker has not taken,
+//! so that they are answered in time and its inbox stays bounded.
 
+mod inbox;
 mod read_load;
 #[cfg(test)]
 mod tests;
@@ -14,13 +15,13 @@ mod tests;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, Sender};
 
 use anyhow::{Context, Result};
-use zimra_protocol::MonotonicTime;
 use zimra_protocol::api::ServerFrame;
 use zimra_transport::{ConnectionId, DetachedTerminal, Endpoint, Event, read_monotonic_clock};
 
+use self::inbox::Inbox;
 use self::read_load::ReadLoad;
 use crate::event_loop::{EventLoop, Mailbox};
 use crate::satellite::Satellite;
@@ -43,16 +44,10 @@ enum Message {
     Metrics(Metrics, MetricsConsumer),
 }
 
-/// What a thread received in one turn.
-struct EventBatch {
-    events: Vec<Event>,
-    received_at: MonotonicTime,
-}
-
 /// The worker's end of one thread.
 struct Handle {
     mailbox: Arc<Mailbox<Message>>,
-    batches: Receiver<EventBatch>,
+    inbox: Arc<Inbox>,
     /// The worker frees its replies, so that its allocator cache can reuse their memory.
     sent_replies: Receiver<Replies>,
     unsent_replies: Replies,
@@ -90,14 +85,8 @@ impl TerminalThreads {
     /// Fills the empty `events` from the worker's own `endpoint` and from the threads.
     pub(crate) fn receive_events(&mut self, endpoint: &mut Endpoint, events: &mut Vec<Event>) {
         events.extend(endpoint.drain_events());
-        for mut batch in self.handles.iter().filter_map(|handle| handle.batches.try_recv().ok()) {
-            let delay = read_monotonic_clock() - batch.received_at;
-            for event in &mut batch.events {
-                if let Event::TerminalFrame { queue_delay, .. } = event {
-                    *queue_delay += delay;
-                }
-            }
-            events.append(&mut batch.events);
+        for handle in &self.handles {
+            handle.inbox.take_events(read_monotonic_clock(), events);
         }
         self.move_connections_if_busy(endpoint, events);
     }
@@ -138,17 +127,13 @@ impl TerminalThreads {
         let event_loops =
             (0..THREAD_COUNT).map(create_event_loop).collect::<io::Result<Vec<_>>>()?;
         for event_loop in event_loops {
-            let (batch_sender, batches) = mpsc::sync_channel(1);
+            let inbox = Arc::<Inbox>::default();
+            let thread_inbox = inbox.clone();
             let (reply_sender, sent_replies) = mpsc::channel();
             let (mailbox, worker) = (event_loop.mailbox.clone(), self.worker_mailbox.clone());
-            let body = move || serve_terminals(event_loop, &worker, &batch_sender, &reply_sender);
+            let body = move || serve_terminals(event_loop, &worker, &thread_inbox, &reply_sender);
             self.satellite.threads.spawn_thread(&format!("terminals-{}", self.worker_index), body);
-            self.handles.push(Handle {
-                mailbox,
-                batches,
-                sent_replies,
-                unsent_replies: Vec::new(),
-            });
+            self.handles.push(Handle { mailbox, inbox, sent_replies, unsent_replies: Vec::new() });
         }
         Ok(())
     }
@@ -197,18 +182,23 @@ fn select_thread(id: ConnectionId) -> usize {
 fn serve_terminals(
     mut event_loop: EventLoop<Message>,
     worker_mailbox: &WorkerMailbox,
-    batches: &SyncSender<EventBatch>,
+    inbox: &Inbox,
     sent_replies: &Sender<Replies>,
 ) -> Result<Infallible> {
     let mut messages = Vec::new();
     loop {
-        event_loop.wait_for_input(None, &mut messages).context("cannot wait for input")?;
+        event_loop
+            .wait_for_input(inbox.poll_timeout(), &mut messages)
+            .context("cannot wait for input")?;
         let endpoint = &mut event_loop.endpoint;
         let events = Vec::from_iter(endpoint.drain_events());
         if !events.is_empty() {
-            batches.send(EventBatch { events, received_at: read_monotonic_clock() })?;
+            inbox.push_events(read_monotonic_clock(), events);
             worker_mailbox.request_turn();
         }
+        inbox.refuse_overdue(read_monotonic_clock(), |id, mut it| {
+            endpoint.send_to_terminal(id, &mut it)
+        });
         for message in messages.drain(..) {
             match message {
                 Message::Terminal(terminal) => endpoint.attach_terminal(terminal),

@@ -7,7 +7,7 @@ use super::{
     FeedPage, Message, Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncPage,
 };
 use crate::codec::Encoded;
-use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token};
+use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token, WorkClass};
 
 /// A frame from a client. The client chooses each `id`, uniquely within the connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,9 @@ pub enum ClientFrame {
     WatchLease { cell: CellId },
     /// The answer to a [`ServerFrame::AcknowledgementRequest`].
     Acknowledge,
+    /// Asks for a [`ServerFrame::Serving`], if the satellite serves the home cell of `token`. It
+    /// waits in no queue.
+    Probe { token: Token },
 }
 
 /// A frame from a satellite.
@@ -50,6 +53,8 @@ pub enum ServerFrame {
     /// Asks for a [`ClientFrame::Acknowledge`], which shows that the client has the frames before this
     /// one. An account's reads and events wait while too many of its bytes are unacknowledged.
     AcknowledgementRequest,
+    /// The satellite holds the read lease that a probe asked about.
+    Serving,
 }
 
 /// An operation with its credential and idempotency key.
@@ -81,6 +86,16 @@ impl Operation {
             Self::Account(request) => request.is_write(),
             Self::Post(request) => request.is_write(),
             Self::Conversation(request) => request.is_write(),
+        }
+    }
+
+    /// Returns the class in which a satellite admits the operation.
+    pub fn get_work_class(&self) -> WorkClass {
+        match self {
+            Self::Post(PostRequest::GetFeed { .. }) => WorkClass::CachedRead,
+            _ if self.hashes_password() => WorkClass::Password,
+            _ if self.is_write() => WorkClass::Write,
+            _ => WorkClass::Fill,
         }
     }
 

@@ -41,10 +41,6 @@ impl Pacer {
         self.ready_at <= now && self.turn_bytes < self.max_turn_bytes
     }
 
-    pub(super) fn postpone(&mut self, until: MonotonicTime) {
-        self.ready_at = self.ready_at.max(until);
-    }
-
     pub(super) fn consume(&mut self, now: MonotonicTime, size_bytes: u64) {
         let cost_bytes = size_bytes.max(MIN_COST_BYTES);
         self.turn_bytes += cost_bytes;

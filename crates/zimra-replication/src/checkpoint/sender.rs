@@ -184,10 +184,6 @@ impl CheckpointSender {
         });
     }
 
-    pub(crate) fn postpone_parts(&mut self, until: MonotonicTime) {
-        self.pacer.postpone(until);
-    }
-
     pub(crate) fn has_stream(&self, group: GroupId, to: SatelliteId) -> bool {
         self.streams.iter().any(|stream| stream.group == group && stream.receiver.satellite == to)
     }
@@ -204,11 +200,12 @@ impl CheckpointSender {
         self.streams.retain(|stream| now - stream.responded_at < self.timeout);
     }
 
-    /// Sends one turn's share of parts, and the queries that are due. `is_early` tells whether a
-    /// group does not yet need a satellite as a voter.
+    /// Sends one turn's share of parts, at the rate divided by `slowdown`, and the queries that are
+    /// due. `is_early` tells whether a group does not yet need a satellite as a voter.
     pub(crate) fn send_parts(
         &mut self,
         now: MonotonicTime,
+        slowdown: u64,
         outbox: &mut Outbox,
         is_early: impl Fn(GroupId, SatelliteId) -> bool,
     ) {
@@ -223,7 +220,7 @@ impl CheckpointSender {
             if is_early(stream.group, stream.receiver.satellite) {
                 stream.early_pacer.consume(now, size_bytes);
             }
-            self.pacer.consume(now, size_bytes);
+            self.pacer.consume(now, size_bytes * slowdown);
             self.streams[index..].rotate_left(1);
         }
         for stream in self.streams.iter_mut().filter(|stream| stream.query_at <= now) {

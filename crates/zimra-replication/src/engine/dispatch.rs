@@ -1,5 +1,7 @@
 //! Routes received messages and disk completions to replicas, and answers for groups without one.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use zimra_protocol::codec::DecodeError;
 use zimra_protocol::prefetch::process_in_batches;
@@ -33,8 +35,9 @@ impl<M: StateMachine> Engine<M> {
         }
         process_in_batches(self, &mut messages, Self::prefetch_messages, |engine, message| {
             match message {
-                Message::Heartbeat { sent_at, notices } => {
-                    engine.handle_heartbeat(sender, sent_at, notices);
+                Message::Heartbeat { sent_at, grace_period_ms, notices } => {
+                    let grace_period = Duration::from_millis(grace_period_ms.into());
+                    engine.handle_heartbeat(sender, sent_at, grace_period, notices);
                 }
                 Message::HeartbeatResponse(response) => {
                     engine.handle_heartbeat_response(from, response);
@@ -73,6 +76,7 @@ impl<M: StateMachine> Engine<M> {
         &mut self,
         sender: Sender,
         sent_at: MonotonicTime,
+        grace_period: Duration,
         mut notices: Vec<(GroupId, Notice)>,
     ) {
         let context = &mut self.context;
@@ -84,6 +88,7 @@ impl<M: StateMachine> Engine<M> {
             is_disk_stalled: context.is_disk_stalled(),
             is_accepting_replicas: context.is_accepting_replicas,
         };
+        context.promises.set_grace_period(sender, grace_period);
         context.outbox.send(sender.satellite, &Message::HeartbeatResponse(response));
         process_in_batches(
             self,

@@ -191,26 +191,11 @@ impl<M: StateMachine> Engine<M> {
         self.update_replica(group, |replica, context| replica.force_recovery(context));
     }
 
-    /// Sends no part of a checkpoint before `until`. The streams stay open.
-    pub fn postpone_staging(&mut self, until: MonotonicTime) {
-        self.context.checkpoint_sender.postpone_parts(until);
-    }
-
-    /// Postpones the detection of failures by `grace_period`. That is safe at any time: promises are
-    /// kept for longer, and read leases end as before.
-    pub fn set_grace_period(&mut self, grace_period: Duration) {
-        self.context.grace_period = grace_period;
-    }
-
-    /// Lists the satellites that answer this engine's heartbeats, each with its current round trip.
-    /// A single late response does not raise it.
-    pub fn list_round_trips(
-        &self,
-        now: MonotonicTime,
-    ) -> impl Iterator<Item = (SatelliteId, Duration)> {
-        self.context.peers.iter().filter_map(move |(&satellite, peer)| {
-            Some((satellite, peer.get_recent_round_trip(&self.context.config, now)?))
-        })
+    /// Lists the satellites that answer this engine's heartbeats, each with the moving average of
+    /// its round trip.
+    pub fn list_round_trips(&self) -> impl Iterator<Item = (SatelliteId, Duration)> {
+        let peers = self.context.peers.iter();
+        peers.filter_map(|(&satellite, peer)| Some((satellite, peer.get_smoothed_round_trip()?)))
     }
 
     /// Returns the groups with a local replica, in ascending order.
@@ -246,7 +231,14 @@ impl<M: StateMachine> Engine<M> {
         self.context.events.pop_front()
     }
 
+    /// While it times a peer or its disk, the engine asks for turns that are closer together than
+    /// the pause threshold. A longer gap shows that it was not running, so it counts against neither.
     fn set_time(&mut self, now: MonotonicTime) {
+        let gap = now - self.context.now;
+        if gap > self.context.config.get_pause_threshold() {
+            self.context.promises.exclude_pause(gap);
+            self.context.disk.exclude_pause(gap);
+        }
         self.context.now = self.context.now.max(now);
     }
 

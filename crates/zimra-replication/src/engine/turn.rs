@@ -45,10 +45,10 @@ impl<M: StateMachine> Engine<M> {
         if is_heartbeat_due {
             context.peers.send_periodic_heartbeats(&context.config, now, &mut context.outbox);
         } else {
-            context.peers.send_first_heartbeats(now, &mut context.outbox);
+            context.peers.send_first_heartbeats(&context.config, now, &mut context.outbox);
         }
         if due_groups.is_some() {
-            context.peers.send_new_notices(now, &mut context.outbox);
+            context.peers.send_new_notices(&context.config, now, &mut context.outbox);
         }
         self.send_checkpoints();
         self.write_checkpoints();
@@ -57,11 +57,14 @@ impl<M: StateMachine> Engine<M> {
     /// Returns when [`Self::advance`] is next needed, which may be in the past.
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         let context = &self.context;
+        let promise_expiry = context.promises.get_next_expiry();
+        let needs_watchdog = promise_expiry.is_some() || !context.disk.is_idle();
         let deadlines = [
             (!self.dirty_groups.is_empty()).then_some(context.now),
             (!context.peers.is_empty()).then_some(context.next_heartbeat_at),
             self.timers.first().map(|&(deadline, _)| deadline),
-            context.promises.get_next_expiry().map(|expiry| expiry + context.grace_period),
+            promise_expiry,
+            needs_watchdog.then(|| context.now + context.config.get_watchdog_interval()),
             context.checkpoint_sender.get_deadline(),
             context.checkpoint_writer.get_deadline(&context.disk),
         ];
@@ -90,9 +93,7 @@ impl<M: StateMachine> Engine<M> {
 
     fn expire_promises(&mut self) {
         let context = &mut self.context;
-        for leader in
-            context.promises.remove_expired(&context.config, context.now - context.grace_period)
-        {
+        for leader in context.promises.remove_expired(context.now) {
             let groups = self.find_groups(|replica| replica.is_following(leader));
             if !groups.is_empty() {
                 self.mark_unreachable(leader.satellite);
@@ -115,9 +116,7 @@ impl<M: StateMachine> Engine<M> {
         if self.context.peers.is_empty() {
             return;
         }
-        for satellite in
-            self.context.peers.list_timed_out(&self.context.config, self.context.grace_period)
-        {
+        for satellite in self.context.peers.list_timed_out(&self.context.config) {
             self.mark_unreachable(satellite);
         }
         if self.context.is_disk_stalled() {
@@ -147,6 +146,7 @@ impl<M: StateMachine> Engine<M> {
         }
         context.checkpoint_sender.send_parts(
             context.now,
+            context.peers.compute_staging_slowdown(&context.config),
             &mut context.outbox,
             |group, satellite| {
                 self.replicas

@@ -215,17 +215,36 @@ fn uncommitted_promotion_does_not_permit_reusing_the_term_of_an_unsynced_vote() 
 }
 
 #[test]
-fn grace_period_postpones_a_failover_but_not_the_end_of_a_read_lease() {
+fn queueing_postpones_a_failover_but_not_the_end_of_a_read_lease() {
     let mut cluster = Cluster::start();
-    for node in 0..3 {
-        cluster.call_engine(node, |engine, _| engine.set_grace_period(from_ms(2000)));
-    }
+    let latency = std::mem::replace(&mut cluster.latency, from_ms(220));
+    cluster.run_for(from_ms(2000));
     cluster.isolate(0);
     cluster.run_for(from_ms(500));
     assert!(!cluster.is_readable(0));
-    cluster.run_for(from_ms(1500));
+    cluster.run_for(from_ms(700));
     cluster.heal();
+    cluster.latency = latency;
     cluster.wait_until(from_ms(300), |cluster| cluster.is_readable(0));
+    cluster.run_for(from_ms(1000));
+    assert_eq!(cluster.statistics.election_count, 0);
+
     cluster.isolate(0);
-    cluster.wait_until(from_ms(2750), has_failed_over);
+    cluster.wait_until(from_ms(750), has_failed_over);
+}
+
+#[test]
+fn pause_of_all_satellites_causes_no_suspicion() {
+    for pause_ms in (100..3000).step_by(70) {
+        let mut cluster = Cluster::start();
+        cluster.propose_everywhere(0);
+        let suspicion_change_count = cluster.statistics.suspicion_change_count;
+        // The holder resumes last, so that no heartbeat waits for the others.
+        for (node, delay_ms) in cluster.nodes.iter_mut().zip([200, 0, 0]) {
+            node.paused_until = cluster.now + from_ms(pause_ms + delay_ms);
+        }
+        cluster.run_for(from_ms(pause_ms + 2000));
+        assert_eq!(cluster.statistics.election_count, 0, "pause_ms = {pause_ms}");
+        assert_eq!(cluster.statistics.suspicion_change_count, suspicion_change_count);
+    }
 }

@@ -24,6 +24,7 @@ pub(crate) use envelope::{Attachment, Envelope};
 pub(crate) use pump::handle_new_entries;
 pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub(crate) use receiver::{handle_cell_call, handle_worker_call};
+pub(crate) use ticker::BULK_INTERVAL;
 
 use crate::Service;
 use pump::Pump;

@@ -10,7 +10,7 @@ use crate::Service;
 /// The interval of the interactive class.
 pub(super) const INTERACTIVE_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval of the bulk class, on the sender and on the receiver.
-pub(super) const BULK_INTERVAL: Duration = Duration::from_millis(400);
+pub(crate) const BULK_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Ticks that are aligned on the wall clock, so that the batches of many workers share wake-ups and
 /// log syncs. No timer runs unless a batch is waiting.

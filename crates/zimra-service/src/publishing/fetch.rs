@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared, join_all, try_join_all};
+use futures::channel::oneshot;
+use futures::future::{Shared, join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, Post};
 use zimra_protocol::codec::Encoded;
@@ -36,8 +37,7 @@ pub struct FetchedPost {
 }
 
 /// A fetch in flight, and the index of one post in its result.
-pub(super) type SharedFetch =
-    (Shared<LocalBoxFuture<'static, Result<Rc<[FetchedPost]>, Error>>>, usize);
+pub(super) type SharedFetch = (Shared<oneshot::Receiver<Result<Rc<[FetchedPost]>, Error>>>, usize);
 
 pub(super) fn encode_post(
     service: &Service,
@@ -152,28 +152,25 @@ pub(super) async fn fetch_versions(
     let waits: Vec<_> = versions.iter().map(|version| fetches.borrow()[version].clone()).collect();
     let mut posts = Vec::with_capacity(waits.len());
     for (fetch, index) in waits {
-        posts.push(fetch.await?[index].clone());
+        posts.push(fetch.await.map_err(|_| ErrorCode::Unavailable)??[index].clone());
     }
     Ok(posts)
 }
 
-/// Runs the fetch as its own task, so that it completes even if its first waiter is cancelled.
+/// Runs the fetch as its own task, so that it fills the cache even after its waiters' deadlines.
 fn start_fetch(service: &Service, versions: Vec<PostVersion>) {
     add_count(&service.publishing.counters.fetched_posts, versions.len());
-    let (task_service, task_versions) = (service.clone(), versions.clone());
-    let fetch = async move {
-        let (service, versions) = (task_service, task_versions);
+    let (sender, receiver) = oneshot::channel();
+    let fetch = receiver.shared();
+    let entries = versions.iter().enumerate().map(|(index, &key)| (key, (fetch.clone(), index)));
+    service.publishing.fetches.borrow_mut().extend(entries);
+    service.spawn_task(async move |service| {
         let result = fetch_posts(&service, versions.iter().map(|version| version.post)).await;
         for version in &versions {
             service.publishing.fetches.borrow_mut().remove(version);
         }
-        result.inspect(|posts| cache_fetched_posts(&service, posts)).map(Rc::from)
-    };
-    let fetch = fetch.boxed_local().shared();
-    let entries =
-        versions.into_iter().enumerate().map(|(index, key)| (key, (fetch.clone(), index)));
-    service.publishing.fetches.borrow_mut().extend(entries);
-    service.host.spawn_task(fetch.map(drop).boxed_local());
+        _ = sender.send(result.inspect(|posts| cache_fetched_posts(&service, posts)).map(Rc::from));
+    });
 }
 
 /// Commits to the feed of `reader` those of `heads` whose revision it has yet to receive.

@@ -10,7 +10,6 @@ mod evicted_posts;
 mod feed;
 mod feed_page;
 mod fetch;
-mod fetch_pacer;
 mod lists;
 mod notices;
 mod pending;
@@ -38,8 +37,6 @@ pub(crate) use bodies::Bodies as Attachment;
 use cache::PostCache;
 pub(crate) use feed::{prefetch_reader, try_handle_request};
 use fetch::{CommitHeads, FetchPosts, FetchedPost, SharedFetch};
-use fetch_pacer::FetchPacer;
-pub(crate) use fetch_pacer::start_fetch_pacing;
 use lists::{PostPage, ReadPostPage};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
@@ -61,7 +58,6 @@ pub(crate) struct WorkerState {
     is_expiry_running: Cell<bool>,
     /// The fetches in flight. Each ends within the timeout of a call.
     fetches: RefCell<FxHashMap<PostVersion, SharedFetch>>,
-    fetch_pacer: RefCell<FetchPacer>,
     pending_follows: PendingFollows,
     handoffs: RefCell<Handoffs>,
     /// Keeps one warming batch in flight, so that a sweep cannot overflow the queue of a slow link.
@@ -91,7 +87,6 @@ impl WorkerState {
             readers: RefCell::default(),
             is_expiry_running: Cell::default(),
             fetches: RefCell::default(),
-            fetch_pacer: RefCell::default(),
             pending_follows: PendingFollows::default(),
             handoffs: RefCell::default(),
             warming_lock: Default::default(),

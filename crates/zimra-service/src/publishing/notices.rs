@@ -70,7 +70,7 @@ pub(crate) fn accept_attachment(service: &Service, bodies: &Bodies, destinations
     let now = service.host.get_time().monotonic;
     let (mut is_cached, mut warmed_successor) = (false, None);
     for &cell in destinations {
-        let successor = service.publishing.handoffs.borrow().successors.get(&cell).copied();
+        let successor = service.publishing.handoffs.borrow().get_successor(cell);
         if is_cached && (successor.is_none() || successor == warmed_successor) {
             continue;
         }

@@ -9,6 +9,14 @@ use zimra_social::prefetch_value;
 /// How long a reader stays active after a feed load.
 pub(super) const ACTIVITY_S: u32 = 60;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Activation {
+    New,
+    /// It happens three times in `ACTIVITY_S`, so that a successor can keep the reader active too.
+    Renewed,
+    Unchanged,
+}
+
 #[derive(Default)]
 pub(super) struct ActiveReaders {
     cells: FxHashMap<CellId, CellReaders>,
@@ -22,13 +30,13 @@ struct CellReaders {
 }
 
 impl ActiveReaders {
-    /// Keeps `reader` active for at least `duration_s`, and returns whether it was inactive.
+    /// Keeps `reader` active for at least `duration_s`, and returns how that changed it.
     pub(super) fn activate_reader(
         &mut self,
         reader: AccountKey,
         duration_s: u32,
         now: MonotonicTime,
-    ) -> bool {
+    ) -> Activation {
         let (index, now_s) = (reader.index as usize, to_seconds(now));
         let readers = self.cells.entry(reader.cell).or_default();
         if index >= readers.expiry_times_s.len() {
@@ -37,7 +45,14 @@ impl ActiveReaders {
         let previous_s = readers.expiry_times_s[index];
         readers.expiry_times_s[index] = previous_s.max(now_s + duration_s);
         readers.last_expiry_time_s = readers.last_expiry_time_s.max(now_s + duration_s);
-        previous_s <= now_s
+        let get_period = |time_s| time_s / (ACTIVITY_S / 3);
+        if previous_s <= now_s {
+            Activation::New
+        } else if get_period(previous_s) < get_period(now_s + duration_s) {
+            Activation::Renewed
+        } else {
+            Activation::Unchanged
+        }
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! Fills the successor's cache before a handoff, so that the first feed loads after it hit.
+//! Keeps the successor's cache warm, so that the feed loads after a handoff or a failover hit.
 //!
 //! The holder sends its active readers and their first pages, and from then on forwards whatever
 //! it caches for the cell. A loss costs a fetch, never a wrong answer. But the fetches of a cold cache
@@ -18,7 +18,8 @@ use zimra_social::publishing::{FeedRange, PostVersion};
 use super::bodies::Bodies;
 use super::readers::ACTIVITY_S;
 use super::{add_count, cache_posts};
-use crate::{CallOptions, Service};
+use crate::outbox::BULK_INTERVAL;
+use crate::{CallOptions, RETRY_DELAY, Service};
 
 const MAX_BATCH_READERS: usize = 128;
 const MAX_BATCH_BYTES: usize = 256 * 1024;
@@ -27,17 +28,24 @@ const MAX_READER_INDEX: u32 = 1 << 22;
 /// Notices arrive at the previous holder for this long, because their senders and the relay buffer
 /// them. It passes them on without bodies.
 const LATE_FORWARDING_DURATION: Duration = Duration::from_secs(2);
-/// The pause before a batch that was not acknowledged is sent again.
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The handoffs that this worker is preparing, or has just made.
 #[derive(Default)]
 pub(super) struct Handoffs {
-    pub(super) successors: FxHashMap<CellId, SatelliteId>,
+    /// Each with the time of its handoff.
+    successors: FxHashMap<CellId, (SatelliteId, MonotonicTime)>,
     /// The cells whose first pages a successor has yet to acknowledge.
     transfers: FxHashSet<(CellId, SatelliteId)>,
-    /// What was forwarded in the current turn.
+    /// What was forwarded since the last flush.
     unsent: BTreeMap<SatelliteId, WarmCache>,
+    /// The time of the earliest task that will send `unsent`.
+    flush_at: Option<MonotonicTime>,
+}
+
+impl Handoffs {
+    pub(super) fn get_successor(&self, cell: CellId) -> Option<SatelliteId> {
+        self.successors.get(&cell).map(|&(successor, _)| successor)
+    }
 }
 
 /// Gives a future holder active readers and the posts that they will load.
@@ -55,14 +63,15 @@ pub(crate) fn prepare_handoff(
     at: MonotonicTime,
 ) {
     let state = &service.publishing;
-    if state.handoffs.borrow_mut().successors.insert(cell, successor) == Some(successor) {
+    let previous = state.handoffs.borrow_mut().successors.insert(cell, (successor, at));
+    if previous.is_some_and(|(previous, _)| previous == successor) {
         return;
     }
     let start = service.host.get_time().monotonic;
     let readers = state.readers.borrow().list_readers(cell, start);
     if !readers.is_empty() {
-        // The second half of the time is a reserve for a slow link.
-        let transfer = Transfer { cell, successor, readers, start, duration: (at - start) / 2 };
+        // The rest of the time is a reserve for a slow link, and for a failure of this holder.
+        let transfer = Transfer { cell, successor, readers, start, duration: (at - start) / 4 };
         state.handoffs.borrow_mut().transfers.insert((cell, successor));
         service.spawn_task(async move |service| {
             transfer.send_batches(&service).await;
@@ -73,14 +82,17 @@ pub(crate) fn prepare_handoff(
 
 pub(crate) fn is_warming_successor(service: &Service, cell: CellId) -> bool {
     let Handoffs { successors, transfers, .. } = &*service.publishing.handoffs.borrow();
-    successors.get(&cell).is_some_and(|&successor| transfers.contains(&(cell, successor)))
+    successors.get(&cell).is_some_and(|&(successor, _)| transfers.contains(&(cell, successor)))
 }
 
 /// Stops forwarding the posts of a released `cell` once no more of its notices can arrive.
 pub(super) fn finish_handoff(service: &Service, cell: CellId) {
     service.spawn_task(async move |service| {
         service.sleep_for(LATE_FORWARDING_DURATION).await;
-        service.publishing.handoffs.borrow_mut().successors.remove(&cell);
+        // The lease may have returned.
+        if service.host.read_cell(cell).is_err() {
+            service.publishing.handoffs.borrow_mut().successors.remove(&cell);
+        }
     });
 }
 
@@ -112,7 +124,7 @@ impl Transfer {
     }
 
     fn is_current(&self, service: &Service) -> bool {
-        service.publishing.handoffs.borrow().successors.get(&self.cell) == Some(&self.successor)
+        service.publishing.handoffs.borrow().get_successor(self.cell) == Some(self.successor)
     }
 
     fn build_batch(&self, service: &Service, sent_count: usize) -> Option<WarmCache> {
@@ -137,8 +149,8 @@ impl Transfer {
     }
 }
 
-/// If `cell` is about to be handed off, sends the successor the cached posts of `versions`, and
-/// the reader that just loaded them.
+/// Sends the successor of `cell` the cached posts of `versions`, and the reader that just loaded
+/// them. Until the handoff is imminent, they wait to share a call.
 pub(super) fn forward_posts(
     service: &Service,
     cell: CellId,
@@ -146,12 +158,18 @@ pub(super) fn forward_posts(
     versions: impl IntoIterator<Item = PostVersion>,
 ) {
     let mut handoffs = service.publishing.handoffs.borrow_mut();
-    let Some(&successor) = handoffs.successors.get(&cell) else { return };
-    if handoffs.unsent.is_empty() {
-        service.spawn_task(async |service| {
-            service.sleep_for(Duration::ZERO).await;
-            let unsent = std::mem::take(&mut service.publishing.handoffs.borrow_mut().unsent);
-            unsent.into_iter().for_each(|(to, batch)| spawn_send(&service, to, batch));
+    let Some(&(successor, handoff_at)) = handoffs.successors.get(&cell) else { return };
+    let now = service.host.get_time().monotonic;
+    let flush_at = if now + 2 * BULK_INTERVAL < handoff_at { now + BULK_INTERVAL } else { now };
+    if handoffs.flush_at.is_none_or(|time| flush_at < time) {
+        handoffs.flush_at = Some(flush_at);
+        service.spawn_task(async move |service| {
+            service.host.sleep_until(flush_at).await;
+            let mut handoffs = service.publishing.handoffs.borrow_mut();
+            if handoffs.flush_at.take_if(|time| *time == flush_at).is_some() {
+                let unsent = std::mem::take(&mut handoffs.unsent);
+                unsent.into_iter().for_each(|(to, batch)| spawn_send(&service, to, batch));
+            }
         });
     }
     let batch = handoffs.unsent.entry(successor).or_default();

@@ -13,12 +13,12 @@ use serde::de::DeserializeOwned;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
     AccountKey, CellId, Error, ErrorCode, JobPool, MonotonicTime, Now, Priority, SatelliteId,
-    WorkerAddress, codec,
+    WorkClass, WorkerAddress, codec,
 };
 use zimra_social::{CellState, Command, Outcome};
 
 use super::world::{COMMIT_DELAY, JOB_DELAY, World};
-use crate::{CallOptions, CellCall, CellReply, Host, JobOutput, WorkerCall, WorkerReply};
+use crate::{CallOptions, CellCall, CellReply, Host, JobOutput, Permit, WorkerCall, WorkerReply};
 
 /// The time after which an unanswered cell call is sent again, beyond its `handler_time`.
 const RESEND_INTERVAL: Duration = Duration::from_millis(300);
@@ -144,8 +144,12 @@ impl Host for TestHost {
         Duration::ZERO
     }
 
-    fn get_longest_queue_delay(&self) -> Duration {
-        Duration::ZERO
+    fn take_hedge_token(&self) -> bool {
+        true
+    }
+
+    fn admit_work(&self, _: WorkClass, _: CellId) -> Pending<Permit> {
+        ready(Ok(Permit::default())).boxed_local()
     }
 
     fn create_cell(&self, cell: CellId) -> Pending<()> {

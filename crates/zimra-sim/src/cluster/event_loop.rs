@@ -1,6 +1,6 @@
 //! [`EventLoop`]: how a worker's thread feeds its core in a load scenario.
 //!
-//! This file mirrors `zimra-node`'s `worker.rs`, `pacer.rs` and `run_queue.rs`, and the read budgets
+//! This file mirrors `zimra-node`'s `worker.rs` and `pacer.rs`, and the read budgets
 //! of `zimra-transport`'s `receive.rs`. Change it with them. Budgets are divided by the cost scale,
 //! so that a turn is as long as a real one. There are no terminal threads.
 
@@ -12,21 +12,16 @@ use zimra_core::{ConnectionId, Input, NodeCore};
 use zimra_protocol::api::ClientFrame;
 use zimra_protocol::{CellId, Priority, SatelliteId, Timestamp, codec};
 
-use super::host::ThreadTimes;
-
 const PEER_TURN_BYTES: usize = 2 << 20;
 const PEER_READ_BYTES: usize = 256 << 10;
 /// The socket buffers of a connection, in which no frame passes another.
 const SOCKET_BYTES: usize = 4 << 20;
 /// The sender's queue for each priority.
 const SEND_QUEUE_BYTES: usize = 32 << 20;
-const CLIENT_TURN_BYTES: usize = 32 << 10;
+const CLIENT_TURN_BYTES: usize = 128 << 10;
 const CLIENT_READ_BYTES: usize = 16 << 10;
 const READ_COST_BYTES: usize = 256;
-const OVERDUE_INPUT_DELAY: Duration = Duration::from_millis(300);
-const OVERDUE_COST_DIVISOR: usize = 4;
 const BURST_POLL_COUNT: u32 = 16;
-const RUN_QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What one turn has read.
 #[derive(Default)]
@@ -83,9 +78,6 @@ pub(super) struct EventLoop {
     /// The readable connections by cell, each with the time of the poll that found it.
     rotation: VecDeque<(CellId, VecDeque<(ConnectionId, Timestamp)>)>,
     next_poll_at: Timestamp,
-    recent_turn_durations: [Duration; 3],
-    run_queue_sample: (Timestamp, ThreadTimes),
-    run_queue_delay: Duration,
 }
 
 impl EventLoop {
@@ -142,7 +134,6 @@ impl EventLoop {
         &mut self,
         core: &mut NodeCore,
         now: Timestamp,
-        times: ThreadTimes,
         poll_interval: Duration,
         scale: usize,
     ) -> Reads {
@@ -152,24 +143,16 @@ impl EventLoop {
                 u32::from(matches!(input, Input::ClientConnected { .. }));
             core.handle_input(input);
         }
-        let mut longest_delay = Duration::ZERO;
         if self.next_poll_at <= now || !self.rotation.is_empty() {
             self.read_peers(core, &mut reads, scale);
-            longest_delay = self.read_clients(core, &mut reads, now, scale);
+            self.read_clients(core, &mut reads, now, scale);
         }
         // Input that is left over is read without a pause.
         if self.next_poll_at <= now && self.peers.is_empty() {
             self.next_poll_at =
                 self.next_poll_at.max(now - BURST_POLL_COUNT * poll_interval) + poll_interval;
         }
-        self.report_backlog(core, longest_delay);
-        self.report_run_queue_delay(core, now, times);
         reads
-    }
-
-    pub(super) fn record_turn(&mut self, duration: Duration) {
-        self.recent_turn_durations.rotate_right(1);
-        self.recent_turn_durations[0] = duration;
     }
 
     fn read_peers(&mut self, core: &mut NodeCore, reads: &mut Reads, scale: usize) {
@@ -193,38 +176,34 @@ impl EventLoop {
         }
     }
 
-    /// Returns the longest time for which a frame has waited for the read budget.
     fn read_clients(
         &mut self,
         core: &mut NodeCore,
         reads: &mut Reads,
         now: Timestamp,
         scale: usize,
-    ) -> Duration {
+    ) {
         for (cell, connection) in self.new_clients.drain(..) {
             find_or_append(&mut self.rotation, cell).push_back((connection, now));
         }
-        let (mut spent_bytes, mut longest_delay) = (0, Duration::ZERO);
+        let mut spent_bytes = 0;
         while spent_bytes < CLIENT_TURN_BYTES / scale
             && let Some((cell, mut connections)) = self.rotation.pop_front()
         {
             let (connection, polled_at) = connections.pop_front().expect("no queue is empty");
-            let (delay, mut read_bytes) = (now - polled_at, 0);
-            longest_delay = longest_delay.max(delay);
-            self.report_backlog(core, delay);
+            let (age, mut read_bytes) = (now - polled_at, 0);
             let mut frames = self.clients.remove(&connection).unwrap_or_default();
             while let Some(frame) = frames.pop_front_if(|_| read_bytes < CLIENT_READ_BYTES) {
                 read_bytes += frame.as_ref().map_or(0, codec::measure_size);
                 reads.client_frame_count += 1;
                 reads.connection_change_count += u32::from(frame.is_none());
                 core.handle_input(match frame {
-                    Some(frame) => Input::ClientFrame { connection, frame },
+                    Some(frame) => Input::ClientFrame { connection, frame, age },
                     None => Input::ClientClosed { connection },
                 });
             }
             reads.client_read_count += 1;
-            let divisor = if delay > OVERDUE_INPUT_DELAY { OVERDUE_COST_DIVISOR } else { 1 };
-            spent_bytes += (READ_COST_BYTES + read_bytes) / divisor;
+            spent_bytes += READ_COST_BYTES + read_bytes;
             if !frames.is_empty() {
                 self.clients.insert(connection, frames);
                 connections.push_back((connection, polled_at));
@@ -233,26 +212,6 @@ impl EventLoop {
                 self.rotation.push_back((cell, connections));
             }
         }
-        longest_delay
-    }
-
-    fn report_backlog(&self, core: &mut NodeCore, read_delay: Duration) {
-        let turn_duration = self.recent_turn_durations.into_iter().min().unwrap_or_default();
-        core.handle_input(Input::Backlog(turn_duration + read_delay));
-    }
-
-    fn report_run_queue_delay(&mut self, core: &mut NodeCore, now: Timestamp, times: ThreadTimes) {
-        let (sampled_at, previous) = self.run_queue_sample;
-        let elapsed = now - sampled_at;
-        if elapsed < RUN_QUEUE_SAMPLE_INTERVAL {
-            return;
-        }
-        self.run_queue_sample = (now, times);
-        let work = (times.running - previous.running).max(elapsed / 50);
-        let delay = (times.waiting - previous.waiting).div_f64(work.as_secs_f64() * 1e3);
-        let weight = elapsed.as_secs_f64().min(1.0);
-        self.run_queue_delay = self.run_queue_delay.mul_f64(1.0 - weight) + delay.mul_f64(weight);
-        core.handle_input(Input::RunQueueDelay(self.run_queue_delay));
     }
 }
 

@@ -59,7 +59,10 @@ impl Cluster {
         if self.accepts_connections(address.satellite) {
             let link = GroundLink { address, delay: self.random.draw_duration(2..20), frames };
             self.send_client_input(&link, Input::ClientConnected { connection, terminal: 0 });
-            self.send_client_input(&link, Input::ClientFrame { connection, frame });
+            self.send_client_input(
+                &link,
+                Input::ClientFrame { connection, frame, age: Duration::ZERO },
+            );
             self.ground.links.insert(connection, link);
         }
         (connection, receiver)

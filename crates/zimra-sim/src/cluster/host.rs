@@ -56,10 +56,6 @@ impl Host {
         }
     }
 
-    pub(super) fn get_times(&self, id: ThreadId) -> ThreadTimes {
-        self.threads.get(&id).map(|thread| thread.times).unwrap_or_default()
-    }
-
     pub(super) fn list_times(&self) -> impl Iterator<Item = (ThreadId, ThreadTimes)> {
         self.threads.iter().map(|(id, thread)| (*id, thread.times))
     }

@@ -215,37 +215,27 @@ impl Cluster {
         let is_paused = self.satellites[&address.satellite].conditions.contains(Condition::Paused);
         let poll_interval = Duration::from_millis(self.config.poll_interval_ms.into());
         let Some(machines) = &mut self.machines else { return };
-        let host = &machines.hosts[self.schedule.get_host(address.satellite)];
-        let (times, mut totals) =
-            (host.get_times(get_thread(address)), mem::take(&mut machines.totals));
+        let mut totals = mem::take(&mut machines.totals);
         let worker = self.find_worker(address).expect("stopping a process cancels its work");
         worker.thread.is_in_turn = !is_paused;
         if !is_paused {
             let event_loop = &mut worker.thread.event_loop;
-            let reads =
-                event_loop.feed_core(&mut worker.core, now, times, poll_interval, scale as usize);
+            let reads = event_loop.feed_core(&mut worker.core, now, poll_interval, scale as usize);
             let mut outputs = TurnOutputs::default();
             let deadline = self.advance_core(address, &mut outputs);
             let io_cost = self.compute_io_cost(address.satellite, &reads, &outputs);
             let worker = self.find_worker(address).expect("the worker has just run");
             worker.thread.deadline = deadline;
             let cost = io_cost + worker.thread.measure_core(&worker.core, &mut totals) * scale;
-            let event = Event::TurnFinished(address, now, Box::new(outputs));
+            let event = Event::TurnFinished(address, Box::new(outputs));
             self.submit_work(get_thread(address), cost, event);
         }
         self.machines.as_mut().expect("it was set above").totals = totals;
     }
 
-    pub(super) fn finish_charged_turn(
-        &mut self,
-        address: WorkerAddress,
-        started_at: Timestamp,
-        outputs: TurnOutputs,
-    ) {
-        let duration = self.queue.now - started_at;
+    pub(super) fn finish_charged_turn(&mut self, address: WorkerAddress, outputs: TurnOutputs) {
         let worker = self.find_worker(address).expect("stopping a process cancels its work");
         worker.thread.is_in_turn = false;
-        worker.thread.event_loop.record_turn(duration);
         self.wake_worker(address);
         self.carry_out_outputs(address, outputs);
     }

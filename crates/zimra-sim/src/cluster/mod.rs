@@ -239,8 +239,8 @@ impl Cluster {
             Event::Work(thread, cost, event) => self.submit_work(thread, cost, *event),
             Event::ThreadRan(thread) => self.handle_thread_ran(thread),
             Event::TurnStarted(address) => self.start_charged_turn(address),
-            Event::TurnFinished(address, started_at, outputs) => {
-                self.finish_charged_turn(address, started_at, *outputs);
+            Event::TurnFinished(address, outputs) => {
+                self.finish_charged_turn(address, *outputs);
             }
             Event::HandshakeFinished(address, connection) => {
                 self.finish_handshake(address, connection);

@@ -22,10 +22,9 @@ pub(super) struct Worker {
     /// Unused without machines.
     pub(super) thread: WorkerThread,
     pub(super) next_turn: Option<EventKey>,
-    /// The last values of [`Input::Draining`], [`Input::DiskFull`] and [`Input::RunQueueDelay`].
+    /// The last values of [`Input::Draining`] and [`Input::DiskFull`].
     pub(super) is_draining: bool,
     pub(super) is_disk_full: bool,
-    pub(super) run_queue_delay: Duration,
 }
 
 impl Satellite {
@@ -157,6 +156,7 @@ impl Cluster {
                 shared: process.shared.clone(),
                 seed: self.random.draw_bytes(),
                 replication,
+                work_scale: self.machines.as_ref().map_or(1, |it| it.size.cost_scale as usize),
             };
             let core = NodeCore::new(config, records, now);
             let worker = Worker {
@@ -165,7 +165,6 @@ impl Cluster {
                 next_turn: None,
                 is_draining: false,
                 is_disk_full: false,
-                run_queue_delay: Duration::ZERO,
             };
             process.workers.insert(address.worker, worker);
             self.schedule_turn(address, self.queue.now);

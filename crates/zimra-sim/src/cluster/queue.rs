@@ -35,8 +35,7 @@ pub(super) enum Event {
     /// A thread has reached the end of its work or of its time slice.
     ThreadRan(ThreadId),
     TurnStarted(WorkerAddress),
-    /// With the turn's start.
-    TurnFinished(WorkerAddress, Timestamp, Box<TurnOutputs>),
+    TurnFinished(WorkerAddress, Box<TurnOutputs>),
     HandshakeFinished(WorkerAddress, ConnectionId),
     /// A frame of a terminal in a cell. `None` is the end of the connection.
     TerminalFrame(WorkerAddress, CellId, ConnectionId, Option<Box<ClientFrame>>),

@@ -139,10 +139,6 @@ impl Cluster {
         if mem::replace(&mut worker.is_disk_full, is_disk_full) != is_disk_full {
             worker.core.handle_input(Input::DiskFull(is_disk_full));
         }
-        let run_queue_delay = satellite.conditions.get_run_queue_delay();
-        if mem::replace(&mut worker.run_queue_delay, run_queue_delay) != run_queue_delay {
-            worker.core.handle_input(Input::RunQueueDelay(run_queue_delay));
-        }
         worker.core.advance(now, outputs);
         worker.core.poll_timeout().map(|deadline| process.clock.to_true_time(deadline))
     }

@@ -61,10 +61,6 @@ struct FrameQueue {
 pub(super) struct SendQueues([FrameQueue; PRIORITY_COUNT]);
 
 impl SendQueues {
-    pub(super) fn has_control_frame(&self) -> bool {
-        !self.0[Priority::Control as usize].frames.is_empty()
-    }
-
     pub(super) fn is_empty(&self) -> bool {
         self.0.iter().all(|queue| queue.frames.is_empty())
     }

@@ -56,7 +56,7 @@ pub(super) struct MockNetwork {
     pub(super) subscribe_times_ms: Vec<u64>,
     /// The `elapsed_ms` of each of `requests`.
     pub(super) elapsed_times_ms: Vec<u64>,
-    /// The writes, which are all requests but probes.
+    /// The writes.
     pub(super) requests: Vec<ReceivedRequest>,
     /// The number of events sent, by satellite and frame id.
     pub(super) subscriptions: BTreeMap<(SatelliteId, u64), u64>,
@@ -192,6 +192,14 @@ impl Network for MockNetwork {
                 }
             }
             ClientFrame::Acknowledge => {}
+            ClientFrame::Probe { .. } => {
+                if self.get_behaviour(satellite) == Behaviour::Healthy
+                    && self.elected_at_ms <= self.now_ms
+                {
+                    let delay_ms = ROUND_TRIP_MS + self.processing_ms;
+                    self.queue_input(delay_ms, satellite, Input::Frame(ServerFrame::Serving));
+                }
+            }
             ClientFrame::Ping => {
                 self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(ServerFrame::Pong));
             }

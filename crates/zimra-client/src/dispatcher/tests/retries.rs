@@ -14,6 +14,10 @@ fn start_with(behaviour: Behaviour) -> Harness {
     harness
 }
 
+fn create_admission_refusal() -> Behaviour {
+    Behaviour::Failing(Error { retry_after_ms: 250, ..ErrorCode::Overloaded.into() })
+}
+
 #[test]
 fn retries_keep_key_and_honour_retry_delay() {
     let error = Error::from(ErrorCode::Overloaded).with_retry_after(Duration::from_millis(300));
@@ -99,7 +103,7 @@ fn long_overload_exhausts_retry_budget_and_successes_refill_it() {
 
 #[test]
 fn requests_are_batched_during_an_overload_and_not_after_it() {
-    let mut harness = start_with(Behaviour::Failing(ErrorCode::Overloaded.into()));
+    let mut harness = start_with(create_admission_refusal());
     let mut receivers = Vec::new();
     for _ in 0..200 {
         receivers.push(harness.submit_write());
@@ -115,8 +119,17 @@ fn requests_are_batched_during_an_overload_and_not_after_it() {
 }
 
 #[test]
-fn batching_does_not_delay_a_timeout() {
+fn refusals_by_a_far_cell_delay_no_other_request() {
     let mut harness = start_with(Behaviour::Failing(ErrorCode::Overloaded.into()));
+    let _refused_writes: Vec<_> = (0..20).map(|_| harness.submit_write()).collect();
+    harness.run_for(ROUND_TRIP_MS);
+    harness.get_network().default_behaviour = Behaviour::Healthy;
+    assert_eq!(harness.measure_worst_latency_ms(50, 3), ROUND_TRIP_MS);
+}
+
+#[test]
+fn batching_does_not_delay_a_timeout() {
+    let mut harness = start_with(create_admission_refusal());
     // Four refusals put the batches 200 ms apart.
     let _refused_writes: Vec<_> = (0..4).map(|_| harness.submit_write()).collect();
     harness.run_for(ROUND_TRIP_MS);

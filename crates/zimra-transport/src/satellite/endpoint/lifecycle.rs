@@ -34,12 +34,6 @@ impl Endpoint {
         }
     }
 
-    /// Paces new connections to peers. A handshake costs as much CPU time as a hundred frames, and a
-    /// cold start needs one for nearly every pair of owners.
-    pub fn set_connect_interval(&mut self, interval: Duration) {
-        self.connect_interval = interval;
-    }
-
     /// Connects to `satellite` ahead of need, or keeps its connection from closing as idle.
     pub fn prepare_connection(&mut self, satellite: SatelliteId) {
         if !self.network.is_peer(satellite) {
@@ -51,13 +45,6 @@ impl Endpoint {
                 let Some(connection) = self.connections.get_mut(&id) else { return };
                 connection.idle_interval_count = 0;
                 connection.queue_for_write(id, &mut self.writable);
-            }
-            PeerState::Disconnected
-                if self.now.monotonic < self.next_connect_at
-                    && !peer.queues.has_control_frame() =>
-            {
-                peer.state = PeerState::Backoff;
-                self.timers.insert((self.next_connect_at, Timer::Backoff(satellite)));
             }
             PeerState::Disconnected => match self.connect_peer(satellite) {
                 Ok(id) => {
@@ -73,7 +60,6 @@ impl Endpoint {
     }
 
     fn connect_peer(&mut self, satellite: SatelliteId) -> Result<ConnectionId, TransportError> {
-        self.next_connect_at = self.now.monotonic + self.connect_interval;
         let socket = self.network.connect_socket(satellite)?;
         let mut stream = Stream::connect(socket, &self.network.tls, self.service)?;
         let origin = Origin::Satellite {

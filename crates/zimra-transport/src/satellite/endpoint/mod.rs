@@ -1,6 +1,5 @@
 //! [`Endpoint`]: all connections of one thread.
 
-mod fair_queue;
 mod lifecycle;
 mod migration;
 mod receive;
@@ -87,9 +86,6 @@ pub struct Endpoint {
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     peers: FxHashMap<SatelliteId, Peer>,
     timers: BTreeSet<(MonotonicTime, Timer)>,
-    /// The least time between two new connections that carry no control frame.
-    connect_interval: Duration,
-    next_connect_at: MonotonicTime,
     readable: ReadQueues,
     /// Connections with output that their socket may take.
     writable: VecDeque<ConnectionId>,
@@ -119,8 +115,6 @@ impl Endpoint {
             connections: FxHashMap::default(),
             peers: FxHashMap::default(),
             timers: BTreeSet::new(),
-            connect_interval: Duration::ZERO,
-            next_connect_at: MonotonicTime(0),
             readable: ReadQueues::default(),
             writable: VecDeque::new(),
             new_frames: VecDeque::new(),

@@ -9,10 +9,9 @@
 use std::time::Duration;
 use std::{io, mem};
 
-use zimra_protocol::MonotonicTime;
 use zimra_protocol::prefetch::prefetch_values;
+use zimra_protocol::{CellId, FairQueue, MonotonicTime};
 
-use super::fair_queue::FairQueue;
 use super::{Endpoint, Event};
 use crate::satellite::connection::{Connection, Received, State};
 use crate::satellite::{ConnectionId, PeerFrame};
@@ -27,22 +26,21 @@ pub(super) struct ReadBudget {
 
 pub(super) const PEER_BUDGET: ReadBudget =
     ReadBudget { turn_bytes: 2 * 1024 * 1024, read_bytes: 256 * 1024 };
-const CLIENT_BUDGET: ReadBudget = ReadBudget { turn_bytes: 32 * 1024, read_bytes: 16 * 1024 };
+const CLIENT_BUDGET: ReadBudget = ReadBudget { turn_bytes: 128 * 1024, read_bytes: 16 * 1024 };
 const HANDSHAKE_BUDGET: ReadBudget =
     ReadBudget { turn_bytes: 32 * HANDSHAKE_READ_COST_BYTES, ..CLIENT_BUDGET };
 /// What a read is charged beside its bytes, for its system call or its public-key operations.
 const READ_COST_BYTES: usize = 256;
 const HANDSHAKE_READ_COST_BYTES: usize = 4096;
-/// Client input that has waited this long counts for a quarter. It is normally refused, which is cheap,
-/// and its senders would otherwise time out and repeat it through other satellites.
-const OVERDUE_INPUT_DELAY: Duration = Duration::from_millis(300);
-const OVERDUE_COST_DIVISOR: usize = 4;
+
+/// Connections with unread input, by the cell of their terminal.
+type ReadQueue = FairQueue<Option<CellId>, ConnectionId>;
 
 #[derive(Default)]
 pub(super) struct ReadQueues {
-    peers: FairQueue,
-    handshakes: FairQueue,
-    clients: FairQueue,
+    peers: ReadQueue,
+    handshakes: ReadQueue,
+    clients: ReadQueue,
 }
 
 impl ReadQueues {
@@ -57,10 +55,10 @@ impl ReadQueues {
         }
         connection.input_arrived_by = input_arrived_by;
         match connection.state {
-            State::Connecting(_) | State::Peer(..) => self.peers.push_connection(None, id),
-            State::Terminal(cell) => self.clients.push_connection(Some(cell), id),
-            State::Accepting(_) => self.handshakes.push_connection(None, id),
-            State::Admin => self.clients.push_connection(None, id),
+            State::Connecting(_) | State::Peer(..) => self.peers.push(None, id),
+            State::Terminal(cell) => self.clients.push(Some(cell), id),
+            State::Accepting(_) => self.handshakes.push(None, id),
+            State::Admin => self.clients.push(None, id),
         }
     }
 }
@@ -115,13 +113,13 @@ impl Endpoint {
         }
     }
 
-    fn read_connections(&mut self, get_queue: fn(&mut Self) -> &mut FairQueue, budget: ReadBudget) {
+    fn read_connections(&mut self, get_queue: fn(&mut Self) -> &mut ReadQueue, budget: ReadBudget) {
         let mut spent_bytes = 0;
         for _ in 0..get_queue(self).len() {
             if spent_bytes >= budget.turn_bytes {
                 break;
             }
-            let Some(id) = get_queue(self).pop_connection() else { break };
+            let Some(id) = get_queue(self).pop() else { break };
             if let Err(error) = self.read_connection(id, budget.read_bytes, &mut spent_bytes) {
                 self.close_connection(id, &error);
             }
@@ -136,15 +134,14 @@ impl Endpoint {
         spent_bytes: &mut usize,
     ) -> Result<(), TransportError> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        // A read that finds the connection closed is charged too, which paces a mass disconnect.
+        *spent_bytes += match connection.state {
+            State::Accepting(_) | State::Connecting(_) => HANDSHAKE_READ_COST_BYTES,
+            _ => READ_COST_BYTES,
+        };
         let byte_count = connection.stream.read_input(&mut self.read_buffer[..limit_bytes])?;
         let queue_delay = self.now.monotonic - connection.input_arrived_by;
-        *spent_bytes += match connection.state {
-            State::Accepting(_) | State::Connecting(_) => HANDSHAKE_READ_COST_BYTES + byte_count,
-            State::Terminal(_) if queue_delay > OVERDUE_INPUT_DELAY => {
-                (READ_COST_BYTES + byte_count) / OVERDUE_COST_DIVISOR
-            }
-            _ => READ_COST_BYTES + byte_count,
-        };
+        *spent_bytes += byte_count;
         self.metrics.get_traffic(connection).received_bytes += byte_count as u64;
         connection.idle_interval_count = 0;
         // TLS or the hello may need an answer. Flushing nothing makes no system call.

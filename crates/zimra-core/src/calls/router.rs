@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use zimra_orbit::Schedule;
 use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, Timestamp};
 
-use crate::peers::Peers;
+use super::peers::Peers;
 use crate::wire::{Holder, Target};
 
 /// The cache is emptied at this size.

@@ -13,23 +13,32 @@ const TOKEN_INTERVAL: Duration = Duration::from_millis(20);
 const ANSWERS_PER_TOKEN: u32 = 4;
 
 /// A token bucket, stored as the time at which it is full.
-#[derive(Default)]
 pub(crate) struct ResendBudget {
     full_at: MonotonicTime,
+    token_interval: Duration,
+    capacity: u32,
 }
 
 impl ResendBudget {
+    pub(crate) fn new(work_scale: usize) -> Self {
+        Self {
+            full_at: MonotonicTime::default(),
+            token_interval: TOKEN_INTERVAL * work_scale as u32,
+            capacity: MAX_TOKEN_COUNT / work_scale as u32,
+        }
+    }
+
     pub(crate) fn record_answer(&mut self) {
-        self.full_at = self.full_at - TOKEN_INTERVAL / ANSWERS_PER_TOKEN;
+        self.full_at = self.full_at - self.token_interval / ANSWERS_PER_TOKEN;
     }
 
     /// Returns whether a call may be sent again. An optional attempt, such as one of a background call
     /// to an unavailable cell, leaves most tokens to those that a user's request depends on.
     pub(crate) fn take_token(&mut self, now: MonotonicTime, is_optional: bool) -> bool {
-        let token_limit = if is_optional { MAX_TOKEN_COUNT / 4 } else { MAX_TOKEN_COUNT };
-        let is_allowed = self.full_at - now <= TOKEN_INTERVAL * (token_limit - 1);
+        let token_limit = if is_optional { self.capacity / 4 } else { self.capacity };
+        let is_allowed = self.full_at - now <= self.token_interval * token_limit.saturating_sub(1);
         if is_allowed {
-            self.full_at = self.full_at.max(now) + TOKEN_INTERVAL;
+            self.full_at = self.full_at.max(now) + self.token_interval;
         }
         is_allowed
     }
@@ -45,7 +54,7 @@ mod tests {
 
     #[test]
     fn optional_attempts_leave_tokens_and_both_answers_and_time_earn_them() {
-        let (budget, now) = (&mut ResendBudget::default(), MonotonicTime(1_000_000));
+        let (budget, now) = (&mut ResendBudget::new(1), MonotonicTime(1_000_000));
         assert_eq!(take_all(budget, now, true), MAX_TOKEN_COUNT / 4);
         assert_eq!(take_all(budget, now, false), MAX_TOKEN_COUNT * 3 / 4);
         (0..3 * ANSWERS_PER_TOKEN).for_each(|_| budget.record_answer());

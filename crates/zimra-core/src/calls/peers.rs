@@ -1,4 +1,4 @@
-//! [`Peers`]: what the frames and replies of other satellites show about their health and load.
+//! [`Peers`]: what the frames and replies of other satellites show about their health.
 
 use std::time::Duration;
 
@@ -10,8 +10,6 @@ use zimra_protocol::{MonotonicTime, SatelliteId};
 const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
-/// How long the delay of a satellite's answers is remembered without a new one.
-const ANSWER_DELAY_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Peer {
@@ -20,9 +18,6 @@ struct Peer {
     unresponsive_until: MonotonicTime,
     /// When this peer may next be sent the list of recent peers.
     next_peer_list_at: MonotonicTime,
-    /// The time that its answers take beyond the round trip.
-    answer_delay: Duration,
-    answer_delay_expires_at: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -47,24 +42,8 @@ impl Peers {
         last_frame_at.is_none_or(|time| now - time >= duration)
     }
 
-    pub(crate) fn get_answer_delay(&self, now: MonotonicTime, satellite: SatelliteId) -> Duration {
-        let peer =
-            self.by_satellite.get(&satellite).filter(|peer| now < peer.answer_delay_expires_at);
-        peer.map_or(Duration::ZERO, |peer| peer.answer_delay)
-    }
-
-    /// A queue delays every answer, whereas an outage or a wait for another cell delays only some. So
-    /// the estimate rises gradually, and falls at once.
-    pub(crate) fn record_answer_delay(
-        &mut self,
-        now: MonotonicTime,
-        from: SatelliteId,
-        delay: Duration,
-    ) {
-        let average = (3 * self.get_answer_delay(now, from) + delay) / 4;
-        let peer = self.by_satellite.entry(from).or_default();
-        (peer.answer_delay, peer.answer_delay_expires_at) =
-            (average.min(delay), now + ANSWER_DELAY_LIFETIME);
+    pub(crate) fn has_replied_since(&self, satellite: SatelliteId, time: MonotonicTime) -> bool {
+        self.by_satellite.get(&satellite).is_some_and(|peer| peer.last_reply_at > Some(time))
     }
 
     pub(crate) fn record_frame(&mut self, now: MonotonicTime, from: SatelliteId) {
@@ -106,19 +85,5 @@ impl Peers {
             **satellite != successor && peer.last_frame_at >= Some(now - RECENT_PEER_DURATION)
         });
         Some(recent_peers.map(|(satellite, _)| *satellite).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn answer_delay_rises_gradually_and_falls_at_once() {
-        let (mut peers, now, satellite) = (Peers::default(), MonotonicTime(0), SatelliteId(1));
-        for (delay_ms, expected_ms) in [(800, 200), (800, 350), (10, 10)] {
-            peers.record_answer_delay(now, satellite, Duration::from_millis(delay_ms));
-            assert_eq!(peers.get_answer_delay(now, satellite).as_millis(), expected_ms);
-        }
     }
 }

@@ -1,0 +1,238 @@
+//! [`Admission`]: decides when work starts, and which work is refused instead.
+//!
+//! - **Turns stay short.** Each class starts a bounded batch in a turn. The batches shrink when turns
+//!   run late, and move apart when heartbeats queue on the network. So whichever resource is
+//!   exhausted, the excess waits here, where it costs nothing, and delays no heartbeat.
+//! - **No class or cell starves another.** The classes that have a backlog share a turn equally, and
+//!   within a class the flows take turns.
+//! - **A burst is served, and a standing queue is refused.** Once a class has waited too long for
+//!   `BURST_DURATION`, whatever waits too long is refused. No wait therefore exceeds the sum of both
+//!   durations, and the backlog of an overload ends with it.
+
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use zimra_protocol::{FairQueue, MonotonicTime, WorkClass};
+use zimra_service::Permit;
+
+/// The longest wait that is no sign of overload: in a queue here, or in one on the network.
+pub(crate) const MAX_STANDING_DELAY: Duration = Duration::from_millis(100);
+/// Covers the requests that an election has held up, and leaves a write time to complete.
+pub const BURST_DURATION: Duration = Duration::from_secs(1);
+/// Batches shrink in proportion to the lag beyond this.
+const TARGET_LAG: Duration = Duration::from_millis(20);
+/// For each class. Waiting work is also bounded by its arrivals within the longest wait.
+const MAX_QUEUE_LENGTH: usize = 256 * 1024;
+
+struct Policy {
+    /// The starts in one turn. The clients' classes have about the ratio of their rates at peak, so
+    /// that an overload keeps its mix of operations.
+    batch_size: f32,
+    /// The started work that may be unfinished. It makes a slow dependency limit the rate.
+    window: usize,
+    /// Whether a standing queue is refused. Other work leaves the queue only at its deadline.
+    is_shed: bool,
+}
+
+fn get_policy(class: WorkClass, work_scale: usize) -> Policy {
+    let (batch_size, window, is_shed) = match class {
+        // Each event stream of a client that is attached elsewhere is one waiting call.
+        WorkClass::Admitted | WorkClass::Stream => (1024, 512 * 1024, false),
+        WorkClass::Write => (256, 32 * 1024, true),
+        WorkClass::CachedRead => (1024, 64 * 1024, true),
+        WorkClass::Fill => (32, 1024, true),
+        WorkClass::Password => (32, 64, true),
+        WorkClass::Prefetch => (16, 128, true),
+        WorkClass::Background => (16, usize::MAX, false),
+    };
+    let batch_size = batch_size as f32 / work_scale as f32;
+    Policy { batch_size, window: usize::div_ceil(window, work_scale), is_shed }
+}
+
+/// Describes one piece of work that is waiting to start.
+#[derive(Clone, Copy)]
+pub(crate) struct Ticket {
+    pub(crate) class: WorkClass,
+    /// When the wait began, which may have been in a socket.
+    pub(crate) arrived_at: MonotonicTime,
+    pub(crate) deadline: MonotonicTime,
+}
+
+struct Class<T> {
+    policy: Policy,
+    queue: FairQueue<u64, (Ticket, T)>,
+    /// Each piece of started work holds a clone.
+    permit: Permit,
+    /// The starts that are left in this turn. A fraction carries over to the next.
+    quota: f32,
+    /// The turns between which waits have been too long, with no gap of `BURST_DURATION`.
+    congestion: Option<Range<MonotonicTime>>,
+}
+
+impl<T> Class<T> {
+    fn has_open_window(&self) -> bool {
+        self.permit.count_clones() < self.policy.window
+    }
+
+    fn is_ready(&self) -> bool {
+        !self.queue.is_empty() && self.has_open_window()
+    }
+
+    fn take_permit(&mut self) -> Option<Permit> {
+        (self.quota >= 1.0 && self.has_open_window()).then(|| {
+            self.quota -= 1.0;
+            self.permit.clone()
+        })
+    }
+
+    fn refuse_overdue(
+        &mut self,
+        now: MonotonicTime,
+        is_network_congested: bool,
+        mut refuse: impl FnMut(T),
+    ) {
+        let congestion = self.congestion.as_ref();
+        let is_standing = congestion.is_some_and(|it| it.end - it.start >= BURST_DURATION);
+        let is_shedding = self.policy.is_shed && (is_standing || is_network_congested);
+        let mut has_long_wait = false;
+        let is_overdue = |(ticket, _): &(Ticket, T)| {
+            let is_long_wait = now - ticket.arrived_at > MAX_STANDING_DELAY;
+            has_long_wait |= is_long_wait;
+            (is_long_wait && is_shedding) || now >= ticket.deadline
+        };
+        self.queue.remove_oldest(is_overdue, |(_, work)| refuse(work));
+        if has_long_wait {
+            self.congestion.get_or_insert(now..now).end = now;
+        } else if self.congestion.take_if(|it| now - it.end > BURST_DURATION).is_some() {
+            self.queue.release_memory();
+        }
+    }
+}
+
+/// Each turn is `begin_turn`, `try_start` or `enqueue` for what has arrived, `refuse_overdue`, and
+/// `start_queued`.
+pub(crate) struct Admission<T> {
+    classes: [Class<T>; WorkClass::ALL.len()],
+    now: MonotonicTime,
+    /// The moving average of how late the turns are.
+    lag: Duration,
+    network_delay: Duration,
+    /// No work but admitted work starts before this time.
+    next_batch_at: MonotonicTime,
+}
+
+impl<T> Admission<T> {
+    pub(crate) fn new(work_scale: usize) -> Self {
+        let create_class = |class| Class {
+            policy: get_policy(class, work_scale),
+            queue: FairQueue::default(),
+            permit: Permit::default(),
+            quota: 0.0,
+            congestion: None,
+        };
+        Self {
+            classes: WorkClass::ALL.map(create_class),
+            now: MonotonicTime::default(),
+            lag: Duration::ZERO,
+            network_delay: Duration::ZERO,
+            next_batch_at: MonotonicTime::default(),
+        }
+    }
+
+    /// `lag` is the time by which this turn is late, and `network_delay` the time that queues add
+    /// to a round trip.
+    pub(crate) fn begin_turn(
+        &mut self,
+        now: MonotonicTime,
+        lag: Duration,
+        network_delay: Duration,
+    ) {
+        (self.now, self.network_delay) = (now, network_delay);
+        self.lag = (3 * self.lag + lag.min(BURST_DURATION)) / 4;
+        let pause = network_delay.saturating_sub(MAX_STANDING_DELAY);
+        let is_paused = now < self.next_batch_at;
+        if !is_paused {
+            self.next_batch_at = now + pause;
+        }
+        let ready_count = self.classes.iter().filter(|class| class.is_ready()).count().max(1);
+        for (class, name) in self.classes.iter_mut().zip(WorkClass::ALL) {
+            let compute_share = |interval| TARGET_LAG.div_duration_f32(TARGET_LAG.max(interval));
+            let share = match name {
+                WorkClass::Admitted => compute_share(self.lag),
+                _ if is_paused => 0.0,
+                _ => compute_share(self.lag.max(pause)),
+            };
+            class.quota =
+                class.quota.fract() + class.policy.batch_size * share / ready_count as f32;
+        }
+    }
+
+    /// Returns a permit if the work need not be queued.
+    pub(crate) fn try_start(&mut self, ticket: Ticket) -> Option<Permit> {
+        let class = &mut self.classes[ticket.class as usize];
+        let is_prompt =
+            self.now - ticket.arrived_at <= MAX_STANDING_DELAY && self.now < ticket.deadline;
+        (is_prompt && class.queue.is_empty()).then(|| class.take_permit())?
+    }
+
+    /// Queues `work` behind that of the same `flow`. Returns it if the queue is full.
+    pub(crate) fn enqueue(&mut self, ticket: Ticket, flow: u64, work: T) -> Result<(), T> {
+        let queue = &mut self.classes[ticket.class as usize].queue;
+        if queue.len() >= MAX_QUEUE_LENGTH {
+            return Err(work);
+        }
+        queue.push(flow, (ticket, work));
+        Ok(())
+    }
+
+    /// Passes to `refuse` the work that is past its deadline or in a standing queue.
+    pub(crate) fn refuse_overdue(&mut self, mut refuse: impl FnMut(T)) {
+        // That queue is standing already, and only refusals make the clients send fewer packets.
+        let is_network_congested = self.network_delay > MAX_STANDING_DELAY;
+        for class in &mut self.classes {
+            class.refuse_overdue(self.now, is_network_congested, &mut refuse);
+        }
+    }
+
+    /// Passes to `start` the queued work that fits into this turn, most urgent first.
+    pub(crate) fn start_queued(&mut self, mut start: impl FnMut(T, Permit)) {
+        for class in &mut self.classes {
+            while !class.queue.is_empty()
+                && let Some(permit) = class.take_permit()
+                && let Some((_, work)) = class.queue.pop()
+            {
+                start(work, permit);
+            }
+        }
+    }
+
+    /// Returns when queued work may start, or must be examined again.
+    pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        let classes = self.classes.iter().zip(WorkClass::ALL);
+        let timeouts = classes.filter(|(class, _)| !class.queue.is_empty()).map(|(class, name)| {
+            let check_at = self.now + MAX_STANDING_DELAY;
+            match name {
+                _ if !class.has_open_window() => check_at,
+                WorkClass::Admitted => self.now,
+                _ => self.next_batch_at.min(check_at),
+            }
+        });
+        timeouts.min()
+    }
+
+    /// Returns the time that a shortage of CPU time or bandwidth currently adds to a round trip.
+    pub(crate) fn get_queue_delay(&self) -> Duration {
+        self.lag.max(self.network_delay)
+    }
+
+    pub(crate) fn count_started(&self, class: WorkClass) -> usize {
+        self.classes[class as usize].permit.count_clones()
+    }
+
+    pub(crate) fn count_queued(&self) -> usize {
+        self.classes.iter().map(|class| class.queue.len()).sum()
+    }
+}

@@ -1,0 +1,438 @@
+//! [`Calls`]: the attempts, deadlines and hedges of the calls that this worker makes, without I/O.
+//!
+//! A call to a holder is repeated, through handoffs and failovers, until it is answered or its
+//! deadline passes. That is safe because every handler is idempotent. It cannot feed an overload:
+//!
+//! - Every attempt carries the time that is left, and the callee drops it then.
+//! - A callee joins the attempts of a call, so one that is merely slow gets them all, and no other
+//!   satellite is involved.
+//! - Repeats and hedges come from one budget, which answers refill.
+//!
+//! A holder does not store every refusal, so a delayed attempt could still succeed after one. Such a
+//! refusal is final only once every attempt has been refused. Until then the outcome is unknown.
+
+mod budget;
+mod peers;
+mod router;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use zimra_orbit::Schedule;
+use zimra_protocol::{
+    Error, ErrorCode, LeaseNumber, MonotonicTime, Now, Priority, SatelliteId, WorkClass,
+    WorkerAddress,
+};
+
+use self::budget::ResendBudget;
+use self::router::{Guesses, Router};
+use crate::wire::{
+    Answer, Attempts, CallTraits, Caller, Holder, PeerMessage, Reply, Resolution, Route, Target,
+};
+
+/// How long an attempt may take beyond its round trip and its handler. It outlasts the 200 ms in
+/// which routers detour around a failure, so that one outage cannot drop two attempts.
+pub(crate) const ATTEMPT_MARGIN: Duration = Duration::from_millis(220);
+/// The delay after `NotHolder` grows by this with every failed attempt, up to `ATTEMPT_MARGIN`.
+const MISROUTE_BACKOFF_STEP: Duration = Duration::from_millis(10);
+const HOP_LIMIT: u8 = 3;
+
+/// What the state machine needs from its worker.
+pub(crate) trait Context {
+    fn get_time(&self) -> Now;
+    /// Returns what the local replica knows, ignoring every lease below `minimum_lease_number`.
+    fn resolve_target(&self, target: Target, minimum_lease_number: LeaseNumber) -> Resolution;
+    /// Returns the time that this worker's own congestion adds to a round trip.
+    fn get_queue_delay(&self) -> Duration;
+    fn send_message(&self, to: WorkerAddress, priority: Priority, message: &PeerMessage);
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Destination {
+    Holder(Target),
+    /// Such a call has one attempt.
+    Worker(WorkerAddress),
+}
+
+pub(crate) struct NewCall {
+    pub(crate) destination: Destination,
+    pub(crate) body: Bytes,
+    pub(crate) traits: CallTraits,
+    pub(crate) priority: Priority,
+    pub(crate) deadline: MonotonicTime,
+    /// How long a healthy callee may take.
+    pub(crate) handler_time: Duration,
+    /// Whether an execution on this worker has begun, under a lease that then ended.
+    pub(crate) was_interrupted: bool,
+}
+
+struct Call<T> {
+    request: NewCall,
+    receiver: T,
+    /// The call's entry in [`Calls::timers`].
+    wake_at: MonotonicTime,
+    /// The destination of the newest attempt and its time, until it has failed.
+    attempt: Option<(Holder, MonotonicTime)>,
+    attempt_count: u8,
+    /// The attempts that got neither a refusal nor `NotHolder`.
+    open_attempt_count: u8,
+    highest_lease_number: LeaseNumber,
+    /// The attempts that have failed since the last election.
+    failure_count: u32,
+    guesses: Guesses,
+    /// A refusal that waits for the other attempts. No further one is sent.
+    refusal: Option<Box<Error>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Statistics {
+    /// Repeats and hedges.
+    pub(crate) resend_count: u64,
+    /// Those that the budget did not allow.
+    pub(crate) postponed_resend_count: u64,
+}
+
+/// `T` identifies whoever waits for a call's result.
+pub(crate) struct Calls<T> {
+    address: WorkerAddress,
+    worker_count: u8,
+    schedule: Arc<Schedule>,
+    pub(crate) router: Router,
+    budget: ResendBudget,
+    last_id: u64,
+    calls: FxHashMap<u64, Box<Call<T>>>,
+    timers: BTreeSet<(MonotonicTime, u64)>,
+    /// The elections since the last `advance`, which share one scan of `calls`.
+    elections: FxHashMap<Target, Holder>,
+    results: Vec<(T, Result<Reply, Error>)>,
+    pub(crate) statistics: Statistics,
+}
+
+impl<T> Calls<T> {
+    /// `first_id` must be random, so that a reply to an earlier process matches no call of this one.
+    pub(crate) fn new(
+        address: WorkerAddress,
+        worker_count: u8,
+        schedule: Arc<Schedule>,
+        first_id: u64,
+        work_scale: usize,
+    ) -> Self {
+        Self {
+            address,
+            worker_count,
+            router: Router::new(schedule.clone()),
+            schedule,
+            budget: ResendBudget::new(work_scale),
+            last_id: first_id,
+            calls: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            elections: FxHashMap::default(),
+            results: Vec::new(),
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Sends the first attempt, and returns the call's id.
+    pub(crate) fn start_call(
+        &mut self,
+        context: &impl Context,
+        request: NewCall,
+        receiver: T,
+    ) -> u64 {
+        self.last_id += 1;
+        let mut call = Box::new(Call {
+            wake_at: request.deadline,
+            request,
+            receiver,
+            attempt: None,
+            attempt_count: 0,
+            open_attempt_count: 0,
+            highest_lease_number: 0,
+            failure_count: 0,
+            guesses: Guesses::default(),
+            refusal: None,
+        });
+        match call.request.destination {
+            Destination::Holder(target) => self.try_next(context, self.last_id, &mut call, target),
+            Destination::Worker(to) => {
+                let NewCall { ref body, priority, deadline, .. } = call.request;
+                let caller = Caller { address: self.address, call_id: self.last_id, priority };
+                let timeout_ms = get_remaining_ms(context, deadline);
+                context.send_message(
+                    to,
+                    priority,
+                    &PeerMessage::WorkerCall(caller, timeout_ms, body),
+                );
+                let holder = Holder { satellite: to.satellite, lease_number: 0 };
+                call.attempt = Some((holder, context.get_time().monotonic));
+            }
+        }
+        self.insert_call(self.last_id, call);
+        self.last_id
+    }
+
+    pub(crate) fn cancel_call(&mut self, id: u64) {
+        self.remove_call(id);
+    }
+
+    /// Returns whether the budget allows a hedge that is a call of its own.
+    pub(crate) fn take_hedge_token(&mut self, now: MonotonicTime) -> bool {
+        self.take_token(now, true)
+    }
+
+    pub(crate) fn handle_answer(
+        &mut self,
+        now: MonotonicTime,
+        from: SatelliteId,
+        id: u64,
+        answer: Answer,
+    ) {
+        self.router.peers.record_reply(now, from);
+        let Some(mut call) = self.remove_call(id) else { return };
+        let Answer { lease_number, attempts, result } = answer;
+        if let (Destination::Holder(target), Some(lease_number)) =
+            (call.request.destination, lease_number)
+        {
+            self.router.record_holder(target, Holder { satellite: from, lease_number });
+        }
+        let error = match result {
+            Err(error) if error.code != ErrorCode::OutcomeUnknown => error,
+            result => {
+                if result.is_ok() {
+                    self.budget.record_answer();
+                }
+                return self.results.push((call.receiver, result));
+            }
+        };
+        call.open_attempt_count = call.open_attempt_count.saturating_sub(attempts.count);
+        call.request.was_interrupted |= attempts.was_interrupted;
+        let (traits, is_confirmed) = (call.request.traits, call.open_attempt_count == 0);
+        let final_error = match (error.code, call.request.destination) {
+            (_, Destination::Worker(_)) => Some(error),
+            (ErrorCode::NotHolder, _) => {
+                if attempts.newest == call.attempt_count && call.attempt.take().is_some() {
+                    let backoff = (MISROUTE_BACKOFF_STEP * call.failure_count).min(ATTEMPT_MARGIN);
+                    call.failure_count += 1;
+                    call.wake_at = now + backoff;
+                }
+                call.refusal.take_if(|_| is_confirmed).map(|refusal| *refusal)
+            }
+            // A retry signal says that nothing was written, which only all attempts together show.
+            (code, _) if code.is_retryable() => {
+                let is_certain = traits.is_read || (is_confirmed && !call.request.was_interrupted);
+                Some(if is_certain { error } else { error.with_code(ErrorCode::OutcomeUnknown) })
+            }
+            (code, _) if is_confirmed || traits.is_refusal_final(code) => Some(error),
+            _ => {
+                call.refusal = Some(error.into());
+                None
+            }
+        };
+        match final_error {
+            Some(error) => self.results.push((call.receiver, Err(error))),
+            None => self.insert_call(id, call),
+        }
+    }
+
+    /// Sends the pending and the future calls for `target` to `holder`.
+    pub(crate) fn handle_election(&mut self, target: Target, holder: Holder) {
+        self.router.record_holder(target, holder);
+        self.elections.insert(target, holder);
+    }
+
+    /// Sends the attempts that are due, and ends the calls whose deadlines have passed.
+    pub(crate) fn advance(&mut self, context: &impl Context) {
+        self.follow_elections(context);
+        let now = context.get_time().monotonic;
+        while let Some(&(_, id)) = self.timers.first().filter(|(time, _)| *time <= now)
+            && let Some(mut call) = self.remove_call(id)
+        {
+            match call.request.destination {
+                Destination::Holder(target) if now < call.request.deadline => {
+                    self.handle_timeout(context, id, &mut call, target);
+                    self.insert_call(id, call);
+                }
+                destination => {
+                    if let (Destination::Worker(to), Some((_, sent_at))) =
+                        (destination, call.attempt)
+                    {
+                        self.router.peers.record_timeout(now, to.satellite, sent_at);
+                    }
+                    self.results.push((call.receiver, Err(ErrorCode::OutcomeUnknown.into())));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn drain_results(&mut self) -> impl Iterator<Item = (T, Result<Reply, Error>)> {
+        self.results.drain(..)
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.timers.first().map(|(time, _)| *time)
+    }
+
+    fn insert_call(&mut self, id: u64, mut call: Box<Call<T>>) {
+        if call.refusal.is_some() || call.wake_at > call.request.deadline {
+            call.wake_at = call.request.deadline;
+        }
+        self.timers.insert((call.wake_at, id));
+        self.calls.insert(id, call);
+    }
+
+    fn remove_call(&mut self, id: u64) -> Option<Box<Call<T>>> {
+        let call = self.calls.remove(&id)?;
+        self.timers.remove(&(call.wake_at, id));
+        Some(call)
+    }
+
+    fn follow_elections(&mut self, context: &impl Context) {
+        if self.elections.is_empty() {
+            return;
+        }
+        let elections = std::mem::take(&mut self.elections);
+        let mut outdated_calls = Vec::from_iter(self.calls.iter().filter_map(|(&id, call)| {
+            let Destination::Holder(target) = call.request.destination else { return None };
+            let holder = *elections.get(&target)?;
+            (holder.lease_number > call.highest_lease_number && call.refusal.is_none())
+                .then_some((id, target, holder))
+        }));
+        outdated_calls.sort_unstable_by_key(|(id, ..)| *id);
+        for (id, target, holder) in outdated_calls {
+            let Some(mut call) = self.remove_call(id) else { continue };
+            call.failure_count = 0;
+            self.send_attempt(context, id, &mut call, target, holder);
+            self.insert_call(id, call);
+        }
+    }
+
+    /// A callee that answers other calls is slow, or has lost only this attempt. So it gets the next
+    /// one too, with twice the time. A callee that cannot find the holder says so.
+    fn handle_timeout(
+        &mut self,
+        context: &impl Context,
+        id: u64,
+        call: &mut Call<T>,
+        target: Target,
+    ) {
+        let now = context.get_time().monotonic;
+        if let Some((holder, sent_at)) = call.attempt.take() {
+            let satellite = holder.satellite;
+            self.router.peers.record_timeout(now, satellite, sent_at);
+            let is_answering =
+                self.router.peers.has_replied_since(satellite, now - ATTEMPT_MARGIN / 2);
+            // A route outage silences the right satellite too, and the next guess may be its cause.
+            let is_first_guess = call.attempt_count == 1
+                && matches!(context.resolve_target(target, 0), Resolution::Absent);
+            if (is_answering || is_first_guess)
+                && self.take_token(now, call.request.traits.is_optional)
+            {
+                self.send_attempt(context, id, call, target, holder);
+            }
+            if is_answering {
+                call.attempt = Some((holder, now));
+                call.wake_at = now + 2 * (now - sent_at).saturating_sub(call.request.handler_time);
+                return;
+            }
+            call.failure_count += 1;
+        }
+        self.try_next(context, id, call, target);
+    }
+
+    /// Chooses the next destination, and sends an attempt to it if that is allowed.
+    fn try_next(&mut self, context: &impl Context, id: u64, call: &mut Call<T>, target: Target) {
+        let (now, satellite) = (context.get_time(), self.address.satellite);
+        let lease_number = self.router.get_lease_number(target);
+        let resolution = context.resolve_target(target, lease_number);
+        // The local replica may be cut off or retired, so the schedule gets every third attempt.
+        let trusts_replica = call.failure_count % 3 < 2;
+        let reported = match resolution {
+            Resolution::Local(lease_number) => Some(Holder { satellite, lease_number }),
+            Resolution::Remote(holder) if trusts_replica => Some(holder),
+            // This worker keeps the call until its replica knows a holder.
+            Resolution::Pending if call.failure_count == 0 => {
+                Some(Holder { satellite, lease_number })
+            }
+            _ => None,
+        };
+        let holder = reported.unwrap_or_else(|| Holder {
+            satellite: call.guesses.guess_next(&mut self.router, now, target),
+            lease_number,
+        });
+        // A resent call would be lost too, and the local replica will report the next holder.
+        let is_holder_silent = matches!(resolution, Resolution::Remote(holder)
+            if self.router.peers.is_silent(now.monotonic, holder.satellite, ATTEMPT_MARGIN));
+        // A lease change is rare and makes the earlier attempts useless, so following it is free.
+        let is_allowed = call.attempt_count == 0
+            || holder.lease_number > call.highest_lease_number && reported.is_some()
+            || !is_holder_silent && self.take_token(now.monotonic, call.request.traits.is_optional);
+        if is_allowed {
+            self.send_attempt(context, id, call, target, holder);
+        } else {
+            call.failure_count += 1;
+            call.wake_at = now.monotonic + ATTEMPT_MARGIN;
+        }
+    }
+
+    fn send_attempt(
+        &mut self,
+        context: &impl Context,
+        call_id: u64,
+        call: &mut Call<T>,
+        target: Target,
+        holder: Holder,
+    ) {
+        let NewCall { ref body, traits, priority, deadline, handler_time, .. } = call.request;
+        let now = context.get_time().monotonic;
+        let round_trip = 2 * self.schedule.estimate_delay(self.address.satellite, holder.satellite);
+        call.attempt = Some((holder, now));
+        call.attempt_count = call.attempt_count.saturating_add(1);
+        call.open_attempt_count = call.open_attempt_count.saturating_add(1);
+        call.highest_lease_number = call.highest_lease_number.max(holder.lease_number);
+        call.wake_at =
+            now + round_trip + handler_time + ATTEMPT_MARGIN + 2 * context.get_queue_delay();
+
+        let caller = Caller { address: self.address, call_id, priority };
+        let route = Route {
+            target,
+            lease_number: holder.lease_number,
+            hop_limit: HOP_LIMIT,
+            timeout_ms: get_remaining_ms(context, deadline),
+            creates_cell: traits.creates_cell,
+            class: traits.request_class.unwrap_or(WorkClass::Admitted),
+            attempts: Attempts::from_number(call.attempt_count),
+        };
+        let worker = target.to_group(0).select_worker(self.worker_count);
+        let to = WorkerAddress { satellite: holder.satellite, worker };
+        context.send_message(to, priority, &PeerMessage::HolderCall(caller, route, body));
+
+        // A lost attempt on a distant satellite costs much of a request's time. So unless that
+        // satellite has lately sent a frame, another voter gets a copy, and discards it if the
+        // satellite holds the lease. A copy is never answered, so it cannot confirm a refusal.
+        if round_trip >= ATTEMPT_MARGIN / 2
+            && priority < Priority::Bulk
+            && !traits.may_write_after_refusal
+            && let Some(satellite) = self.router.find_backup(now, target, to.satellite)
+            && self.take_token(now, true)
+        {
+            let message = PeerMessage::BackupCall(to.satellite, caller, route, body);
+            context.send_message(WorkerAddress { satellite, worker }, priority, &message);
+        }
+    }
+
+    fn take_token(&mut self, now: MonotonicTime, is_optional: bool) -> bool {
+        let has_token = self.budget.take_token(now, is_optional);
+        self.statistics.resend_count += u64::from(has_token);
+        self.statistics.postponed_resend_count += u64::from(!has_token);
+        has_token
+    }
+}
+
+fn get_remaining_ms(context: &impl Context, deadline: MonotonicTime) -> u32 {
+    (deadline - context.get_time().monotonic).as_millis().try_into().unwrap_or(u32::MAX)
+}

@@ -1,0 +1,297 @@
+//! The state machine alone: each test supplies the time, the local replica's view and the answers.
+
+use std::cell::{Cell, RefCell};
+
+use zimra_orbit::{Location, ScheduleParameters};
+use zimra_protocol::Timestamp;
+use zimra_protocol::api::Response;
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_millis(1800);
+const START: Now = Now { monotonic: MonotonicTime(10_000_000), wall: Timestamp(1_000_000_000) };
+
+struct SentAttempt {
+    time_ms: u128,
+    to: SatelliteId,
+    call_id: u64,
+    route: Route,
+    is_backup: bool,
+}
+
+struct MockContext {
+    now: Cell<Now>,
+    resolution: Cell<Resolution>,
+    queue_delay: Cell<Duration>,
+    attempts: RefCell<Vec<SentAttempt>>,
+}
+
+impl Context for MockContext {
+    fn get_time(&self) -> Now {
+        self.now.get()
+    }
+
+    fn resolve_target(&self, _: Target, _: LeaseNumber) -> Resolution {
+        self.resolution.get()
+    }
+
+    fn get_queue_delay(&self) -> Duration {
+        self.queue_delay.get()
+    }
+
+    fn send_message(&self, to: WorkerAddress, _: Priority, message: &PeerMessage) {
+        let (caller, route, is_backup) = match *message {
+            PeerMessage::HolderCall(caller, route, _) => (caller, route, false),
+            PeerMessage::BackupCall(_, caller, route, _) => (caller, route, true),
+            _ => panic!("only calls to holders are expected"),
+        };
+        let time_ms = (self.now.get().monotonic - START.monotonic).as_millis();
+        let (to, call_id) = (to.satellite, caller.call_id);
+        self.attempts.borrow_mut().push(SentAttempt { time_ms, to, call_id, route, is_backup });
+    }
+}
+
+struct Fixture {
+    calls: Calls<()>,
+    context: MockContext,
+    target: Target,
+    /// The scheduled voters, owner first.
+    voters: [SatelliteId; 3],
+}
+
+fn create_traits(is_write: bool) -> CallTraits {
+    CallTraits { is_read: !is_write, may_write_after_refusal: is_write, ..CallTraits::default() }
+}
+
+impl Fixture {
+    /// Calls Lagos from the satellite over `location`, or from a later one of the same plane.
+    fn new(location: Location) -> Self {
+        let schedule = Arc::new(Schedule::new(ScheduleParameters::default()).unwrap());
+        let cell = Location::LAGOS.to_cell();
+        let voters = schedule.select_voters(cell, START.wall, |_| true);
+        let satellite = schedule.list_tenures(location.to_cell(), START.wall).nth(3).unwrap().owner;
+        let context = MockContext {
+            now: Cell::new(START),
+            resolution: Cell::new(Resolution::Absent),
+            queue_delay: Cell::default(),
+            attempts: RefCell::default(),
+        };
+        let calls = Calls::new(WorkerAddress { satellite, worker: 0 }, 1, schedule, 0, 1);
+        Self { calls, context, target: Target::Cell(cell), voters }
+    }
+
+    /// Returns a call whose first attempt has timed out, so that it has three.
+    fn with_resent_call(is_write: bool) -> Self {
+        let mut fixture = Self::new(Location::LAGOS);
+        fixture.start_call(is_write);
+        fixture.run_to_timeout();
+        assert_eq!(fixture.list_destinations().len(), 3);
+        fixture
+    }
+
+    fn start_call(&mut self, is_write: bool) -> u64 {
+        let request = NewCall {
+            destination: Destination::Holder(self.target),
+            body: Bytes::new(),
+            traits: create_traits(is_write),
+            priority: Priority::Interactive,
+            deadline: self.context.now.get().monotonic + TIMEOUT,
+            handler_time: Duration::ZERO,
+            was_interrupted: false,
+        };
+        self.calls.start_call(&self.context, request, ())
+    }
+
+    fn run_until(&mut self, monotonic: MonotonicTime) {
+        self.context.now.set(Now { monotonic, ..START });
+        self.calls.advance(&self.context);
+    }
+
+    fn run_to_timeout(&mut self) {
+        self.run_until(self.calls.poll_timeout().unwrap());
+    }
+
+    fn run_to_end(&mut self) {
+        while self.calls.poll_timeout().is_some() {
+            self.run_to_timeout();
+        }
+    }
+
+    /// Answers the attempts at `indexes` together, and returns the result that this causes.
+    fn answer_attempts(
+        &mut self,
+        indexes: &[usize],
+        result: Result<(), ErrorCode>,
+    ) -> Option<Result<(), ErrorCode>> {
+        let sent = self.context.attempts.borrow();
+        let SentAttempt { to, call_id, route: Route { mut attempts, .. }, .. } = sent[indexes[0]];
+        indexes[1..].iter().for_each(|&index| attempts.merge(sent[index].route.attempts));
+        let result = result.map(|()| Reply::Client(Response::Done)).map_err(Error::from);
+        let answer = Answer { lease_number: None, attempts, result };
+        self.calls.handle_answer(self.context.now.get().monotonic, to, call_id, answer);
+        drop(sent);
+        self.take_result()
+    }
+
+    fn take_result(&mut self) -> Option<Result<(), ErrorCode>> {
+        self.calls.drain_results().next().map(|((), it)| it.map(drop).map_err(|error| error.code))
+    }
+
+    fn list_destinations(&self) -> Vec<SatelliteId> {
+        self.context.attempts.borrow().iter().map(|attempt| attempt.to).collect()
+    }
+}
+
+#[test]
+fn every_attempt_carries_the_remaining_time_and_the_call_ends_with_it() {
+    let mut fixture = Fixture::with_resent_call(true);
+    fixture.run_to_end();
+    assert_eq!(fixture.context.now.get().monotonic, START.monotonic + TIMEOUT);
+    assert_eq!(fixture.take_result(), Some(Err(ErrorCode::OutcomeUnknown)));
+    for attempt in fixture.context.attempts.borrow().iter() {
+        assert!((1799..=1800).contains(&(attempt.time_ms + u128::from(attempt.route.timeout_ms))));
+    }
+}
+
+#[test]
+fn silent_owner_is_tried_again_after_a_route_outage_and_so_is_a_follower() {
+    let fixture = Fixture::with_resent_call(true);
+    let [owner, follower, _] = fixture.voters;
+    assert_eq!(fixture.list_destinations(), [owner, owner, follower]);
+    assert!((200..=250).contains(&fixture.context.attempts.borrow()[1].time_ms));
+}
+
+#[test]
+fn slow_owner_that_answers_other_calls_gets_the_repeat_alone() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    (0..2).for_each(|_| _ = fixture.start_call(true));
+    fixture.run_until(START.monotonic + Duration::from_millis(200));
+    assert_eq!(fixture.answer_attempts(&[0], Ok(())), Some(Ok(())));
+    fixture.run_to_timeout();
+    assert_eq!(fixture.list_destinations(), [fixture.voters[0]; 3]);
+    assert!(fixture.calls.poll_timeout() > Some(START.monotonic + 3 * ATTEMPT_MARGIN));
+}
+
+#[test]
+fn own_congestion_prolongs_the_interval_between_attempts() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    fixture.context.queue_delay.set(Duration::from_millis(150));
+    fixture.start_call(true);
+    assert!(fixture.calls.poll_timeout() > Some(START.monotonic + 2 * ATTEMPT_MARGIN));
+}
+
+#[test]
+fn unanswered_calls_are_resent_only_within_the_budget() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    (0..10_000).for_each(|_| _ = fixture.start_call(true));
+    fixture.run_to_end();
+    assert!((10_000..12_200).contains(&fixture.list_destinations().len()));
+    assert!(!fixture.calls.take_hedge_token(fixture.context.now.get().monotonic));
+}
+
+#[test]
+fn only_a_distant_silent_owner_of_a_call_without_unstored_refusals_has_a_backup() {
+    let distant = Location::new(-33.9, 151.2).unwrap();
+    for (location, is_write, is_silent, expected) in [
+        (distant, false, true, true),
+        (distant, false, false, false),
+        (distant, true, true, false),
+        (Location::LAGOS, false, true, false),
+    ] {
+        let mut fixture = Fixture::new(location);
+        if !is_silent {
+            fixture.calls.router.peers.record_frame(START.monotonic, fixture.voters[0]);
+        }
+        fixture.start_call(is_write);
+        assert_eq!(fixture.context.attempts.borrow().iter().any(|it| it.is_backup), expected);
+    }
+}
+
+#[test]
+fn election_resends_a_call_at_once_and_only_once() {
+    let mut fixture = Fixture::with_resent_call(true);
+    let holder = Holder { lease_number: 7, satellite: SatelliteId(9) };
+    for _ in 0..2 {
+        fixture.calls.handle_election(fixture.target, holder);
+        fixture.calls.advance(&fixture.context);
+        assert_eq!(fixture.list_destinations()[3..], [holder.satellite]);
+    }
+}
+
+#[test]
+fn follower_of_a_silent_holder_waits_for_its_own_replica() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    let holder = Holder { lease_number: 1, satellite: fixture.voters[0] };
+    fixture.context.resolution.set(Resolution::Remote(holder));
+    fixture.start_call(true);
+    (0..3).for_each(|_| fixture.run_to_timeout());
+    fixture.context.resolution.set(Resolution::Local(2));
+    fixture.run_to_timeout();
+    assert_eq!(fixture.list_destinations(), [holder.satellite, fixture.calls.address.satellite]);
+}
+
+#[test]
+fn answer_that_arrives_during_a_backoff_is_returned() {
+    let mut fixture = Fixture::with_resent_call(true);
+    assert_eq!(fixture.answer_attempts(&[2], Err(ErrorCode::NotHolder)), None);
+    assert_eq!(fixture.answer_attempts(&[0], Ok(())), Some(Ok(())));
+}
+
+#[test]
+fn misrouting_of_an_earlier_attempt_does_not_cut_the_newest_short() {
+    let mut fixture = Fixture::with_resent_call(true);
+    let timeout = fixture.calls.poll_timeout();
+    fixture.answer_attempts(&[0], Err(ErrorCode::NotHolder));
+    assert_eq!(fixture.calls.poll_timeout(), timeout);
+    fixture.answer_attempts(&[2], Err(ErrorCode::NotHolder));
+    assert!(fixture.calls.poll_timeout() < timeout);
+}
+
+#[test]
+fn refused_write_gets_the_result_of_its_last_attempt() {
+    for last_result in [Ok(()), Err(ErrorCode::Blocked)] {
+        let mut fixture = Fixture::with_resent_call(true);
+        assert_eq!(fixture.answer_attempts(&[0, 1], Err(ErrorCode::Blocked)), None);
+        assert_eq!(fixture.answer_attempts(&[2], last_result), Some(last_result));
+    }
+}
+
+#[test]
+fn refused_write_with_a_lost_attempt_has_an_unknown_outcome() {
+    let mut fixture = Fixture::with_resent_call(true);
+    fixture.answer_attempts(&[0, 1], Err(ErrorCode::Blocked));
+    fixture.run_to_end();
+    assert_eq!(fixture.take_result(), Some(Err(ErrorCode::OutcomeUnknown)));
+    assert_eq!(fixture.list_destinations().len(), 3);
+}
+
+#[test]
+fn refused_read_does_not_wait_for_other_attempts() {
+    for result in [Err(ErrorCode::NotFound), Err(ErrorCode::Overloaded)] {
+        assert_eq!(Fixture::with_resent_call(false).answer_attempts(&[0], result), Some(result));
+    }
+}
+
+#[test]
+fn overloaded_write_stays_refused_if_no_attempt_can_have_run() {
+    let overloaded = Err(ErrorCode::Overloaded);
+    let unknown = Some(Err(ErrorCode::OutcomeUnknown));
+    assert_eq!(
+        Fixture::with_resent_call(true).answer_attempts(&[0, 1, 2], overloaded),
+        Some(overloaded)
+    );
+    assert_eq!(Fixture::with_resent_call(true).answer_attempts(&[0, 1], overloaded), unknown);
+
+    let mut fixture = Fixture::with_resent_call(true);
+    fixture.context.attempts.borrow_mut()[0].route.attempts.was_interrupted = true;
+    assert_eq!(fixture.answer_attempts(&[0], Err(ErrorCode::NotHolder)), None);
+    assert_eq!(fixture.answer_attempts(&[1, 2], overloaded), unknown);
+}
+
+#[test]
+fn cancelled_call_leaves_no_timer() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    let id = fixture.start_call(true);
+    fixture.calls.cancel_call(id);
+    assert_eq!(fixture.calls.poll_timeout(), None);
+}

@@ -1,0 +1,192 @@
+//! [`Groups`]: this worker's replicas, what they know about their holders, and commands for them.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use event_listener::Event;
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use zimra_protocol::{CellId, Error, GroupId, LeaseNumber, MonotonicTime, Priority};
+use zimra_replication::{Engine, GroupStatus};
+use zimra_social::CellState;
+
+use crate::failovers::Failovers;
+use crate::group_state::GroupState;
+use crate::proposals::{ProposalResult, Proposals};
+use crate::wire::{Holder, Resolution, Target};
+use crate::worker::Worker;
+
+/// A cell takes no new write while its outbox has this many entries, about 50 MB.
+const MAX_OUTBOX_LENGTH: usize = 1024 * 1024;
+
+#[derive(Default)]
+pub(crate) struct Replicas {
+    /// A target has several groups only while attempts to create a cell compete.
+    pub(crate) groups: FxHashMap<Target, SmallVec<[GroupId; 1]>>,
+    /// The held groups that are active and have been readable under their current lease.
+    pub(crate) served: FxHashMap<Target, (GroupId, LeaseNumber)>,
+    /// The groups that were added since this list was last taken.
+    pub(crate) new_groups: Vec<GroupId>,
+}
+
+pub(crate) struct Groups {
+    worker: Rc<Worker>,
+    pub(crate) engine: RefCell<Engine<GroupState>>,
+    pub(crate) replicas: RefCell<Replicas>,
+    pub(crate) proposals: RefCell<Proposals>,
+    pub(crate) failovers: RefCell<Failovers>,
+    pub(crate) is_draining: Cell<bool>,
+    pub(crate) is_disk_full: Cell<bool>,
+    /// Notified when the holder, readability or membership of any local replica changes.
+    pub(crate) replica_changed: Event,
+    /// The last result of `measure_network_delay`, and the heartbeat time until which it is valid.
+    network_delay: Cell<(Duration, MonotonicTime)>,
+}
+
+impl Groups {
+    pub(crate) fn new(worker: Rc<Worker>, engine: Engine<GroupState>) -> Self {
+        let commit_interval = Duration::from_millis(worker.cluster.commit_interval_ms.into());
+        Self {
+            worker,
+            engine: engine.into(),
+            replicas: RefCell::default(),
+            proposals: Proposals::new(commit_interval).into(),
+            failovers: RefCell::default(),
+            is_draining: Cell::new(false),
+            is_disk_full: Cell::new(false),
+            replica_changed: Event::new(),
+            network_delay: Cell::default(),
+        }
+    }
+
+    /// Brings [`Replicas::groups`] up to date after the replica of `group` was added, changed or
+    /// removed.
+    pub(crate) fn index_replica(&self, group: GroupId) {
+        self.replica_changed.notify(usize::MAX);
+        let mut replicas = self.replicas.borrow_mut();
+        let groups = replicas.groups.entry(group.into()).or_default();
+        if self.get_status(group).is_none() {
+            groups.retain(|other| *other != group);
+            if groups.is_empty() {
+                replicas.groups.remove(&group.into());
+            }
+        } else if !groups.contains(&group) {
+            groups.push(group);
+            replicas.new_groups.push(group);
+        }
+    }
+
+    /// Starts an attempt to create the cell `target`, unless it has a local replica.
+    pub(crate) fn start_creation_attempt(&self, target: Target) {
+        if !self.replicas.borrow().groups.contains_key(&target) {
+            let group = target.to_group(self.worker.random.borrow_mut().random());
+            self.engine.borrow_mut().create_group(self.worker.get_time().monotonic, group);
+            self.index_replica(group);
+        }
+    }
+
+    pub(crate) fn get_status(&self, group: GroupId) -> Option<GroupStatus> {
+        self.engine.borrow().get_status(group)
+    }
+
+    pub(crate) fn is_active(&self, group: GroupId) -> bool {
+        self.engine.borrow().get_state(group).is_some_and(GroupState::is_active)
+    }
+
+    pub(crate) fn is_accepting_replicas(&self) -> bool {
+        !self.is_draining.get() && !self.is_disk_full.get()
+    }
+
+    /// Resolves `target`, ignoring every lease below `minimum_lease_number`.
+    pub(crate) fn resolve_target(
+        &self,
+        target: Target,
+        minimum_lease_number: LeaseNumber,
+    ) -> Resolution {
+        let (replicas, engine) = (self.replicas.borrow(), self.engine.borrow());
+        let local_satellite = self.worker.address.satellite;
+        if let Some(&(group, lease_number)) = replicas.served.get(&target) {
+            if lease_number >= minimum_lease_number
+                && engine.read_state(self.worker.get_time().monotonic, group).is_some()
+            {
+                return Resolution::Local(lease_number);
+            }
+            self.worker.counters.stale_lease_refusals.increment();
+        }
+        let Some(groups) = replicas.groups.get(&target) else {
+            return Resolution::Absent;
+        };
+        let active_group = match groups.as_slice() {
+            [group] => Some(group),
+            _ => groups.iter().find(|group| self.is_active(**group)),
+        };
+        active_group
+            .and_then(|group| engine.get_lease(*group))
+            .filter(|hint| hint.lease_number >= minimum_lease_number)
+            .and_then(|hint| {
+                let satellite = hint.holder.filter(|holder| *holder != local_satellite)?;
+                Some(Resolution::Remote(Holder { satellite, lease_number: hint.lease_number }))
+            })
+            .unwrap_or(Resolution::Pending)
+    }
+
+    pub(crate) fn get_served_group(&self, cell: CellId) -> Option<GroupId> {
+        self.replicas.borrow().served.get(&Target::Cell(cell)).map(|(group, _)| *group)
+    }
+
+    /// Returns the state of a served cell under a valid read lease.
+    pub(crate) fn read_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
+        let group = self.get_served_group(cell)?;
+        let now = self.worker.get_time().monotonic;
+        Ref::filter_map(self.engine.borrow(), |engine| engine.read_state(now, group)?.as_cell())
+            .ok()
+    }
+
+    /// Returns the state of any local replica of `cell`, which may be stale.
+    pub(crate) fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
+        let replicas = self.replicas.borrow();
+        let groups = replicas.groups.get(&Target::Cell(cell))?;
+        Ref::filter_map(self.engine.borrow(), |engine| {
+            groups.iter().find_map(|group| engine.get_state(*group)?.as_cell())
+        })
+        .ok()
+    }
+
+    /// Returns whether the disk, and the log and outbox of the served `target`, take a new write.
+    pub(crate) fn has_write_capacity(&self, target: Target) -> bool {
+        let engine = self.engine.borrow();
+        let is_backlogged = |&(group, _): &_| {
+            let state = engine.get_state(group).and_then(GroupState::as_cell);
+            engine.is_backlogged(group)
+                || state.is_some_and(|state| state.outbox.count_entries() >= MAX_OUTBOX_LENGTH)
+        };
+        !self.is_disk_full.get()
+            && !self.replicas.borrow().served.get(&target).is_some_and(is_backlogged)
+    }
+
+    /// Queues `command` now. After `NotHolder` the command may or may not be applied.
+    pub(crate) fn propose_command(
+        &self,
+        group: GroupId,
+        command: Bytes,
+        priority: Priority,
+    ) -> impl Future<Output = Result<ProposalResult, Error>> + use<> {
+        self.proposals.borrow_mut().queue_command(group, command, priority)
+    }
+
+    /// Returns the time that queues add to the round trips of all followers. A delay that only some
+    /// of them have is theirs, and refusing work here would not shorten it.
+    pub(crate) fn measure_network_delay(&self) -> Duration {
+        let (Worker { schedule, address, .. }, engine) = (&*self.worker, self.engine.borrow());
+        if self.network_delay.get().1 != engine.get_next_heartbeat() {
+            let delays = engine.list_round_trips().map(|(satellite, round_trip)| {
+                round_trip.saturating_sub(2 * schedule.estimate_delay(address.satellite, satellite))
+            });
+            self.network_delay.set((delays.min().unwrap_or_default(), engine.get_next_heartbeat()));
+        }
+        self.network_delay.get().0
+    }
+}

@@ -1,0 +1,102 @@
+//! [`Handlers`]: executes a call on the holder of its target.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use zimra_protocol::{Error, ErrorCode, GroupId, Priority};
+use zimra_service::Service;
+
+use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryState};
+use crate::group_state::GroupState;
+use crate::groups::Groups;
+use crate::proposals::ProposalResult;
+use crate::wire::{HolderCall, Reply, Target};
+use crate::worker::Worker;
+
+pub(crate) struct Handlers {
+    worker: Rc<Worker>,
+    groups: Rc<Groups>,
+    /// The service refers to the core's parts in turn, so the core clears this when it is dropped.
+    pub(crate) service: RefCell<Option<Service>>,
+}
+
+impl Handlers {
+    pub(crate) fn new(worker: Rc<Worker>, groups: Rc<Groups>) -> Self {
+        Self { worker, groups, service: RefCell::default() }
+    }
+
+    pub(crate) fn get_service(&self) -> Service {
+        self.service.borrow().clone().expect("tasks run only while the core has its service")
+    }
+
+    /// Runs the handler of `call` on this worker, which serves `target`. Returns `None`, in a later
+    /// turn, if the lease ended first, so that the call must be routed again.
+    pub(crate) async fn execute_call(
+        &self,
+        target: Target,
+        call: &HolderCall,
+    ) -> Option<Result<Reply, Error>> {
+        let service = self.get_service();
+        let result = match (target, call) {
+            (_, HolderCall::Client { request, .. })
+                if request.operation.is_write() && !self.groups.has_write_capacity(target) =>
+            {
+                self.worker.counters.overload_refusals.increment();
+                Err(ErrorCode::Overloaded.into())
+            }
+            (_, HolderCall::Client { request, terminal }) => {
+                match service.handle_request(request, *terminal).await {
+                    Err(error) if error.code != ErrorCode::NotHolder => {
+                        Err(convert_to_retry_signal(error, request.operation.is_write()))
+                    }
+                    result => result.map(Reply::Client),
+                }
+            }
+            (Target::Cell(cell), HolderCall::Cell(call)) => {
+                service.handle_cell_call(cell, call).await.map(Reply::Cell)
+            }
+            (Target::Cell(_), HolderCall::CreateCell) => Ok(Reply::CellCreated),
+            (Target::Directory(shard), HolderCall::Directory(call)) => self
+                .execute_directory_call(GroupId::Directory(shard), call)
+                .await
+                .map(Reply::Directory),
+            _ => Err(ErrorCode::Internal.into()),
+        };
+        if !result.as_ref().is_err_and(|error| error.code == ErrorCode::NotHolder) {
+            return Some(result);
+        }
+        self.worker.timers.sleep_until(self.worker.get_time().monotonic).await;
+        None
+    }
+
+    async fn execute_directory_call(
+        &self,
+        group: GroupId,
+        call: &DirectoryCall,
+    ) -> Result<Option<DirectoryEntry>, Error> {
+        let now = self.worker.get_time().monotonic;
+        let existing = match self.groups.engine.borrow().read_state(now, group) {
+            Some(GroupState::Directory(state)) => state.get_entry(&call.key),
+            _ => return Err(ErrorCode::NotHolder.into()),
+        };
+        let (None, Some(claim)) = (existing, call.claim) else {
+            return Ok(existing);
+        };
+        let command = DirectoryState::encode_claim(&call.key, claim);
+        match self.groups.propose_command(group, command, Priority::Interactive).await? {
+            ProposalResult::Directory(entry) => Ok(entry),
+            _ => Err(ErrorCode::Internal.into()),
+        }
+    }
+}
+
+/// Makes the code of a started request's transient failure true of the whole request. A write may
+/// have committed in one cell before a later step failed, and a read has no outcome.
+pub(crate) fn convert_to_retry_signal(error: Error, is_write: bool) -> Error {
+    use ErrorCode::{NotHolder, OutcomeUnknown, Overloaded, Unavailable};
+    match error.code {
+        Overloaded | Unavailable | NotHolder if is_write => error.with_code(OutcomeUnknown),
+        OutcomeUnknown | NotHolder if !is_write => error.with_code(Unavailable),
+        _ => error,
+    }
+}
