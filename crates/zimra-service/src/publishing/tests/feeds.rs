@@ -1,6 +1,5 @@
 //! Paging, deletions and display names in feeds.
 
-use futures::future::join_all;
 use zimra_social::outbox::{self, ApplyNotices};
 use zimra_social::publishing::{AuthorHead, Notice};
 
@@ -224,32 +223,25 @@ fn active_reader_needs_no_fetch_across_a_prepared_handoff() {
 }
 
 #[test]
-fn cold_lease_postpones_prefetches_and_serves_concurrent_loads_in_batches() {
+fn successor_stays_warm_for_longer_than_a_reader_stays_active() {
     let cluster = TestCluster::new();
-    let readers = [1, 2, 3, 4, 5]
-        .map(|number| TestUser::sign_up(&cluster, &format!("reader_{number}"), LAGOS));
-    let cell = readers[0].key.cell;
-    readers.iter().for_each(|&reader| drop(create_posts(reader, 0..20)));
-    let cursor = load_page(readers[0], SyncPosition::Newest, 20).unwrap().since_cursor;
-    let fail_over = |satellite| {
-        cluster.move_lease_to(cell, SatelliteId(satellite));
-        cluster.get_holder(cell).handle_cold_lease();
-    };
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let (cell, successor) = (bob.key.cell, SatelliteId(20));
+    set_following(bob, alice, true).unwrap();
+    load_feed(bob);
+    let handoff_at = cluster.get_time().monotonic + Duration::from_secs(200);
+    cluster.get_holder(cell).prepare_handoff(cell, successor, handoff_at);
+    for number in 0..10 {
+        create_post(alice, &number.to_string());
+        cluster.advance_time(Duration::from_secs(10));
+        load_feed(bob);
+    }
 
-    fail_over(20);
-    load_page(readers[0], SyncPosition::Since(cursor), 20).unwrap();
-    cluster.advance_time(Duration::from_secs(1));
-    assert_eq!(get_fetch_count(&cluster, cell), 0);
+    cluster.move_lease_to(cell, successor);
+    create_post(alice, "10");
     wait_for_delivery(&cluster);
-    assert_eq!(get_fetch_count(&cluster, cell), 20);
-
-    fail_over(21);
-    let load = PostRequest::GetFeed { position: SyncPosition::Newest, limit: 20 };
-    let fetch_counts = cluster.block_on(join_all(readers.map(async |reader| {
-        cluster.send_request(&reader.build_request(load.clone())).await.unwrap();
-        get_fetch_count(&cluster, cell)
-    })));
-    assert_eq!(fetch_counts, [60, 60, 60, 100, 100]);
+    assert_eq!(load_feed(bob), format_numbers((0..11).rev()));
+    assert_eq!(get_fetch_count(&cluster, cell), 0);
 }
 
 #[test]
