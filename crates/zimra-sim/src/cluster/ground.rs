@@ -157,7 +157,11 @@ impl Cluster {
         }
         let Some(link) = self.ground.links.get(&connection) else { return };
         if frame == ServerFrame::AcknowledgementRequest {
-            let input = Input::ClientFrame { connection, frame: ClientFrame::Acknowledge };
+            let input = Input::ClientFrame {
+                connection,
+                frame: ClientFrame::Acknowledge,
+                age: Duration::ZERO,
+            };
             let event = Event::ClientInput(link.address, Box::new(input));
             self.queue.schedule_event(self.queue.now + 2 * link.delay, event);
         } else {

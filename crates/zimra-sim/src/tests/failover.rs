@@ -68,8 +68,8 @@ fn call_from_a_satellite_without_a_replica_is_answered_just_after_the_election()
 }
 
 #[test]
-fn cpu_shortage_postpones_an_election_by_at_most_four_seconds() {
-    for (delay_ms, expected_postponement_ms) in [(4, 0), (15, 2000), (40, 4000)] {
+fn cpu_shortage_causes_no_election_and_postpones_one_by_less_than_a_second() {
+    for (delay_ms, maximum_postponement_ms) in [(4, 0), (15, 100), (40, 400), (100, 900)] {
         let cluster = &mut start_cluster();
         let run_queue_delay = Duration::from_millis(delay_ms);
         for voter in cluster.schedule.get_directory_satellites(0) {
@@ -79,12 +79,14 @@ fn cpu_shortage_postpones_an_election_by_at_most_four_seconds() {
                 FAULT_DURATION,
             );
         }
-        let holder = find_directory_holder(cluster).unwrap();
-        cluster.add_condition(holder, Condition::Stopped, FAULT_DURATION);
+        let holder = find_directory_holder(cluster);
+        run_for(cluster, FAULT_DURATION / 2);
+        assert_eq!(find_directory_holder(cluster), holder, "delay_ms = {delay_ms}");
+        cluster.add_condition(holder.unwrap(), Condition::Stopped, FAULT_DURATION);
 
-        run_for(cluster, Duration::from_millis(expected_postponement_ms + 500));
+        run_for(cluster, Duration::from_millis(500));
         assert_eq!(find_directory_holder(cluster), None, "delay_ms = {delay_ms}");
-        run_for(cluster, Duration::from_millis(600));
+        run_for(cluster, Duration::from_millis(600 + maximum_postponement_ms));
         assert!(find_directory_holder(cluster).is_some(), "delay_ms = {delay_ms}");
     }
 }
