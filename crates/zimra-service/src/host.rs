@@ -15,7 +15,7 @@ use zimra_social::{CellState, Command, Outcome};
 
 use crate::{CellCall, CellReply, WorkerCall, WorkerReply};
 
-/// The time in which a request or a call ends. It leaves time for the ground link within the 2 s in
+/// The time in which a request ends. It leaves time for the ground link within the 2 s in
 /// which a write must be answered.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
 /// The pause before background work that has failed is tried again.
@@ -147,7 +147,7 @@ pub struct CallOptions {
 impl Default for CallOptions {
     fn default() -> Self {
         Self {
-            timeout: REQUEST_TIMEOUT,
+            timeout: Duration::from_millis(1700),
             priority: Priority::Interactive,
             handler_time: Duration::ZERO,
         }

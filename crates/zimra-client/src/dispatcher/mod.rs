@@ -15,6 +15,7 @@ mod streams;
 #[cfg(test)]
 mod tests;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -222,10 +223,18 @@ impl<N: Network> Dispatcher<N> {
 
     /// Handles a connection that failed or that the satellite closed.
     pub fn handle_disconnected(&mut self, satellite: SatelliteId) {
+        self.abandon_connection(satellite, streams::FAILOVER_DELAYS);
+    }
+
+    fn abandon_connection(
+        &mut self,
+        satellite: SatelliteId,
+        stream_delays: RangeInclusive<Duration>,
+    ) {
         self.context.pool.remove_connection(satellite);
         self.context.suspect_satellite(satellite);
         self.requests.handle_disconnected(satellite, &self.context);
-        self.streams.handle_disconnected(satellite, &mut self.context);
+        self.streams.handle_disconnected(satellite, stream_delays, &mut self.context);
     }
 
     pub fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
@@ -264,7 +273,8 @@ impl<N: Network> Dispatcher<N> {
         let now = self.context.now;
         while let Some(satellite) = self.context.pool.find_unresponsive(now.monotonic) {
             self.get_network().log_timeout(satellite);
-            self.handle_disconnected(satellite);
+            // Its silence has outlasted an election already.
+            self.abandon_connection(satellite, Duration::ZERO..=Duration::ZERO);
         }
         let context = &mut self.context;
         if std::mem::take(&mut context.has_route_changed) {

@@ -5,7 +5,7 @@
 //! once, however often the stream moves.
 
 use std::collections::hash_map::Entry;
-use std::ops::Range;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::Rng;
@@ -22,8 +22,8 @@ use super::{BatchSender, Context, EventBatch, MIN_SCAN_INTERVAL, NEVER, Network,
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A stream leaves a failed satellite after the election and the writes that waited for it. On any
 /// satellite but the holder it would cost a call for each event, and one each second without any.
-const FAILOVER_DELAYS: Range<Duration> =
-    CONFIRMATION_TIMEOUT..CONFIRMATION_TIMEOUT.saturating_mul(2);
+pub(super) const FAILOVER_DELAYS: RangeInclusive<Duration> =
+    CONFIRMATION_TIMEOUT..=CONFIRMATION_TIMEOUT.saturating_mul(2);
 /// The interval at which a paused stream checks whether its reader has caught up.
 const READER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -135,7 +135,7 @@ impl Stream {
     }
 
     /// Schedules a new subscription at a random time within `delays`.
-    fn schedule_move<N>(&mut self, delays: Range<Duration>, context: &mut Context<N>) {
+    fn schedule_move<N>(&mut self, delays: RangeInclusive<Duration>, context: &mut Context<N>) {
         let time = context.now.monotonic + context.rng.random_range(delays);
         self.subscribe_at = self.subscribe_at.min(time);
     }
@@ -150,7 +150,7 @@ impl Stream {
                 // A suspicion has ended before the stream moved.
                 self.subscribe_at = NEVER;
             } else {
-                self.schedule_move(Duration::ZERO..context.router.get_drain_time(), context);
+                self.schedule_move(Duration::ZERO..=context.router.get_drain_time(), context);
             }
         }
     }
@@ -297,15 +297,17 @@ impl Streams {
         }
     }
 
+    /// Moves the streams of `satellite`, each after one of `delays`.
     pub(super) fn handle_disconnected<N>(
         &mut self,
         satellite: SatelliteId,
+        delays: RangeInclusive<Duration>,
         context: &mut Context<N>,
     ) {
         for stream in self.streams.values_mut() {
             if stream.get_satellite() == Some(satellite) {
                 stream.take_subscription(&mut self.keys);
-                stream.schedule_move(FAILOVER_DELAYS, context);
+                stream.schedule_move(delays.clone(), context);
             }
         }
         self.scan_at = context.now.monotonic;

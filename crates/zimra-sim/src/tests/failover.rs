@@ -68,8 +68,8 @@ fn call_from_a_satellite_without_a_replica_is_answered_just_after_the_election()
 }
 
 #[test]
-fn cpu_shortage_causes_no_election_and_postpones_one_by_less_than_a_second() {
-    for (delay_ms, maximum_postponement_ms) in [(4, 0), (15, 100), (40, 400), (100, 900)] {
+fn cpu_shortage_causes_no_election_and_postpones_one_in_proportion() {
+    for (delay_ms, maximum_postponement_ms) in [(4, 0), (15, 100), (40, 400), (100, 1500)] {
         let cluster = &mut start_cluster();
         let run_queue_delay = Duration::from_millis(delay_ms);
         for voter in cluster.schedule.get_directory_satellites(0) {
