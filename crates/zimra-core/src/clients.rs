@@ -193,14 +193,17 @@ impl RequestContext {
     }
 
     /// `Overloaded` tells a client that this satellite works, so that it stays. A satellite that is
-    /// cut off has full queues too, so only a holder says that. The delay pauses the connection.
+    /// cut off has full queues too, so it takes a read lease to say that, or a network that is slow
+    /// rather than silent. The delay makes the client batch its requests.
     fn refuse_request(&self, ClientRequest { connection, id, request, .. }: ClientRequest) {
         self.worker.counters.overload_refusals.increment();
         let is_serving = match self.find_cell(&request) {
             Some(cell) => self.groups.read_cell(cell).is_some(),
             None => !self.groups.replicas.borrow().served.is_empty(),
         };
-        let code = if is_serving { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
+        let is_congested = self.groups.measure_network_delay() > MAX_STANDING_DELAY;
+        let code =
+            if is_serving || is_congested { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
         let result = Err(Error::from(code).with_retry_after(MAX_STANDING_DELAY));
         self.worker.send_to_client(connection, ServerFrame::Response { id, result });
     }

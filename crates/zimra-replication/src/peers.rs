@@ -89,9 +89,16 @@ impl Peer {
         self.min_round_trip.unwrap_or_default()
     }
 
-    /// Returns `None` until the peer has answered, and once it has stopped answering.
-    pub(crate) fn get_smoothed_round_trip(&self) -> Option<Duration> {
-        (self.is_reachable() && self.response.is_some()).then_some(self.smoothed_round_trip)
+    /// Returns `None` unless the peer is answering. Answers that are too late to renew a promise
+    /// count, because they are the strongest sign of congestion.
+    pub(crate) fn get_smoothed_round_trip(
+        &self,
+        config: &Config,
+        now: MonotonicTime,
+    ) -> Option<Duration> {
+        let timeout = config.election_timeout + self.get_grace_period(config);
+        (self.response.is_some() && now - self.responded_at < timeout)
+            .then_some(self.smoothed_round_trip)
     }
 
     /// Returns the time by which queueing prolongs the timeouts between this engine and the peer.

@@ -194,8 +194,10 @@ impl<M: StateMachine> Engine<M> {
     /// Lists the satellites that answer this engine's heartbeats, each with the moving average of
     /// its round trip.
     pub fn list_round_trips(&self) -> impl Iterator<Item = (SatelliteId, Duration)> {
-        let peers = self.context.peers.iter();
-        peers.filter_map(|(&satellite, peer)| Some((satellite, peer.get_smoothed_round_trip()?)))
+        let Context { peers, config, now, .. } = &self.context;
+        peers.iter().filter_map(|(&satellite, peer)| {
+            Some((satellite, peer.get_smoothed_round_trip(config, *now)?))
+        })
     }
 
     /// Returns the groups with a local replica, in ascending order.
