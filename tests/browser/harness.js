@@ -11,6 +11,7 @@ import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { chromium } from "playwright-core";
@@ -19,38 +20,68 @@ const ZIMRA_BINARY =
   process.env.ZIMRA_BINARY ?? join(import.meta.dirname, "../../target/debug/zimra");
 const SATELLITE_COUNT = 32;
 const FIRST_BASE_PORT = 17_500;
+const TERMINAL_COMMAND = ["terminal", "--latitude=6.5244", "--longitude=3.3792"];
+const TIMEOUT_MS = 30_000;
 
-const runProgram = promisify(execFile);
+export const runProgram = promisify(execFile);
 
-/** Starts the `dev` profile. Returns its URLs and a function that runs `zimra` against it. */
+/** Starts the `dev` profile. Returns its terminal, with functions that run `zimra` against it. */
 export async function startCluster(test, extraArguments = []) {
   const directory = await mkdtemp(join(tmpdir(), "zimra-browser-"));
   const env = { ...process.env, ZIMRA_DATA_DIR: directory };
-  const basePort = await findBasePort();
-  const options = ["--http", "127.0.0.1:0", "--base-port", basePort, ...extraArguments];
-  const child = spawn(ZIMRA_BINARY, ["up", ...options], {
-    env,
-    stdio: ["ignore", "pipe", "inherit"],
-  });
-  const exit = once(child, "exit");
+  const servers = [];
   test.after(async () => {
-    child.kill();
-    await exit;
+    await Promise.all(servers.map((server) => server.stopProcess()));
     await rm(directory, { recursive: true });
   });
-  const runCommand = async (command) =>
-    (await runProgram(ZIMRA_BINARY, command.split(" "), { env })).stdout;
-  for await (const line of createInterface(child.stdout)) {
-    const [label, mapUrl] = line.split(/ +/);
-    if (label === "map") return { url: new URL(mapUrl).origin, mapUrl, runCommand };
+  const startServer = async (options) => {
+    const server = startProcess(ZIMRA_BINARY, options, env);
+    servers.push(server);
+    for await (const line of createInterface(server.child.stdout)) {
+      const [label, mapUrl] = line.split(/ +/);
+      if (label === "map") return { ...server, url: new URL(mapUrl).origin, mapUrl };
+    }
+    assert.fail(`zimra ${options[0]} exited before it was ready`);
+  };
+  const options = ["--http", "127.0.0.1:0", "--base-port", await findBasePort()];
+  return {
+    ...(await startServer(["up", ...options, ...extraArguments])),
+    directory,
+    runCommand: async (command) =>
+      (await runProgram(ZIMRA_BINARY, command.split(" "), { env })).stdout,
+    startTerminal: (port = 0, ...extraOptions) =>
+      startServer([...TERMINAL_COMMAND, `--http=127.0.0.1:${port}`, ...extraOptions]),
+  };
+}
+
+/** Returns the child, and a function that ends it even if it is paused. */
+export function startProcess(program, options, env) {
+  const child = spawn(program, options, { env, stdio: ["ignore", "pipe", "inherit"] });
+  const exit = once(child, "exit");
+  const stopProcess = () => {
+    child.kill();
+    child.kill("SIGCONT");
+    return exit;
+  };
+  return { child, stopProcess };
+}
+
+export async function waitUntil(description, condition) {
+  const deadline = Date.now() + TIMEOUT_MS;
+  while (!(await condition())) {
+    assert.ok(Date.now() < deadline, `timed out waiting until ${description}`);
+    await sleep(50);
   }
-  assert.fail("zimra up exited before it was ready");
 }
 
 export async function startBrowser(test) {
   const executablePath =
     process.env.CHROMIUM_BINARY ?? (await runProgram("which", ["chromium"])).stdout.trim();
-  const browser = await chromium.launch({ executablePath });
+  const browser = await chromium.launch({
+    executablePath,
+    // Users have this cache, and Playwright turns it off by default.
+    ignoreDefaultArgs: ["--disable-back-forward-cache"],
+  });
   test.after(() => browser.close());
   return browser;
 }

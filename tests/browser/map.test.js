@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { openPage, saveScreenshot, startBrowser, startCluster } from "./harness.js";
+import { openPage, saveScreenshot, startBrowser, startCluster, waitUntil } from "./harness.js";
 
 const LAGOS = "6.5244,3.3792";
 const DHAKA = "23.81,90.41";
@@ -35,7 +35,8 @@ test("map of a cluster whose cells hand off", async (suite) => {
 
 test("map of a cluster whose orbits are too slow for a handoff", async (suite) => {
   const browser = await startBrowser(suite);
-  const { mapUrl, runCommand } = await startCluster(suite, ["--demo", "--time-scale", "0.001"]);
+  const cluster = await startCluster(suite, ["--demo", "--time-scale", "0.001"]);
+  const { mapUrl, runCommand, startTerminal, stopProcess } = cluster;
   const getStatus = async (options = "") => JSON.parse(await runCommand(`status --json${options}`));
   const violations = [];
   const page = await openPage(browser, mapUrl, violations, DESKTOP);
@@ -97,6 +98,51 @@ test("map of a cluster whose orbits are too slow for a handoff", async (suite) =
     await page.getByText("31 of 32 satellites up").waitFor();
     await page.getByText("Unhealthy").waitFor();
     await saveScreenshot(page, "map-failover");
+  });
+
+  /** Pauses them first, so that the cell cannot replace one before the next is dead. */
+  const killSatellites = async (satellites) => {
+    for (const { pid } of satellites) process.kill(pid, "SIGSTOP");
+    for (const { id } of satellites) {
+      await runCommand(`fault kill --satellite ${id} --duration-ms 600000`);
+    }
+  };
+
+  await suite.test("dead replicas are listed as unreachable", async () => {
+    await page.getByRole("button", { name: "Dhaka" }).click();
+    const { owner, replicas } = await getStatus(` --at ${DHAKA}`);
+    const [first, second] = replicas.map(({ id }) => id);
+    await killSatellites(replicas);
+    await page.getByText("unavailable until a majority").waitFor();
+    const listIds = async (id) => (await page.locator(id).textContent()).split(", ").map(Number);
+    await waitUntil(
+      "both are unreachable",
+      async () => (await listIds("#unreachable")).length >= 2,
+    );
+    assert.ok(!(await listIds("#replicas")).some((id) => id === first || id === second));
+    await saveScreenshot(page, "map-dead-replicas");
+    await killSatellites([owner]);
+  });
+
+  await suite.test("a cell without replicas is not shown as never created", async () => {
+    const terminalPage = await openPage(
+      browser,
+      (await startTerminal()).mapUrl,
+      violations,
+      DESKTOP,
+    );
+    await page.getByText(/no replica of it answers|state of this cell is unknown/).waitFor();
+    await saveScreenshot(page, "map-lost-cell");
+    await stopProcess();
+    await terminalPage.getByText("0 of 32 satellites up").waitFor();
+    await terminalPage.getByText("The state of this cell is unknown").waitFor();
+  });
+
+  await suite.test("the map of a stopped cluster shows no satellite as up", async () => {
+    await page.getByText("Disconnected").waitFor();
+    assert.equal(await page.locator("#totals").textContent(), "The terminal does not answer");
+    assert.ok(await page.locator("#lease").isHidden());
+    await saveScreenshot(page, "map-stopped");
   });
 
   assert.deepEqual(violations, []);

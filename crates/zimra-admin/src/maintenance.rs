@@ -142,8 +142,9 @@ fn depends_on(group: &GroupStatus, satellites: &[SatelliteId]) -> bool {
     if !group.voters.iter().any(|voter| satellites.contains(voter)) {
         return false;
     }
-    let is_remaining =
-        |voter: &SatelliteId| !satellites.contains(voter) && !group.unreachable.contains(voter);
+    let is_remaining = |voter: &SatelliteId| {
+        ![satellites, &group.unreachable, &group.draining].iter().any(|it| it.contains(voter))
+    };
     matches!(group.name, GroupName::Cell(_))
         || !group.holder.as_ref().is_some_and(is_remaining)
         || group.voters.iter().filter(|voter| is_remaining(voter)).count() <= group.voters.len() / 2

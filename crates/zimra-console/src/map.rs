@@ -76,6 +76,8 @@ pub(crate) struct MapState {
     healthy: bool,
     unreachable: Vec<SatelliteId>,
     cells: Vec<Cell>,
+    /// False while a directory shard is unavailable: a cell without replicas may then be missing.
+    has_all_cells: bool,
     handoffs: Tail<Handoff>,
     samples: Tail<Sample>,
 }
@@ -90,6 +92,8 @@ struct Cell {
     lease_number: LeaseNumber,
     voters: Vec<SatelliteId>,
     learners: Vec<SatelliteId>,
+    /// The voters that do not answer, or have lost their replicas.
+    unreachable: Vec<SatelliteId>,
     is_under_replicated: bool,
     next_handoff_us: Timestamp,
 }
@@ -111,6 +115,7 @@ pub(crate) async fn get_state(
         healthy: status.healthy,
         unreachable: status.unreachable.clone(),
         cells: cells.collect(),
+        has_all_cells: status.unavailable.iter().all(|it| matches!(it.name, GroupName::Cell(_))),
         handoffs,
         samples: console.get_recorder().read_samples(positions.samples),
     })
@@ -127,6 +132,7 @@ fn describe_cell(group: &GroupStatus, schedule: &Schedule, now: Timestamp) -> Op
         lease_number: group.lease_number,
         voters: group.voters.clone(),
         learners: group.learners.clone(),
+        unreachable: group.unreachable.clone(),
         is_under_replicated: group.is_under_replicated(),
         next_handoff_us: schedule.get_tenure(cell, now).end,
     })

@@ -35,19 +35,21 @@ requestAnimationFrame(drawFrame);
 /**
  * Retries until it succeeds. If the token is refused, it explains that and never resolves.
  * @param {string} path
+ * @param {() => void} [handleFailure]
  */
-async function fetchJson(path) {
+async function fetchJson(path, handleFailure) {
   const headers = { Authorization: `Bearer ${encodeURIComponent(token)}` };
   for (;;) {
     const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
     const response = await fetch(path, { headers, signal }).catch(() => null);
+    const body = response?.ok && (await response.json().catch(() => null));
+    if (body) return body;
+    handleFailure?.();
     if (response?.status === 401) {
       showHealth("Not authorized");
       showSummary("This map is for operators.", "Open the whole link that `zimra up` prints.");
       return new Promise(() => {});
     }
-    const body = response?.ok && (await response.json().catch(() => null));
-    if (body) return body;
     showHealth("Disconnected");
     await waitUntilVisible(RETRY_DELAY_MS);
   }
@@ -56,7 +58,7 @@ async function fetchJson(path) {
 async function pollState() {
   for (let query = ""; ;) {
     /** @type {MapState} */
-    const state = await fetchJson(`state?${query}`);
+    const state = await fetchJson(`state?${query}`, clearState);
     if (state.started_at_us !== layout.started_at_us) return location.reload();
     query = `handoffs=${state.handoffs.next_position}&samples=${state.samples.next_position}`;
     model.applyState(state);
@@ -65,6 +67,12 @@ async function pollState() {
     showSelection();
     await waitUntilVisible(state.refresh_after_ms);
   }
+}
+
+function clearState() {
+  model.clearState();
+  isGroundStale = true;
+  showSelection();
 }
 
 /**

@@ -9,6 +9,10 @@ const CLOCK_STEP_US = 2e6;
 export class Model {
   /** @type {Map<string, Cell>} */
   cells = new Map();
+  /** Whether a cell that is not in `cells` was never created. */
+  hasAllCells = false;
+  /** Whether the terminal answered the last poll. */
+  isConnected = false;
   /** @type {Handoff[]} */
   handoffs = [];
   /** @type {Sample[]} */
@@ -37,12 +41,15 @@ export class Model {
     const errorUs = state.time_us - this.getTimeUs();
     if (errorUs > 0 || errorUs < -CLOCK_STEP_US) this.#clockOffsetUs += errorUs;
     this.cells = new Map(state.cells.map((cell) => [cell.cell, cell]));
+    this.hasAllCells = state.has_all_cells;
+    this.isConnected = true;
     for (const handoff of state.handoffs.items) handoff.previousOwner = this.#recordLease(handoff);
     for (const cell of state.cells) {
       this.#recordLease(cell);
       // Handoffs are polled after cells, so they can be newer.
       const newest = this.#newestLeases.get(cell.cell);
-      if (newest && newest.lease_number > cell.lease_number) Object.assign(cell, newest);
+      const isNewer = newest && cell.owner !== null && newest.lease_number > cell.lease_number;
+      if (isNewer) Object.assign(cell, newest);
     }
     const horizonUs = state.time_us - this.layout.history_length_us;
     this.handoffs = [...this.handoffs, ...state.handoffs.items]
@@ -52,6 +59,13 @@ export class Model {
       .filter((sample) => sample.start_us > horizonUs)
       .slice(-MAX_HISTORY_ITEM_COUNT);
     this.#assignRoles(state);
+  }
+
+  /** Forgets the cells and roles, which nothing confirms while the terminal does not answer. */
+  clearState() {
+    this.cells.clear();
+    this.roles.fill("idle");
+    this.hasAllCells = this.isConnected = false;
   }
 
   /** Returns the handoffs and the latency samples of the selected cell, oldest first. */
@@ -78,11 +92,16 @@ export class Model {
     this.roles.fill("idle");
     for (const [role, satellites] of Object.entries({
       staging: cells.flatMap((cell) => cell.learners),
-      replica: cells.flatMap((cell) => cell.voters),
+      replica: cells.flatMap(listLiveVoters),
       owner: cells.flatMap((cell) => cell.owner ?? []),
       failure: unreachable,
     })) {
       for (const satellite of satellites) this.roles[satellite] = role;
     }
   }
+}
+
+/** @param {Cell} cell */
+export function listLiveVoters({ voters, unreachable }) {
+  return voters.filter((voter) => !unreachable.includes(voter));
 }

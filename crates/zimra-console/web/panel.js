@@ -1,9 +1,10 @@
 // The page's text: the totals, the summary, and the selected cell's lease and history.
 
 import { createElement, getElement } from "/dom.js";
+import { listLiveVoters } from "./model.js";
 
 /** @import { Model } from "./model.js" */
-/** @import { Handoff, Sample, Site } from "./types" */
+/** @import { Cell, Handoff, Sample, Site } from "./types" */
 
 /**
  * @param {string} text
@@ -41,7 +42,9 @@ export function showPanel(model) {
   const { handoffs, samples } = model.getSelectedHistory();
   const upCount = roles.filter((role) => role !== "failure").length.toLocaleString("en");
   const satellites = formatCount(roles.length, "satellite");
-  setText("totals", `${upCount} of ${satellites} up · ${formatCount(model.cells.size, "cell")}`);
+  const cells = `${model.hasAllCells ? "" : "at least "}${formatCount(model.cells.size, "cell")}`;
+  const totals = `${upCount} of ${satellites} up · ${cells}`;
+  setText("totals", model.isConnected ? totals : "The terminal does not answer");
   // Lease 1 is the cell's creation.
   const changes = handoffs.filter(
     (handoff) => handoff.lease_number > 1 && handoff.owner !== handoff.previousOwner,
@@ -51,7 +54,11 @@ export function showPanel(model) {
   const headline = changes.length
     ? `${selection.name} changed satellites ${times} in the last ${period}.`
     : `${selection.name} is served by whichever satellite is passing over.`;
-  showSummary(headline, describeSamples(samples));
+  const isUnserved = model.cells.get(selection.cell)?.owner === null;
+  showSummary(
+    isUnserved ? `No satellite serves ${selection.name}.` : headline,
+    describeSamples(samples),
+  );
   setText("chart-title", `${selection.name}: latency of each request, retries included`);
   for (const button of getElement("sites").querySelectorAll("button")) {
     button.ariaPressed = String(button.value === selection.cell);
@@ -65,22 +72,38 @@ function showLease(model) {
   const cell = model.cells.get(model.selection.cell);
   setText("cell-name", model.selection.name);
   setText("cell-id", model.selection.cell);
-  const note = cell
-    ? "The data belongs to this ground cell. One satellite holds its lease, and the next two already have a copy."
-    : "No satellite reports this cell. The first sign-up here creates it.";
-  setText("cell-note", note);
+  setText("cell-note", describeCell(model, cell));
   getElement("lease").hidden = !cell;
   if (!cell) return;
   const remainingUs = Math.max(0, cell.next_handoff_us - model.getTimeUs());
   setText("owner", cell.owner === null ? "none" : `satellite ${cell.owner}`);
-  setText("lease-number", String(cell.lease_number));
-  setText("replicas", cell.voters.filter((voter) => voter !== cell.owner).join(", ") || "none");
+  setText("lease-number", String(cell.lease_number || "unknown"));
+  const replicas = listLiveVoters(cell).filter((voter) => voter !== cell.owner);
+  setText("replicas", replicas.join(", ") || "none");
+  setText("unreachable", cell.voters.length ? cell.unreachable.join(", ") || "none" : "unknown");
+  getElement("unreachable").classList.toggle("failure", cell.unreachable.length > 0);
   setText("staging", cell.learners.join(", ") || "none");
   setText("countdown", `in ${Math.ceil(remainingUs / 1e6)} s`);
   getElement("tenure").setAttribute(
     "value",
     String(1 - remainingUs / model.layout.tenure_length_us),
   );
+}
+
+/**
+ * @param {Model} model
+ * @param {Cell} [cell]
+ */
+function describeCell({ hasAllCells }, cell) {
+  if (!cell) {
+    return hasAllCells
+      ? "This cell does not exist yet. The first sign-up here creates it."
+      : "The state of this cell is unknown: neither a replica nor the directory answers.";
+  }
+  if (!listLiveVoters(cell).length) return "This cell is unavailable: no replica of it answers.";
+  return cell.owner === null
+    ? "This cell is unavailable until a majority of its replicas elects an owner."
+    : "The data belongs to this ground cell. One satellite holds its lease, and the next two already have a copy.";
 }
 
 /** @param {Sample[]} samples */

@@ -110,13 +110,13 @@ function drawReplicaGroup(frame, cell, point) {
   const satellites = [cell.owner ?? [], previous ?? [], cell.voters, cell.learners].flat();
   for (const satellite of new Set(satellites)) {
     const end = projectSatellite(frame, satellite, point.x);
-    const role = findRole(cell, satellite);
+    const role = model.roles[satellite] === "failure" ? "failure" : findRole(cell, satellite);
     const color = role ? COLORS[role] : COLORS.muted;
     if (role === "owner") {
       drawLine(context, [point, end], color, { opacity: 0.15, width: 8 });
       drawLine(context, [point, end], color, { width: 2 });
       drawDot(context, end, 16, color, 0.16);
-    } else if (role) {
+    } else if (role && role !== "failure") {
       drawLine(context, [point, end], color, { opacity: 0.7, isDashed: true });
     }
     drawDot(context, end, role === "owner" ? 6 : 4, color);
@@ -124,7 +124,8 @@ function drawReplicaGroup(frame, cell, point) {
       continue;
     }
     labelledPoints.push(end);
-    const name = satellite === previous && role !== "owner" ? "previous owner" : role;
+    const isPrevious = satellite === previous && role !== "owner";
+    const name = role === "failure" ? "unreachable" : isPrevious ? "previous owner" : role;
     context.textAlign = "right";
     drawLabel(context, `${name} ${satellite}`, { x: end.x - 14, y: end.y - 8 }, color);
     context.textAlign = "center";
@@ -137,6 +138,7 @@ function drawReplicaGroup(frame, cell, point) {
  */
 function findRole(cell, satellite) {
   if (satellite === cell.owner) return "owner";
+  if (cell.unreachable.includes(satellite)) return "failure";
   if (cell.voters.includes(satellite)) return "replica";
   return cell.learners.includes(satellite) ? "staging" : null;
 }

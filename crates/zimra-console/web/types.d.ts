@@ -33,6 +33,7 @@ export interface Cell extends Position {
   lease_number: number;
   voters: number[];
   learners: number[];
+  unreachable: number[];
   is_under_replicated: boolean;
   next_handoff_us: number;
 }
@@ -62,6 +63,7 @@ export interface MapState {
   healthy: boolean;
   unreachable: number[];
   cells: Cell[];
+  has_all_cells: boolean;
   handoffs: { items: Handoff[]; next_position: number };
   samples: { items: Sample[]; next_position: number };
 }

@@ -19,7 +19,7 @@ const LIKELY_REPLICA_COUNT: usize = 5;
 pub enum CellState {
     /// A satellite holds its lease.
     Available,
-    /// No satellite serves it, and it has replicas or may have them on unreachable satellites.
+    /// No satellite serves it, and it was created, or may have replicas on unreachable satellites.
     Unavailable,
     /// It has not been created, because nobody has signed up in it.
     Absent,
@@ -104,6 +104,11 @@ impl AdminClient {
             satellites.retain(|satellite| !matches!(reports.get(satellite), Some(Err(_))));
             reports.extend(self.fetch_reports(satellites, ReplicaFilter::Cell(cell)).await);
         }
-        (find_group(&reports), reports)
+        let group = match find_group(&reports) {
+            // Only the directory knows of a cell that has lost every replica.
+            None => self.get_cluster_status().await.find_group(GroupName::Cell(cell)).cloned(),
+            group => group,
+        };
+        (group, reports)
     }
 }

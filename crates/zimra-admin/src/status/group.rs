@@ -60,6 +60,9 @@ pub struct GroupStatus {
     pub learners: Vec<SatelliteId>,
     /// The voters that do not answer the other replicas or the operator.
     pub unreachable: Vec<SatelliteId>,
+    /// The voters that are reachable, but whose hosts may be stopped at any time.
+    #[serde(skip)]
+    pub draining: Vec<SatelliteId>,
     /// The age of the oldest undelivered outbox entry.
     pub outbox_age_ms: u64,
     /// The source of this status.
@@ -87,6 +90,7 @@ impl GroupStatus {
             voters: voters.to_vec(),
             learners: Vec::new(),
             unreachable: voters.to_vec(),
+            draining: Vec::new(),
             outbox_age_ms: 0,
             newest_replica: None,
         }
@@ -95,8 +99,10 @@ impl GroupStatus {
     fn from_replica(satellite: SatelliteId, replica: &ReplicaStatus, reports: &Reports) -> Self {
         let unresponsive_voters =
             replica.voters.iter().filter(|voter| matches!(reports.get(voter), Some(Err(_))));
-        let mut unreachable: Vec<_> =
-            unresponsive_voters.chain(&replica.unreachable).copied().collect();
+        // A holder suspects a draining voter, so that it gets no lease. It is still a replica.
+        let (draining, suspected): (Vec<_>, Vec<_>) = (replica.unreachable.iter())
+            .partition(|voter| is_draining_follower(**voter, replica, reports));
+        let mut unreachable: Vec<_> = unresponsive_voters.copied().chain(suspected).collect();
         unreachable.sort_unstable();
         unreachable.dedup();
         Self {
@@ -106,10 +112,20 @@ impl GroupStatus {
             voters: replica.voters.clone(),
             learners: replica.learners.clone(),
             unreachable,
+            draining,
             outbox_age_ms: replica.outbox_age_ms,
             newest_replica: Some((satellite, replica.group)),
         }
     }
+}
+
+/// Returns whether `voter` is draining, and follows the lease of the serving `replica`.
+fn is_draining_follower(voter: SatelliteId, replica: &ReplicaStatus, reports: &Reports) -> bool {
+    let Some(Ok(status)) = reports.get(&voter) else { return false };
+    let get_lease = |it: &ReplicaStatus| (it.group, it.lease_number, it.holder);
+    replica.is_serving
+        && status.is_draining
+        && status.replicas.iter().any(|follower| get_lease(follower) == get_lease(replica))
 }
 
 /// Returns the status of every group that has a replica in `reports`.

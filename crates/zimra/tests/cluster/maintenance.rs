@@ -92,6 +92,7 @@ fn host_is_drained_and_replaced_without_losing_a_message() {
     environment.expect_error("replace --host 127.0.0.3 --with 127.0.0.4", "still runs satellites");
     environment.expect_success("drain --host 127.0.0.3 --timeout 60");
     assert!(!list_voter_hosts(&environment).contains("127.0.0.3"));
+    environment.expect_success("status --wait-healthy 20");
     third.stop(Signal::TERM);
     conversation.send_message(&ada);
 
@@ -164,4 +165,31 @@ fn status_lists_a_cell_without_any_reachable_replica() {
     wait_until("the cell is listed as unavailable", || {
         environment.get_status("")["unavailable"].to_string().contains(&get_text(&cell, "cell"))
     });
+}
+
+#[test]
+fn second_host_is_not_safe_to_stop_while_a_directory_shard_needs_it() {
+    let environment = create_three_host_cluster();
+    let _hosts = [1, 2, 3].map(|number| start_host(&environment, number));
+    environment.expect_success("status --wait-healthy");
+    environment.expect_success("drain --host 127.0.0.3 --timeout 60");
+    environment.expect_error("drain --host 127.0.0.2 --timeout 3", "directory shard");
+}
+
+#[test]
+fn cell_that_lost_every_replica_is_unavailable_and_not_absent() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("--time-scale 0.001");
+    User::sign_up(&server, "ada");
+    environment.expect_success("status --wait-healthy");
+    let status = environment.get_lagos_status();
+    server.stop(Signal::TERM);
+    let voters = status["replicas"].as_array().unwrap().iter().chain([&status["owner"]]);
+    let ids = voters.map(|voter| &voter["id"]).chain(status["learners"].as_array().unwrap());
+    for id in ids {
+        fs::remove_dir_all(environment.get_path(&format!("zimra-data/satellites/{id}"))).unwrap();
+    }
+    let _server = environment.start_server("up");
+    assert_eq!(environment.get_lagos_status()["state"], "unavailable");
+    assert_eq!(environment.get_status(&format!("--at {DHAKA}"))["state"], "absent");
 }
