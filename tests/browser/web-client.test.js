@@ -4,6 +4,16 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import {
+  clickButton,
+  clickLink,
+  findAccount,
+  openTab,
+  readMessages,
+  setName,
+  signIn,
+  submitText,
+} from "./actions.js";
 import { openPage, saveScreenshot, startBrowser, startCluster } from "./harness.js";
 
 const LAGOS = "6.5244,3.3792";
@@ -152,47 +162,3 @@ test("web client", async (suite) => {
 
   assert.deepEqual(violations, []);
 });
-
-function clickButton(page, name) {
-  return page.getByRole("button", { name, exact: true }).click();
-}
-
-function clickLink(page, name) {
-  return page.getByRole("link", { name }).click();
-}
-
-async function openTab(page, name) {
-  await clickLink(page.getByRole("navigation"), name);
-  await page.getByRole("heading", { name }).waitFor();
-}
-
-async function signIn(page, handle, buttonName) {
-  await page.getByLabel("Handle").fill(handle);
-  await page.getByLabel("Password").fill("correct horse");
-  await clickButton(page, buttonName);
-}
-
-async function setName(page, name) {
-  await openTab(page, "Profile");
-  await page.getByLabel("Name").fill(name);
-  await clickButton(page, "Save");
-  await page.locator(".profile .name").getByText(name).waitFor();
-}
-
-async function findAccount(page, handle) {
-  await openTab(page, "People");
-  await page.getByLabel("Handle").fill(handle);
-  await clickButton(page, "Find");
-}
-
-async function submitText(page, text) {
-  await page.locator("textarea").fill(text);
-  await page.keyboard.press("Enter");
-}
-
-/** Waits until `count` stored messages are shown, and returns the text of all that are. */
-async function readMessages(page, count) {
-  const texts = page.getByRole("log").locator(".text");
-  await texts.nth(count - 1).waitFor();
-  return texts.allTextContents();
-}

@@ -1,16 +1,18 @@
 //! The web client, whose files are embedded in the binary as they are in `web/`.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::LazyLock;
 
 use axum::Router;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
+use serde_json::json;
 
 /// Nothing comes from another host, and no script can turn a string into markup.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types service-worker";
 
 /// Expands to the URL path and content of each listed file of the calling crate's `web/`.
 #[macro_export]
@@ -27,10 +29,13 @@ const FILES: &[(&str, &str)] = embed_files![
     "/style.css",
     "/api.js",
     "/dom.js",
+    "/errors.js",
     "/event-stream.js",
     "/inbox.js",
     "/main.js",
+    "/names.js",
     "/outbox.js",
+    "/scroll.js",
     "/session.js",
     "/views/chat.js",
     "/views/chats.js",
@@ -38,19 +43,38 @@ const FILES: &[(&str, &str)] = embed_files![
     "/views/feed.js",
     "/views/group.js",
     "/views/people.js",
+    "/views/posts.js",
     "/views/profile.js",
+    "/views/settings.js",
     "/views/sign-in.js",
+    "/views/thread.js",
 ];
+
+/// The service worker, after the declaration of the files that it caches.
+static SERVICE_WORKER: LazyLock<String> = LazyLock::new(|| {
+    let paths = Vec::from_iter(FILES.iter().map(|(path, _)| convert_to_route(path)));
+    let files = json!({"version": format!("{:x}", compute_hash(FILES)), "paths": paths});
+    format!("const FILES = {files};\n{}", include_str!("../web/service-worker.js"))
+});
 
 pub(crate) fn build_router() -> Router {
     build_file_router("", FILES)
+        .merge(build_file_router("", &[("/service-worker.js", SERVICE_WORKER.as_str())]))
+}
+
+fn convert_to_route(path: &str) -> &str {
+    path.trim_end_matches("index.html")
+}
+
+fn compute_hash(content: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(content)
 }
 
 /// Serves `files`, a result of [`embed_files`], below `prefix`, under a strict content security
 /// policy and with entity tags. `index.html` is served as its directory.
 pub fn build_file_router(prefix: &str, files: &[(&str, &'static str)]) -> Router {
     files.iter().fold(Router::new(), |router, (path, content)| {
-        let route = format!("{prefix}{}", path.trim_end_matches("index.html"));
+        let route = format!("{prefix}{}", convert_to_route(path));
         router.route(&route, serve_file(path, content))
     })
 }
@@ -65,8 +89,7 @@ fn serve_file(file_name: &str, content: &'static str) -> MethodRouter {
         _ => "text/plain; charset=utf-8",
     };
     // The tag is weak because compression changes the bytes.
-    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(content);
-    let entity_tag = format!("W/\"{hash:x}\"");
+    let entity_tag = format!("W/\"{:x}\"", compute_hash(content));
     get(async move |request_headers: HeaderMap| -> Response {
         let is_cached =
             request_headers.get(header::IF_NONE_MATCH).is_some_and(|tag| *tag == entity_tag);
@@ -88,7 +111,8 @@ fn serve_file(file_name: &str, content: &'static str) -> MethodRouter {
 mod tests {
     #[test]
     fn web_client_is_under_100_kb() {
-        let size_bytes: usize = super::FILES.iter().map(|(_, content)| content.len()).sum();
+        let file_bytes: usize = super::FILES.iter().map(|(_, content)| content.len()).sum();
+        let size_bytes = file_bytes + super::SERVICE_WORKER.len();
         assert!(size_bytes < 100_000, "the web client is {size_bytes} bytes");
     }
 }

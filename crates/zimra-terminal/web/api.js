@@ -1,16 +1,22 @@
 // Calls of the HTTP API, and their retry rule.
 
-import { credentials } from "./session.js";
+import { Emitter } from "./dom.js";
+import { describeProblem } from "./errors.js";
+import { credentials, sessionSignal } from "./session.js";
 
 const REQUEST_TIMEOUT_MS = 30_000;
 const MIN_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 8000;
+const REFRESH_INTERVAL_MS = 3000;
+
+/** @type {Emitter<boolean>} */
+export const connectivityChanged = new Emitter();
 
 /** A problem document, or a request that got no complete answer. */
 export class ApiError extends Error {
   /** @param {Problem} problem */
   constructor(problem) {
-    super(problem.detail);
+    super(describeProblem(problem));
     this.code = problem.code;
     this.isRetryable = problem.status === 429 || problem.status >= 500;
     this.retryAfterMs = problem.retry_after_ms ?? 0;
@@ -19,16 +25,17 @@ export class ApiError extends Error {
 
 /** @returns {never} */
 export function throwNetworkError() {
-  throw new ApiError({ status: 503, code: "network", detail: "The terminal is not reachable." });
+  connectivityChanged.emit(false);
+  throw new ApiError({ status: 503, code: "network" });
 }
 
 /**
  * Returns the response if it is successful, and otherwise throws an `ApiError`.
  * @param {string} method
  * @param {string} path
- * @param {{body?: object, key?: string, signal?: AbortSignal}} options
+ * @param {{body?: object, key?: string, signal?: AbortSignal, keepalive?: boolean}} options
  */
-export async function sendRequest(method, path, { body, key, signal }) {
+export async function sendRequest(method, path, { body, key, signal, keepalive }) {
   const headers = new Headers();
   if (credentials) headers.set("Authorization", `Bearer ${credentials.token}`);
   if (body) headers.set("Content-Type", "application/json");
@@ -36,11 +43,13 @@ export async function sendRequest(method, path, { body, key, signal }) {
   const response = await fetch(`/v1${path}`, {
     method,
     headers,
+    keepalive,
     body: JSON.stringify(body),
     signal: signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(throwNetworkError);
-  if (response.ok) return response;
-  throw new ApiError(await response.json().catch(throwNetworkError));
+  if (!response.ok) throw new ApiError(await response.json().catch(throwNetworkError));
+  connectivityChanged.emit(true);
+  return response;
 }
 
 /**
@@ -65,6 +74,17 @@ export function loadResource(path, signal) {
 }
 
 /**
+ * Like `loadResource`, but returns undefined if `path` does not exist.
+ * @param {string} path
+ * @param {AbortSignal} [signal]
+ */
+export function findResource(path, signal) {
+  return loadResource(path, signal).catch((error) => {
+    if (error.code !== "not_found") throw error;
+  });
+}
+
+/**
  * @param {string} handle As the user typed it.
  * @returns {Promise<Profile>}
  */
@@ -79,12 +99,12 @@ export function lookUpHandle(handle) {
  * @param {() => Promise<T>} call
  * @param {AbortSignal} [signal]
  */
-export async function retryCall(call, signal) {
+export async function retryCall(call, signal = sessionSignal) {
   for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-    signal?.throwIfAborted();
+    signal.throwIfAborted();
     try {
       const result = await call();
-      signal?.throwIfAborted();
+      signal.throwIfAborted();
       return result;
     } catch (error) {
       if (!(error instanceof ApiError && error.isRetryable)) throw error;
@@ -104,11 +124,19 @@ export function waitForRetry(delayMs) {
   });
 }
 
-let lastKeyTimeMs = 0;
+/**
+ * Waits until an open screen is due for a refresh, which a hidden page never is.
+ * @param {AbortSignal} signal
+ */
+export async function waitForRefresh(signal) {
+  do {
+    await waitForRetry(REFRESH_INTERVAL_MS);
+    signal.throwIfAborted();
+  } while (document.hidden);
+}
 
-/** Returns a UUIDv7 that is greater than all that this page generated before. */
+/** Returns a UUIDv7. */
 export function generateKey() {
-  lastKeyTimeMs = Math.max(Date.now(), lastKeyTimeMs + 1);
-  const time = lastKeyTimeMs.toString(16).padStart(12, "0");
+  const time = Date.now().toString(16).padStart(12, "0");
   return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
 }

@@ -18,9 +18,25 @@ export function createElement(tag, properties = {}, ...children) {
   return element;
 }
 
+/**
+ * Like `replaceChildren`, but keeps the focus and the selection if no child changes.
+ * @param {Element} parent
+ * @param {Element[]} children
+ */
+export function updateChildren(parent, children) {
+  const isUnchanged =
+    parent.children.length === children.length &&
+    children.every((child, index) => child === parent.children[index]);
+  if (!isUnchanged) parent.replaceChildren(...children);
+}
+
 /** @param {string} id The id of an element in index.html. */
 export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+export function getScreenUrl() {
+  return location.hash || "#/feed";
 }
 
 let toastTimer = 0;

@@ -1,4 +1,5 @@
-// Reads the terminal's server-sent events. `EventSource` cannot send an Authorization header.
+// Reads the terminal's server-sent events. `EventSource` would put the token in the URL, and does not
+// notice a connection that has gone silent.
 
 import { sendRequest, throwNetworkError } from "./api.js";
 
@@ -8,9 +9,8 @@ const IDLE_TIMEOUT_MS = 25_000;
 /**
  * Yields the events after `since`, until the stream ends.
  * @param {string} since
- * @param {() => void} handleOpen
  */
-export async function* readEvents(since, handleOpen) {
+export async function* readEvents(since) {
   const controller = new AbortController();
   const { signal } = controller;
   const abortStream = () => controller.abort();
@@ -21,14 +21,13 @@ export async function* readEvents(since, handleOpen) {
     const reader = (response.body ?? throwNetworkError())
       .pipeThrough(new TextDecoderStream())
       .getReader();
-    handleOpen();
     let remainder = "";
     for (;;) {
       const { done, value } = await reader.read().catch(throwNetworkError);
       if (done) return;
       clearTimeout(idleTimer);
       idleTimer = setTimeout(abortStream, IDLE_TIMEOUT_MS);
-      const blocks = (remainder + value).split("\n\n");
+      const blocks = (remainder + value).replace(/^(:.*\n)+/, "").split("\n\n");
       remainder = blocks.pop() ?? "";
       for (const { id, event, data } of blocks.map(parseFields)) {
         if (data) yield { id, name: event, data: JSON.parse(data) };

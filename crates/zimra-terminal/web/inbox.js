@@ -1,15 +1,15 @@
 // The user's conversations, kept current by the event stream.
 
-import { ApiError, loadResource, waitForRetry } from "./api.js";
+import { ApiError, connectivityChanged, loadResource, waitForRetry } from "./api.js";
 import { Emitter } from "./dom.js";
 import { readEvents } from "./event-stream.js";
-import { isOwnAccount } from "./session.js";
+import { isOwnAccount, sessionSignal } from "./session.js";
 
 const MAX_RECONNECT_DELAY_MS = 3000;
+const RELOAD_DELAY_MS = 1000;
+const MAX_PAGE_ITEMS = 200;
 
 export const inboxChanged = new Emitter();
-/** @type {Emitter<boolean>} */
-export const connectivityChanged = new Emitter();
 /** @type {Emitter<Message>} */
 export const messageReceived = new Emitter();
 /** @type {Emitter<{conversation_id: string, deleted_sequence: number}>} */
@@ -17,11 +17,6 @@ export const messageDeleted = new Emitter();
 
 /** @type {Map<string, Conversation>} */
 export const conversations = new Map();
-/**
- * The cursor of the conversations that are not loaded yet.
- * @type {string | null}
- */
-export let nextCursor = null;
 /** @type {Promise<SyncList<Conversation>> | undefined} */
 let firstPage;
 /**
@@ -32,22 +27,33 @@ const pendingLoads = new Map();
 
 /** Loads the first page, once. Whatever happens after it resolves arrives as an event. */
 export function loadInbox() {
-  return (firstPage ??= loadNextPage());
+  return (firstPage ??= loadPage(""));
 }
 
-/** @returns {Promise<SyncList<Conversation>>} */
-export async function loadNextPage() {
-  const cursorQuery = nextCursor ? `&cursor=${nextCursor}` : "";
-  const page = await loadResource(`/conversations?allow_unresolved=true${cursorQuery}`);
+/** Loads the other pages, because any conversation may be unread. */
+export async function loadOlderConversations() {
+  for (let page = await loadInbox(); page.next_cursor;) {
+    page = await loadPage(`&limit=${MAX_PAGE_ITEMS}&cursor=${page.next_cursor}`);
+  }
+}
+
+/**
+ * @param {string} query
+ * @returns {Promise<SyncList<Conversation>>}
+ */
+async function loadPage(query) {
+  const page = await loadResource(`/conversations?allow_unresolved=true${query}`);
   for (const conversation of page.items) {
+    // Events keep a known conversation current, and the page may be older.
+    if (conversations.has(conversation.conversation_id)) continue;
     if (conversation.kind === "unresolved") {
-      // Its numbers are null. A merge never lowers one, so 0 keeps what is known.
-      Object.assign(conversation, { kind: "unavailable", last_sequence: 0, read_sequence: 0 });
+      // Its numbers are null.
+      const numbers = { last_sequence: 0, read_sequence: 0, unread_count: 0 };
+      Object.assign(conversation, { kind: "unavailable" }, numbers);
     }
-    mergeConversation(conversation);
+    conversations.set(conversation.conversation_id, conversation);
     if (conversation.kind === "unavailable") loadConversation(conversation.conversation_id);
   }
-  nextCursor = page.next_cursor;
   inboxChanged.emit();
   return page;
 }
@@ -71,19 +77,12 @@ export async function loadConversation(conversationId) {
   }
 }
 
-/** @param {Conversation} conversation */
-export function countUnread(conversation) {
-  return Math.max(0, conversation.last_sequence - conversation.read_sequence);
-}
-
 /** Applies events for the life of the page, and resumes after the last one on every reconnect. */
 export async function followEvents() {
   let since = (await loadInbox()).since_cursor;
-  for (;;) {
+  while (!sessionSignal.aborted) {
     try {
-      for await (const { id, name, data } of readEvents(since, () =>
-        connectivityChanged.emit(true),
-      )) {
+      for await (const { id, name, data } of readEvents(since)) {
         applyEvent(name, data);
         since = id;
       }
@@ -105,48 +104,52 @@ function applyEvent(name, data) {
   const conversation = conversations.get(data.conversation_id);
   if (name === "message") messageReceived.emit(data);
   if (data.deleted_sequence) messageDeleted.emit(data);
-  if (conversation && name === "read") {
-    mergeConversation({ ...conversation, read_sequence: data.sequence });
-  } else if (conversation && data.kind === "text" && !followsGap(conversation, data)) {
-    mergeConversation({
-      ...conversation,
-      last_message: data,
-      last_sequence: data.sequence,
-      read_sequence: isOwnAccount(data.sender_id) ? data.sequence : 0,
-    });
-  } else {
-    // Not awaited, so that one unreachable conversation delays no other.
-    loadConversation(data.conversation_id);
-  }
+  const isApplied =
+    conversation && (name === "read" ? applyRead : applyMessage)(conversation, data);
+  // Not awaited, so that one unreachable conversation delays no other.
+  if (!isApplied) loadConversation(data.conversation_id);
   inboxChanged.emit();
 }
 
 /**
- * A forced recovery skips sequence numbers, and only the server knows how many of them are unread.
+ * Returns false if only the server knows how many messages remain unread.
  * @param {Conversation} conversation
- * @param {Message} message
+ * @param {{sequence: number}} event
  */
-function followsGap(conversation, message) {
-  return message.sequence > conversation.last_sequence + 1;
+function applyRead(conversation, { sequence }) {
+  if (sequence <= conversation.read_sequence) return true;
+  if (sequence < conversation.last_sequence) return false;
+  Object.assign(conversation, { read_sequence: sequence, unread_count: 0 });
+  return true;
 }
 
 /**
- * Stores `update`, except where an event has overtaken it.
+ * Returns false for every event but a text, and after the gap that a forced recovery leaves.
+ * @param {Conversation} conversation
+ * @param {Message} message
+ */
+function applyMessage(conversation, message) {
+  const { kind, sequence, sender_id } = message;
+  if (kind !== "text" || sequence > conversation.last_sequence + 1) return false;
+  if (sequence <= conversation.last_sequence) return true;
+  Object.assign(conversation, { last_message: message, last_sequence: sequence });
+  if (isOwnAccount(sender_id)) return applyRead(conversation, message);
+  if (sequence > conversation.read_sequence) conversation.unread_count += 1;
+  return true;
+}
+
+/**
+ * Stores `update`. If an event has overtaken it, keeps the known numbers and loads it again.
  * @param {Conversation} update
  */
 function mergeConversation(update) {
-  const known = conversations.get(update.conversation_id) ?? update;
-  if (update.kind === "unavailable" && known !== update) return;
-  const isKnownNewer =
-    known.last_sequence > update.last_sequence ||
-    (known.last_sequence === update.last_sequence && known.last_message?.kind === "deleted");
-  const { last_message, last_sequence } = isKnownNewer ? known : update;
-  const read_sequence = Math.max(known.read_sequence, update.read_sequence);
-  conversations.set(update.conversation_id, {
-    ...known,
-    ...update,
-    last_message,
-    last_sequence,
-    read_sequence,
-  });
+  const { conversation_id, kind, title, peer, members } = update;
+  const known = conversations.get(conversation_id) ?? update;
+  const isOvertaken =
+    known.last_sequence > update.last_sequence || known.read_sequence > update.read_sequence;
+  conversations.set(
+    conversation_id,
+    isOvertaken ? { ...known, kind, title, peer, members } : update,
+  );
+  if (isOvertaken) waitForRetry(RELOAD_DELAY_MS).then(() => loadConversation(conversation_id));
 }

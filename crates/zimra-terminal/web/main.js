@@ -1,23 +1,20 @@
 // Starts the web client, and shows the screen that the URL's fragment names.
 
-import { loadResource } from "./api.js";
-import { getElement, showToast } from "./dom.js";
-import {
-  connectivityChanged,
-  conversations,
-  countUnread,
-  followEvents,
-  inboxChanged,
-} from "./inbox.js";
+import { ApiError, connectivityChanged, loadResource } from "./api.js";
+import { getElement, getScreenUrl, showToast } from "./dom.js";
+import { conversations, followEvents, inboxChanged, loadOlderConversations } from "./inbox.js";
 import { resumeOutbox } from "./outbox.js";
-import { credentials, replaceCredentials } from "./session.js";
+import { keepScrollPosition } from "./scroll.js";
+import { credentials, replaceCredentials, sessionSignal } from "./session.js";
 import { renderChat } from "./views/chat.js";
 import { renderChats } from "./views/chats.js";
-import { renderFeed, renderThread } from "./views/feed.js";
+import { renderFeed } from "./views/feed.js";
 import { renderMembers, renderNewChat } from "./views/group.js";
 import { renderPeople } from "./views/people.js";
 import { renderProfile } from "./views/profile.js";
+import { renderSettings } from "./views/settings.js";
 import { renderSignIn } from "./views/sign-in.js";
+import { renderThread } from "./views/thread.js";
 
 /** @type {Map<string, View>} */
 const VIEWS = new Map([
@@ -29,6 +26,7 @@ const VIEWS = new Map([
   ["members", renderMembers],
   ["people", renderPeople],
   ["profile", renderProfile],
+  ["settings", renderSettings],
 ]);
 
 let screenController = new AbortController();
@@ -40,15 +38,32 @@ function showScreen() {
   const [, name = "feed", id = ""] = location.hash.match(/^#\/([\w-]+)(?:\/([\w-]+))?$/) ?? [];
   const renderView = VIEWS.get(name) ?? renderFeed;
   getElement("screen").replaceChildren(...renderView(screenController.signal, id));
+  keepScrollPosition(getScreenUrl(), screenController.signal);
   const navigation = getElement("navigation");
   navigation.hidden = name === "chat";
   for (const link of navigation.querySelectorAll("a")) {
-    link.ariaCurrent = link.hash === (location.hash || "#/feed") ? "page" : null;
+    link.ariaCurrent = link.hash === getScreenUrl() ? "page" : null;
   }
 }
 
+/** Also removes all that the previous user could see, without waiting for the terminal. */
+function showSignIn() {
+  screenController.abort();
+  document.title = "Zimra";
+  for (const id of ["navigation", "offline-banner", "toast"]) getElement(id).hidden = true;
+  getElement("screen").replaceChildren(renderSignIn());
+}
+
+/** The content security policy admits a script's URL only from the policy of this name. */
+function registerServiceWorker() {
+  const options = { createScriptURL: () => "/service-worker.js" };
+  const policy = globalThis.trustedTypes?.createPolicy("service-worker", options) ?? options;
+  // It fails while the terminal is unreachable. The next page tries again.
+  navigator.serviceWorker?.register(policy.createScriptURL("")).catch(() => {});
+}
+
 function showUnreadCount() {
-  const count = [...conversations.values()].filter(countUnread).length;
+  const count = [...conversations.values()].filter(({ unread_count }) => unread_count).length;
   getElement("unread-count").textContent = count ? String(count) : "";
   document.title = count ? `(${count}) Zimra` : "Zimra";
 }
@@ -65,20 +80,26 @@ async function refreshAccountId(stored) {
 // Every failed action ends here, so no screen needs its own error display.
 addEventListener("unhandledrejection", (event) => {
   const { name, code, message } = event.reason;
-  const isRevoked = code === "unauthenticated";
-  if (isRevoked) replaceCredentials(null);
-  if (isRevoked || name === "AbortError") event.preventDefault();
-  else showToast(message);
+  if (code === "unauthenticated") replaceCredentials(null);
+  else if (name !== "AbortError") showToast(message);
+  // Any other error is a defect, which the console must show.
+  if (name === "AbortError" || event.reason instanceof ApiError) event.preventDefault();
 });
 
+registerServiceWorker();
 if (credentials) {
-  addEventListener("hashchange", showScreen);
-  inboxChanged.addListener(showUnreadCount);
-  connectivityChanged.addListener((isOnline) => (getElement("offline-banner").hidden = isOnline));
+  sessionSignal.addEventListener("abort", showSignIn);
+  addEventListener("hashchange", showScreen, { signal: sessionSignal });
+  inboxChanged.addListener(showUnreadCount, sessionSignal);
+  connectivityChanged.addListener(
+    (isOnline) => (getElement("offline-banner").hidden = isOnline),
+    sessionSignal,
+  );
   showScreen();
   resumeOutbox();
   followEvents();
+  loadOlderConversations();
   refreshAccountId(credentials);
 } else {
-  getElement("screen").replaceChildren(renderSignIn());
+  showSignIn();
 }

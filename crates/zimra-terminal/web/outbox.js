@@ -1,11 +1,12 @@
 // Posts and messages that wait for an acknowledgement.
 //
 // An entry is stored with its idempotency key before it is sent, and removed only after it is
-// acknowledged. So a reload, a lost reply or a second tab neither loses nor duplicates it.
+// acknowledged. So a reload, a lost reply or a second tab neither loses nor duplicates it. The
+// entries of one path are sent one at a time, by whichever tab has the path's lock.
 
 import { ApiError, callApi, generateKey, retryCall } from "./api.js";
 import { Emitter } from "./dom.js";
-import { credentials } from "./session.js";
+import { credentials, sessionSignal } from "./session.js";
 
 const STORAGE_PREFIX = `zimra.outbox.${credentials?.account_id}.`;
 
@@ -13,10 +14,7 @@ export const outboxChanged = new Emitter();
 /** @type {Emitter<Post | Message>} */
 export const entryAcknowledged = new Emitter();
 
-/**
- * Entries of one path are sent one at a time, which keeps their order. Paths are independent.
- * @type {Set<string>}
- */
+/** @type {Set<string>} */
 const flushingPaths = new Set();
 
 /**
@@ -28,8 +26,9 @@ export function listEntries(path) {
   return Object.entries(localStorage)
     .filter(([name]) => name.startsWith(STORAGE_PREFIX))
     .sort(([first], [second]) => (first < second ? -1 : 1))
-    .map(([, json]) => JSON.parse(json))
-    .filter((entry) => path === undefined || entry.path === path);
+    .map(([, json]) => ({ position: 0, ...JSON.parse(json) }))
+    .filter((entry) => path === undefined || entry.path === path)
+    .sort((first, second) => first.position - second.position);
 }
 
 /**
@@ -37,8 +36,18 @@ export function listEntries(path) {
  * @param {OutboxEntry["body"]} body
  */
 export function enqueueWrite(path, body) {
-  storeEntry({ key: generateKey(), path, body });
+  const position = (listEntries().at(-1)?.position ?? 0) + 1;
+  storeEntry({ key: generateKey(), position, path, body });
   flushPath(path);
+}
+
+/**
+ * Sends a refused entry again with a new key, because the refusal is remembered for the old one.
+ * @param {OutboxEntry} entry
+ */
+export function retryEntry({ key, path, body }) {
+  enqueueWrite(path, body);
+  removeEntry(key);
 }
 
 /** @param {string} key */
@@ -47,10 +56,14 @@ export function removeEntry(key) {
   outboxChanged.emit();
 }
 
-/** Sends the entries that an earlier page left. */
+/** Sends the entries that an earlier page left, and those that another tab leaves when it closes. */
 export function resumeOutbox() {
-  listEntries().forEach((entry) => flushPath(entry.path));
-  addEventListener("storage", () => outboxChanged.emit());
+  const flushPaths = () => {
+    outboxChanged.emit();
+    listEntries().forEach((entry) => flushPath(entry.path));
+  };
+  addEventListener("storage", flushPaths, { signal: sessionSignal });
+  flushPaths();
 }
 
 /** @param {OutboxEntry} entry */
@@ -60,10 +73,27 @@ function storeEntry(entry) {
 }
 
 /** @param {string} path */
+function findUnsentEntry(path) {
+  return listEntries(path).find(({ refusal }) => !refusal);
+}
+
+/** @param {string} path */
 async function flushPath(path) {
-  const entry = listEntries(path).find(({ refusal }) => !refusal);
-  if (!entry || flushingPaths.has(path)) return;
+  if (flushingPaths.has(path)) return;
   flushingPaths.add(path);
+  try {
+    while (findUnsentEntry(path)) {
+      await navigator.locks.request(STORAGE_PREFIX + path, () => sendNextEntry(path));
+    }
+  } finally {
+    flushingPaths.delete(path);
+  }
+}
+
+/** @param {string} path */
+async function sendNextEntry(path) {
+  const entry = findUnsentEntry(path);
+  if (!entry) return;
   try {
     const result = await retryCall(() => callApi("POST", path, entry.body, entry.key));
     removeEntry(entry.key);
@@ -72,8 +102,5 @@ async function flushPath(path) {
     // With a revoked token, the entry waits for the next sign-in.
     if (!(error instanceof ApiError) || error.code === "unauthenticated") throw error;
     storeEntry({ ...entry, refusal: error.message });
-  } finally {
-    flushingPaths.delete(path);
   }
-  flushPath(path);
 }

@@ -9,7 +9,7 @@ interface Credentials {
 interface Problem {
   status: number;
   code: string;
-  detail: string;
+  field?: string;
   retry_after_ms?: number;
 }
 
@@ -58,6 +58,7 @@ interface Conversation {
   last_message: Message | null;
   last_sequence: number;
   read_sequence: number;
+  unread_count: number;
   members?: Member[];
 }
 
@@ -77,6 +78,8 @@ interface Message {
 /** A post or message that no satellite has acknowledged yet. */
 interface OutboxEntry {
   key: string;
+  /** Orders the entries, whatever the device's clock does. Version 0.3.0 stored none. */
+  position: number;
   path: string;
   body: { text: string; reply_to?: string };
   /** Why the write was refused permanently. */
@@ -85,3 +88,9 @@ interface OutboxEntry {
 
 /** Builds the elements of a screen. `signal` aborts when the user leaves it. */
 type View = (signal: AbortSignal, id: string) => Node[];
+
+/** What the terminal prepends to the service worker. */
+declare const FILES: { version: string; paths: string[] };
+
+type UrlPolicy = { createScriptURL: (url: string) => string };
+declare var trustedTypes: { createPolicy(name: string, rules: UrlPolicy): UrlPolicy } | undefined;

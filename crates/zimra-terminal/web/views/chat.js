@@ -4,19 +4,20 @@ import { callApi, loadResource, retryCall } from "../api.js";
 import { createElement } from "../dom.js";
 import {
   conversations,
-  countUnread,
   inboxChanged,
   loadConversation,
   loadInbox,
   messageDeleted,
   messageReceived,
 } from "../inbox.js";
+import { getMemberName, nameLoaded } from "../names.js";
 import { enqueueWrite, entryAcknowledged, listEntries, outboxChanged } from "../outbox.js";
 import { isOwnAccount } from "../session.js";
-import { describeMessage, getMemberName, getTitle } from "./chats.js";
+import { describeMessage, getTitle } from "./chats.js";
 import {
   renderButton,
   renderComposer,
+  renderConfirmedButton,
   renderEntryStatus,
   renderHeader,
   renderText,
@@ -30,21 +31,23 @@ const MARK_READ_INTERVAL_MS = 1000;
 export function renderChat(signal, conversationId) {
   const transcript = new Transcript(conversationId, signal);
   const title = createElement("bdi");
-  const updateTitle = () => {
+  const composer = renderComposer("Message", "Send", (text) => {
+    enqueueWrite(transcript.path, { text });
+    transcript.element.scrollTop = 0;
+  });
+  const updateConversation = () => {
     const conversation = conversations.get(conversationId);
     title.textContent = conversation ? getTitle(conversation) : "";
+    const members = conversation?.members;
+    composer.hidden = !!members && !members.some(({ account_id }) => isOwnAccount(account_id));
   };
-  inboxChanged.addListener(updateTitle, signal);
-  updateTitle();
+  inboxChanged.addListener(updateConversation, signal);
+  updateConversation();
   trackReadPosition(conversationId, () => transcript.getLastSequence(), signal);
   // After the inbox, so that a message is either in the page or in a later event.
   loadInbox().then(() =>
     Promise.all([loadConversation(conversationId), transcript.loadOlderMessages()]),
   );
-  const composer = renderComposer("Message", "Send", (text) => {
-    enqueueWrite(transcript.path, { text });
-    transcript.element.scrollTop = 0;
-  });
   const action = createElement(
     "a",
     { className: "link", href: `#/members/${conversationId}` },
@@ -96,7 +99,8 @@ class Transcript {
       if (message) this.#insertMessage(message);
     }, signal);
     outboxChanged.addListener(() => this.#updatePending(), signal);
-    inboxChanged.addListener(() => this.#updateNames(), signal);
+    inboxChanged.addListener(() => this.#updateMembers(), signal);
+    nameLoaded.addListener(() => this.#renderMessages(), signal);
     this.#updatePending();
   }
 
@@ -144,28 +148,40 @@ class Transcript {
     this.#pending.replaceChildren(...bubbles);
   }
 
-  #updateNames() {
+  #updateMembers() {
     const members = conversations.get(this.#conversationId)?.members;
     if (members === this.#members) return;
     this.#members = members;
+    this.#renderMessages();
+  }
+
+  #renderMessages() {
     this.#log.replaceChildren(...this.#messages.map(renderMessage));
   }
 }
 
 /** @param {Message} message */
 function renderMessage(message) {
-  const { conversation_id, sender_id } = message;
+  const { conversation_id, sender_id, sequence } = message;
+  const id = `message-${sequence}`;
   const text = renderText(describeMessage(message));
-  if (message.kind !== "text") return createElement("div", { className: "notice" }, text);
+  if (message.kind !== "text") return createElement("div", { id, className: "notice" }, text);
   const isOwn = isOwnAccount(sender_id);
+  const deleteMessage = () =>
+    callApi("DELETE", `/conversations/${conversation_id}/messages/${sequence}`);
   const needsName = !isOwn && conversations.get(conversation_id)?.kind === "group";
   return createElement(
     "div",
-    { className: isOwn ? "bubble own" : "bubble" },
+    { id, className: isOwn ? "bubble own" : "bubble" },
     needsName &&
       createElement("bdi", { className: "name" }, getMemberName(conversation_id, sender_id)),
     text,
-    renderTime(message.created_at),
+    createElement(
+      "footer",
+      {},
+      isOwn && renderConfirmedButton("Delete", "Delete this message for everyone?", deleteMessage),
+      renderTime(message.created_at),
+    ),
   );
 }
 
@@ -180,8 +196,8 @@ function trackReadPosition(conversationId, getLastSequence, signal) {
   const markRead = () => {
     const conversation = conversations.get(conversationId);
     const sequence = getLastSequence();
-    if (document.hidden || !conversation || !countUnread(conversation) || sequence <= sentSequence)
-      return;
+    if (document.hidden || !conversation) return;
+    if (sequence <= Math.max(sentSequence, conversation.read_sequence)) return;
     sentSequence = sequence;
     retryCall(() => callApi("PUT", `/conversations/${conversationId}/read`, { sequence }));
   };

@@ -1,14 +1,8 @@
 // The list of conversations.
 
 import { createElement } from "../dom.js";
-import {
-  conversations,
-  countUnread,
-  inboxChanged,
-  loadInbox,
-  loadNextPage,
-  nextCursor,
-} from "../inbox.js";
+import { conversations, inboxChanged, loadInbox } from "../inbox.js";
+import { getDisplayName, getMemberName, nameLoaded } from "../names.js";
 import { isOwnAccount } from "../session.js";
 import {
   renderAvatar,
@@ -19,19 +13,27 @@ import {
   renderTime,
 } from "./components.js";
 
+const PAGE_ROW_COUNT = 20;
+
 /** @type {View} */
 export function renderChats(signal) {
   const list = renderList("No chats yet.");
   list.ariaBusy = "true";
+  let rowCount = PAGE_ROW_COUNT;
+  const moreButton = renderButton("Show more", "link more", () => {
+    rowCount += PAGE_ROW_COUNT;
+    updateRows();
+  });
   const updateRows = () => {
     const sorted = [...conversations.values()].sort((first, second) =>
       getActivityTime(second).localeCompare(getActivityTime(first)),
     );
     list.ariaBusy = null;
-    list.replaceChildren(...sorted.map(renderConversationRow));
-    if (nextCursor) list.append(renderButton("Show more", "link more", loadNextPage));
+    list.replaceChildren(...sorted.slice(0, rowCount).map(renderConversationRow));
+    if (sorted.length > rowCount) list.append(moreButton);
   };
   inboxChanged.addListener(updateRows, signal);
+  nameLoaded.addListener(updateRows, signal);
   loadInbox().then(updateRows);
   const action = createElement("a", { className: "link", href: "#/new-chat" }, "New chat");
   return [renderHeader("Chats", { action }), renderScrollArea(list)];
@@ -40,31 +42,30 @@ export function renderChats(signal) {
 /** @param {Conversation} conversation */
 export function getTitle(conversation) {
   const { kind, peer, title } = conversation;
-  if (kind === "direct") return peer?.display_name || "Unknown account";
+  if (kind === "direct") return getDisplayName(peer);
   return kind === "group" ? title || "Group" : "Loading…";
 }
 
-/**
- * @param {string} conversationId
- * @param {string | undefined} accountId
- */
-export function getMemberName(conversationId, accountId) {
-  if (isOwnAccount(accountId)) return "You";
-  const members = conversations.get(conversationId)?.members;
-  return members?.find((member) => member.account_id === accountId)?.display_name || "A member";
-}
-
 /** @param {Message} message */
-export function describeMessage(message) {
-  const name = getMemberName(message.conversation_id, message.account_id);
-  return {
-    text: message.text ?? "",
-    deleted: "Message deleted",
-    member_added: `${name} joined`,
-    member_removed: `${name} left`,
-    role_changed: `${name} became ${message.role === "admin" ? "an admin" : "a member"}`,
-    title_changed: `The title changed to “${message.title}”`,
-  }[message.kind];
+export function describeMessage({
+  conversation_id,
+  kind,
+  text,
+  sender_id,
+  account_id,
+  role,
+  title,
+}) {
+  if (kind === "text") return text ?? "";
+  if (kind === "deleted") return "Message deleted";
+  const sender = getMemberName(conversation_id, sender_id);
+  if (!account_id) return `${sender} changed the title to “${title}”`;
+  const member = getMemberName(conversation_id, account_id);
+  if (kind === "role_changed")
+    return `${member} became ${role === "admin" ? "an admin" : "a member"}`;
+  const isAdded = kind === "member_added";
+  if (account_id === sender_id) return `${member} ${isAdded ? "joined" : "left"}`;
+  return `${sender} ${isAdded ? "added" : "removed"} ${isOwnAccount(account_id) ? "you" : member}`;
 }
 
 /** @param {Conversation} conversation */
@@ -86,10 +87,10 @@ function renderConversationRow(conversation) {
   );
   return createElement(
     "a",
-    { className: "row", href: `#/chat/${conversation_id}` },
+    { id: `chat-${conversation_id}`, className: "row", href: `#/chat/${conversation_id}` },
     renderAvatar(title, peer?.handle ?? title),
     summary,
     last_message && renderTime(last_message.created_at),
-    createElement("span", { className: "badge" }, String(countUnread(conversation) || "")),
+    createElement("span", { className: "badge" }, String(conversation.unread_count || "")),
   );
 }

@@ -1,8 +1,10 @@
 // The elements that several screens share.
 
 import { loadResource } from "../api.js";
-import { createElement } from "../dom.js";
-import { removeEntry } from "../outbox.js";
+import { createElement, getScreenUrl } from "../dom.js";
+import { getDisplayName } from "../names.js";
+import { removeEntry, retryEntry } from "../outbox.js";
+import { credentials } from "../session.js";
 
 const MAX_TEXT_BYTES = 16 * 1024;
 
@@ -55,11 +57,21 @@ export function renderAccountRow(account, ...trailing) {
   const names = createElement(
     "a",
     { className: "row-text", href: `#/profile/${account.account_id}` },
-    createElement("bdi", { className: "name" }, account.display_name || "Unknown account"),
+    createElement("bdi", { className: "name" }, getDisplayName(account)),
     createElement("small", {}, account.handle && `@${account.handle}`),
   );
   const avatar = renderAvatar(account.display_name, account.handle);
   return createElement("div", { className: "row" }, avatar, names, ...trailing);
+}
+
+/**
+ * Returns the row of an account in a list, with the id that restores a scroll position.
+ * @param {Account} account
+ * @param {...(Node | false)} trailing
+ */
+export function renderAccountItem(account, ...trailing) {
+  const id = `account-${account.account_id}`;
+  return Object.assign(renderAccountRow(account, ...trailing), { id });
 }
 
 /** @param {string} text A user's text, in any script. */
@@ -76,10 +88,12 @@ export function renderTime(dateTime) {
 }
 
 /** @param {OutboxEntry} entry */
-export function renderEntryStatus({ key, refusal }) {
-  if (!refusal) return createElement("small", {}, "Sending…");
-  const discard = renderButton("Discard", "link", () => removeEntry(key));
-  return createElement("small", {}, `Not sent: ${refusal} `, discard);
+export function renderEntryStatus(entry) {
+  if (!entry.refusal) return createElement("small", {}, "Sending…");
+  const retry = renderButton("Retry", "link", () => retryEntry(entry));
+  const discard = renderButton("Discard", "link", () => removeEntry(entry.key));
+  const actions = createElement("footer", {}, retry, discard);
+  return createElement("small", {}, `Not sent. ${entry.refusal}`, actions);
 }
 
 /**
@@ -92,6 +106,16 @@ export function renderButton(label, className, handleClick) {
   const button = createElement("button", { type: "button", className }, label);
   button.onclick = () => runDisabled(button, handleClick);
   return button;
+}
+
+/**
+ * Returns a button that asks `question` before it runs `handleClick`.
+ * @param {string} label
+ * @param {string} question
+ * @param {() => unknown} handleClick
+ */
+export function renderConfirmedButton(label, question, handleClick) {
+  return renderButton(label, "link", () => confirm(question) && handleClick());
 }
 
 /**
@@ -119,19 +143,32 @@ export function renderField(label, properties) {
   return createElement("label", {}, label, createElement("input", properties));
 }
 
+/**
+ * @param {string} label
+ * @param {string} name
+ * @param {AutoFill} autocomplete
+ */
+export function renderPasswordField(label, name, autocomplete) {
+  return renderField(label, { name, autocomplete, type: "password", required: true });
+}
+
 /** @param {string} label */
 export function renderSubmitButton(label) {
   return createElement("button", { className: "primary" }, label);
 }
 
 /**
- * Returns a text box with a button. Enter submits, and Shift+Enter starts a new line.
+ * Returns a text box with a button. Enter submits, and Shift+Enter starts a new line. The tab
+ * keeps the screen's draft.
  * @param {string} placeholder
  * @param {string} buttonLabel
  * @param {(text: string) => void} handleText
  */
 export function renderComposer(placeholder, buttonLabel, handleText) {
+  const draftKey = `zimra.draft.${credentials?.account_id}.${getScreenUrl()}`;
   const input = createElement("textarea", {
+    value: sessionStorage.getItem(draftKey) ?? "",
+    oninput: () => sessionStorage.setItem(draftKey, input.value),
     placeholder,
     ariaLabel: placeholder,
     dir: "auto",
@@ -145,10 +182,11 @@ export function renderComposer(placeholder, buttonLabel, handleText) {
   };
   const submitText = () => {
     if (new Blob([input.value]).size > MAX_TEXT_BYTES) {
-      throw new RangeError(`The text is longer than ${MAX_TEXT_BYTES} bytes.`);
+      throw new RangeError("The text is too long. Send it in several parts.");
     }
     if (input.value.trim()) handleText(input.value);
     input.value = "";
+    sessionStorage.removeItem(draftKey);
     input.focus();
   };
   return renderForm("composer", submitText, input, button);

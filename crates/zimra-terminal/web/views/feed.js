@@ -1,24 +1,15 @@
-// The feed, and a post with its replies.
+// The feed.
 
-import { ApiError, callApi, loadResource, waitForRetry } from "../api.js";
-import { createElement } from "../dom.js";
-import { enqueueWrite, entryAcknowledged, listEntries, outboxChanged } from "../outbox.js";
-import { isOwnAccount } from "../session.js";
+import { ApiError, loadResource, waitForRefresh } from "../api.js";
+import { enqueueWrite, entryAcknowledged } from "../outbox.js";
 import {
   appendPage,
-  renderAccountRow,
-  renderButton,
   renderComposer,
-  renderEntryStatus,
   renderHeader,
   renderList,
   renderScrollArea,
-  renderText,
-  renderTime,
 } from "./components.js";
-
-const POSTS_PATH = "/posts";
-const REFRESH_INTERVAL_MS = 3000;
+import { POSTS_PATH, renderPendingPosts, renderPost } from "./posts.js";
 
 /** @type {View} */
 export function renderFeed(signal) {
@@ -33,83 +24,6 @@ export function renderFeed(signal) {
   return [renderHeader("Feed"), renderScrollArea(composer, renderPendingPosts(signal), list)];
 }
 
-/** @type {View} */
-export function renderThread(signal, postId) {
-  const parent = renderList("");
-  loadResource(`/posts/${postId}`, signal).then((post) => parent.append(renderPost(post)));
-  const replies = renderList("No replies yet.");
-  appendPage(replies, `/posts/${postId}/replies`, renderPost, signal);
-  entryAcknowledged.addListener((result) => {
-    if ("post_id" in result && result.reply_to === postId) replies.append(renderPost(result));
-  }, signal);
-  return [
-    renderHeader("Post", { backUrl: "#/feed" }),
-    renderScrollArea(
-      parent,
-      createElement("h2", {}, "Replies"),
-      replies,
-      renderPendingPosts(signal, postId),
-    ),
-    renderComposer("Write a reply", "Reply", (text) =>
-      enqueueWrite(POSTS_PATH, { text, reply_to: postId }),
-    ),
-  ];
-}
-
-/**
- * Returns the element of `post`. One that is already on the screen is reused, so that a post that
- * arrives both as an acknowledgement and in a page appears once.
- * @param {Post} post
- */
-export function renderPost(post) {
-  const id = `post-${post.post_id}`;
-  const article = document.getElementById(id) ?? createElement("article", { id });
-  const deletePost = async () => {
-    if (!confirm("Delete this post?")) return;
-    await callApi("DELETE", `/posts/${post.post_id}`);
-    article.remove();
-  };
-  const footer = createElement(
-    "footer",
-    {},
-    createElement("a", { className: "link", href: `#/post/${post.post_id}` }, "Replies"),
-    post.reply_to &&
-      createElement("a", { className: "link", href: `#/post/${post.reply_to}` }, "Original post"),
-    isOwnAccount(post.author.account_id) && renderButton("Delete", "link", deletePost),
-  );
-  article.replaceChildren(
-    renderAccountRow(post.author, renderTime(post.created_at)),
-    renderText(post.text),
-    footer,
-  );
-  return article;
-}
-
-/**
- * Shows the posts in the outbox: all of them, or the replies to `postId`.
- * @param {AbortSignal} signal
- * @param {string} [postId]
- */
-function renderPendingPosts(signal, postId) {
-  const container = createElement("div");
-  const updateEntries = () => {
-    const articles = listEntries(POSTS_PATH)
-      .filter((entry) => !postId || entry.body.reply_to === postId)
-      .map((entry) =>
-        createElement(
-          "article",
-          { className: "pending" },
-          renderText(entry.body.text),
-          renderEntryStatus(entry),
-        ),
-      );
-    container.replaceChildren(...articles);
-  };
-  outboxChanged.addListener(updateEntries, signal);
-  updateEntries();
-  return container;
-}
-
 /**
  * Fills `list`, and adds newer posts while the page is visible.
  * @param {HTMLElement} list
@@ -120,8 +34,7 @@ async function followFeed(list, signal) {
   let hasMore = false;
   try {
     for (;;) {
-      if (!hasMore || document.hidden) await waitForRetry(REFRESH_INTERVAL_MS);
-      if (document.hidden) continue;
+      if (!hasMore) await waitForRefresh(signal);
       /** @type {SyncList<Post>} */
       const page = await loadResource(`/feed?since=${since}`, signal);
       list.prepend(...page.items.map(renderPost));

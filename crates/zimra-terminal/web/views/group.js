@@ -1,12 +1,14 @@
 // Starting a conversation, and managing its members.
 
 import { callApi, generateKey, lookUpHandle, retryCall } from "../api.js";
-import { createElement } from "../dom.js";
+import { createElement, showToast } from "../dom.js";
 import { conversations, inboxChanged, loadConversation } from "../inbox.js";
+import { getDisplayName } from "../names.js";
 import { isOwnAccount } from "../session.js";
 import {
-  renderAccountRow,
+  renderAccountItem,
   renderButton,
+  renderConfirmedButton,
   renderField,
   renderForm,
   renderHeader,
@@ -54,40 +56,64 @@ export function renderNewChat(signal) {
 
 /** @type {View} */
 export function renderMembers(signal, conversationId) {
-  const path = `/conversations/${conversationId}/members`;
-  const list = renderList("");
-  const form = renderForm(
+  const path = `/conversations/${conversationId}`;
+  const list = renderList("You are no longer a member.");
+  list.ariaBusy = "true";
+  const titleForm = renderForm(
+    "inline",
+    (fields) => callApi("PATCH", path, fields).then(() => showToast("The group is renamed.")),
+    renderField("Title", { name: "title", dir: "auto" }),
+    renderSubmitButton("Rename"),
+  );
+  const memberForm = renderForm(
     "inline",
     async ({ handle }) => {
-      await callApi("PUT", `${path}/${(await lookUpHandle(handle)).account_id}`);
-      form.reset();
+      await callApi("PUT", `${path}/members/${(await lookUpHandle(handle)).account_id}`);
+      memberForm.reset();
     },
     renderField("Handle", { name: "handle", required: true, autocapitalize: "none" }),
     renderSubmitButton("Add"),
   );
-  form.hidden = true;
+  const adminForms = createElement("div", { hidden: true }, titleForm, memberForm);
   inboxChanged.addListener(() => {
-    const { kind, members = [] } = conversations.get(conversationId) ?? {};
-    const isGroup = kind === "group";
-    const isAdmin =
-      isGroup &&
-      members.some(({ account_id, role }) => isOwnAccount(account_id) && role === "admin");
-    const rows = members.map((member) => {
-      const isOwn = isOwnAccount(member.account_id);
-      const removeMember = () => callApi("DELETE", `${path}/${member.account_id}`);
-      return renderAccountRow(
-        member,
-        member.role === "admin" && createElement("small", {}, "Admin"),
-        (isAdmin || (isGroup && isOwn)) &&
-          renderButton(isOwn ? "Leave" : "Remove", "link", removeMember),
-      );
-    });
-    form.hidden = !isAdmin;
-    list.replaceChildren(...rows);
+    const { kind, title = "", members } = conversations.get(conversationId) ?? {};
+    if (!members) return;
+    const ownMember = members.find(({ account_id }) => isOwnAccount(account_id));
+    const ownRole = kind === "group" ? ownMember?.role : undefined;
+    adminForms.hidden = ownRole !== "admin";
+    // Unlike `value`, this leaves what the user has typed.
+    titleForm.querySelector("input")?.setAttribute("value", title);
+    list.ariaBusy = null;
+    list.replaceChildren(...members.map((member) => renderMember(path, member, ownRole)));
   }, signal);
   loadConversation(conversationId);
   return [
     renderHeader("Members", { backUrl: `#/chat/${conversationId}` }),
-    renderScrollArea(form, list),
+    renderScrollArea(adminForms, list),
   ];
+}
+
+/**
+ * @param {string} conversationPath
+ * @param {Member} member
+ * @param {Member["role"]} [ownRole] The user's role, if the conversation is a group.
+ */
+function renderMember(conversationPath, member, ownRole) {
+  const path = `${conversationPath}/members/${member.account_id}`;
+  const [isOwn, isAdmin] = [isOwnAccount(member.account_id), member.role === "admin"];
+  const canManage = ownRole === "admin" && !isOwn;
+  const toggleRole = () => callApi("PUT", path, { role: isAdmin ? "member" : "admin" });
+  const removeMember = () => callApi("DELETE", path);
+  return renderAccountItem(
+    member,
+    isAdmin && createElement("small", {}, "Admin"),
+    canManage && renderButton(isAdmin ? "Demote" : "Make admin", "link", toggleRole),
+    canManage &&
+      renderConfirmedButton(
+        "Remove",
+        `Remove ${getDisplayName(member)} from the group?`,
+        removeMember,
+      ),
+    isOwn && !!ownRole && renderConfirmedButton("Leave", "Leave this group?", removeMember),
+  );
 }

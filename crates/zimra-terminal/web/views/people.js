@@ -4,7 +4,7 @@ import { lookUpHandle } from "../api.js";
 import { createElement } from "../dom.js";
 import {
   appendPage,
-  renderAccountRow,
+  renderAccountItem,
   renderField,
   renderForm,
   renderHeader,
@@ -22,7 +22,7 @@ export function renderPeople(signal) {
     renderSubmitButton("Find"),
   );
   const list = renderList("You do not follow anyone yet.");
-  appendPage(list, "/following", renderAccountRow, signal);
+  appendPage(list, "/following", renderAccountItem, signal);
   return [
     renderHeader("People"),
     renderScrollArea(search, createElement("h2", {}, "Following"), list),

@@ -1,6 +1,6 @@
 // An account's profile and posts.
 
-import { callApi, loadResource } from "../api.js";
+import { callApi, findResource, sendRequest } from "../api.js";
 import { createElement } from "../dom.js";
 import { credentials, isOwnAccount, replaceCredentials } from "../session.js";
 import {
@@ -15,7 +15,7 @@ import {
   renderSubmitButton,
   renderText,
 } from "./components.js";
-import { renderPost } from "./feed.js";
+import { renderPost } from "./posts.js";
 import { openConversation } from "./group.js";
 
 /** @typedef {(method: string, path: string, body?: object) => Promise<void>} ChangeProfile */
@@ -24,9 +24,10 @@ import { openConversation } from "./group.js";
 export function renderProfile(signal, accountId) {
   const card = createElement("section", { className: "stack profile" });
   const loadCard = async () => {
-    /** @type {Profile} */
-    const profile = await loadResource(`/accounts/${accountId}`, signal);
-    const renderActions = isOwnAccount(profile.account_id) ? renderSettings : renderRelations;
+    /** @type {Profile | undefined} */
+    const profile = await findResource(`/accounts/${accountId}`, signal);
+    if (!profile) return area.replaceChildren(renderList("This account is not available."));
+    const renderActions = isOwnAccount(profile.account_id) ? renderEditor : renderRelations;
     card.replaceChildren(
       renderAccountRow(profile),
       renderText(profile.bio),
@@ -36,10 +37,13 @@ export function renderProfile(signal, accountId) {
   };
   /** @type {ChangeProfile} */
   const changeProfile = (method, path, body) => callApi(method, path, body).then(loadCard);
-  loadCard();
   const posts = renderList("No posts yet.");
-  appendPage(posts, `/accounts/${accountId}/posts`, renderPost, signal);
-  return [renderHeader("Profile"), renderScrollArea(card, createElement("h2", {}, "Posts"), posts)];
+  const area = renderScrollArea(card, createElement("h2", {}, "Posts"), posts);
+  loadCard();
+  appendPage(posts, `/accounts/${accountId}/posts`, renderPost, signal).catch((error) => {
+    if (error.code !== "not_found") throw error;
+  });
+  return [renderHeader("Profile"), area];
 }
 
 /** @param {Profile} profile */
@@ -77,12 +81,7 @@ function renderRelations({ account_id, following, blocked }, changeProfile, sign
  * @param {Profile} profile
  * @param {ChangeProfile} changeProfile
  */
-function renderSettings(profile, changeProfile) {
-  // The token leaves this device even if the terminal is not reachable.
-  const signOut = () =>
-    callApi("DELETE", `/sessions/${credentials?.session_id}`).finally(() =>
-      replaceCredentials(null),
-    );
+function renderEditor(profile, changeProfile) {
   return renderForm(
     "stack",
     (fields) => changeProfile("PATCH", "/accounts/me", fields),
@@ -93,6 +92,14 @@ function renderSettings(profile, changeProfile) {
       { className: "actions" },
       renderSubmitButton("Save"),
       renderButton("Sign out", "", signOut),
+      createElement("a", { className: "link", href: "#/settings" }, "Settings"),
     ),
   );
+}
+
+/** The token leaves this device at once. Its revocation outlives the page, if the terminal answers. */
+function signOut() {
+  const path = `/sessions/${credentials?.session_id}`;
+  sendRequest("DELETE", path, { keepalive: true }).catch(() => {});
+  replaceCredentials(null);
 }

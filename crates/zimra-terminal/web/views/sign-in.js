@@ -3,7 +3,7 @@
 import { callApi } from "../api.js";
 import { createElement } from "../dom.js";
 import { replaceCredentials } from "../session.js";
-import { renderField, renderForm } from "./components.js";
+import { renderField, renderForm, renderPasswordField } from "./components.js";
 
 export function renderSignIn() {
   return renderForm(
@@ -19,12 +19,7 @@ export function renderSignIn() {
       autocomplete: "username",
       autocapitalize: "none",
     }),
-    renderField("Password", {
-      name: "password",
-      type: "password",
-      required: true,
-      autocomplete: "current-password",
-    }),
+    renderPasswordField("Password", "password", "current-password"),
     createElement("button", { className: "primary", name: "path", value: "/sessions" }, "Sign in"),
     createElement("button", { name: "path", value: "/accounts" }, "Create account"),
   );

@@ -1,0 +1,70 @@
+// Restores the scroll position of a screen to which the user goes back.
+//
+// A position is an item and its offset, so items that arrived meanwhile do not shift it.
+
+import { getElement } from "./dom.js";
+
+const MAX_POSITION_COUNT = 100;
+
+/** @type {Map<string, {itemId: string, topPx: number, itemCount: number}>} */
+const positionsByUrl = new Map();
+
+/**
+ * Restores the position of the screen that was just shown, and saves it when `signal` aborts.
+ * @param {string} url
+ * @param {AbortSignal} signal
+ */
+export function keepScrollPosition(url, signal) {
+  const area = getElement("screen").querySelector(".scroll-area");
+  if (!area) return;
+  restorePosition(url, area, signal);
+  signal.addEventListener("abort", () => savePosition(url, area));
+}
+
+/**
+ * @param {string} url
+ * @param {Element} area
+ */
+function savePosition(url, area) {
+  const items = [...area.querySelectorAll("[id]")];
+  const item = items.find((item) => getTopPx(item) >= getTopPx(area));
+  positionsByUrl.delete(url);
+  if (!item || !area.scrollTop) return;
+  positionsByUrl.set(url, { itemId: item.id, topPx: getTopPx(item), itemCount: items.length });
+  const [oldestUrl] = positionsByUrl.keys();
+  if (positionsByUrl.size > MAX_POSITION_COUNT) positionsByUrl.delete(oldestUrl);
+}
+
+/**
+ * Loads further pages until the saved item is at its offset, or the user takes over.
+ * @param {string} url
+ * @param {Element} area
+ * @param {AbortSignal} signal
+ */
+function restorePosition(url, area, signal) {
+  const position = positionsByUrl.get(url);
+  if (!position) return;
+  const observer = new MutationObserver(() => {
+    const item = document.getElementById(position.itemId);
+    if (item) area.scrollTop += getTopPx(item) - position.topPx;
+    if (item && Math.abs(getTopPx(item) - position.topPx) < 1) return observer.disconnect();
+    const moreButton = /** @type {HTMLElement?} */ (area.querySelector(".more:not([hidden])"));
+    if (area.querySelectorAll("[id]").length <= position.itemCount) moreButton?.click();
+  });
+  observer.observe(area, { childList: true, subtree: true, attributeFilter: ["disabled"] });
+  signal.addEventListener("abort", () => observer.disconnect());
+  for (const type of ["wheel", "pointerdown", "keydown"]) {
+    addEventListener(type, () => observer.disconnect(), { signal, passive: true });
+  }
+}
+
+/** @param {Element} element */
+function getTopPx(element) {
+  return element.getBoundingClientRect().top;
+}
+
+// Every link except Back opens its screen at the start.
+addEventListener("click", ({ target }) => {
+  const link = target instanceof Element && target.closest("a:not(.back)");
+  if (link instanceof HTMLAnchorElement) positionsByUrl.delete(link.hash);
+});

@@ -1,0 +1,80 @@
+// The elements of posts, which the feed, a thread and a profile share.
+
+import { callApi } from "../api.js";
+import { Emitter, createElement } from "../dom.js";
+import { listEntries, outboxChanged } from "../outbox.js";
+import { isOwnAccount } from "../session.js";
+import {
+  renderAccountRow,
+  renderConfirmedButton,
+  renderEntryStatus,
+  renderText,
+  renderTime,
+} from "./components.js";
+
+export const POSTS_PATH = "/posts";
+
+/** The user deleted a post on this page. */
+export const postDeleted = new Emitter();
+
+/** @param {string} postId */
+export function findPostElement(postId) {
+  return document.getElementById(`post-${postId}`);
+}
+
+/**
+ * Returns the element of `post`. One that is already on the screen is reused, so that a post that
+ * arrives both as an acknowledgement and in a page appears once.
+ * @param {Post} post
+ */
+export function renderPost(post) {
+  const deletePost = async () => {
+    await callApi("DELETE", `/posts/${post.post_id}`);
+    findPostElement(post.post_id)?.remove();
+    postDeleted.emit();
+  };
+  const footer = createElement(
+    "footer",
+    {},
+    createElement("a", { className: "link", href: `#/post/${post.post_id}` }, "Replies"),
+    post.reply_to &&
+      createElement("a", { className: "link", href: `#/post/${post.reply_to}` }, "Original post"),
+    isOwnAccount(post.author.account_id) &&
+      renderConfirmedButton("Delete", "Delete this post?", deletePost),
+  );
+  return (
+    findPostElement(post.post_id) ??
+    createElement(
+      "article",
+      { id: `post-${post.post_id}` },
+      renderAccountRow(post.author, renderTime(post.created_at)),
+      renderText(post.text),
+      footer,
+    )
+  );
+}
+
+/**
+ * Shows the posts in the outbox: all of them, or the replies to `postId`.
+ * @param {AbortSignal} signal
+ * @param {string} [postId]
+ */
+export function renderPendingPosts(signal, postId) {
+  const container = createElement("div");
+  const updateEntries = () => {
+    const articles = listEntries(POSTS_PATH)
+      .filter((entry) => !postId || entry.body.reply_to === postId)
+      .map((entry) =>
+        createElement(
+          "article",
+          { className: "pending" },
+          renderText(entry.body.text),
+          renderEntryStatus(entry),
+        ),
+      );
+    container.replaceChildren(...articles);
+  };
+  outboxChanged.addListener(updateEntries, signal);
+  updateEntries();
+  return container;
+}

@@ -1,0 +1,47 @@
+// What a user does on the screens of the web client.
+
+import { PASSWORD } from "./api-user.js";
+
+export function clickButton(page, name) {
+  return page.getByRole("button", { name, exact: true }).click();
+}
+
+export function clickLink(page, name) {
+  return page.getByRole("link", { name }).click();
+}
+
+export async function openTab(page, name) {
+  await clickLink(page.getByRole("navigation"), name);
+  await page.getByRole("heading", { name }).waitFor();
+}
+
+export async function signIn(page, handle, buttonName, password = PASSWORD) {
+  await page.getByLabel("Handle").fill(handle);
+  await page.getByLabel("Password").fill(password);
+  await clickButton(page, buttonName);
+}
+
+export async function setName(page, name) {
+  await openTab(page, "Profile");
+  await page.getByLabel("Name").fill(name);
+  await clickButton(page, "Save");
+  await page.locator(".profile .name").getByText(name).waitFor();
+}
+
+export async function findAccount(page, handle) {
+  await openTab(page, "People");
+  await page.getByLabel("Handle").fill(handle);
+  await clickButton(page, "Find");
+}
+
+export async function submitText(page, text) {
+  await page.locator("textarea").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/** Waits until `count` stored messages are shown, and returns the text of all that are. */
+export async function readMessages(page, count) {
+  const texts = page.getByRole("log").locator(".text");
+  await texts.nth(count - 1).waitFor();
+  return texts.allTextContents();
+}
