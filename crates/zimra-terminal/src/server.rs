@@ -121,6 +121,7 @@ fn build_cors_layer() -> CorsLayer {
         .allow_methods(AllowMethods::mirror_request())
         .allow_headers(AllowHeaders::mirror_request())
         .expose_headers([header::RETRY_AFTER, routes::SINCE_CURSOR_HEADER])
+        .vary([header::ORIGIN])
         .max_age(PREFLIGHT_LIFETIME)
 }
 
