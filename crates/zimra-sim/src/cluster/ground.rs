@@ -1,4 +1,4 @@
-//! Clients' connections. Each delivers frames in order, with a constant delay, until it closes.
+//! Clients' connections. Each delivers frames in order, until it closes.
 //!
 //! A device of a fault scenario connects at once. A terminal of a load scenario needs a handshake,
 //! and its frames wait for the worker's read budget.
@@ -14,14 +14,40 @@ use zimra_protocol::{CellId, SatelliteId, Timestamp, WorkerAddress};
 use super::host::ThreadKind;
 use super::queue::Event;
 use super::{Cluster, Observation, costs};
+use crate::random::Random;
 
 /// The one-way trips of a handshake before the satellite has finished it.
 const HANDSHAKE_TRIP_COUNT: u32 = 5;
+/// Beyond the round trip.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 struct GroundLink {
     address: WorkerAddress,
     delay: Duration,
     frames: UnboundedSender<ServerFrame>,
+    loss_probability: f64,
+    /// Of the newest frame to the satellite, and of the newest from it.
+    arrival_times: [Timestamp; 2],
+}
+
+impl GroundLink {
+    fn new(address: WorkerAddress, delay: Duration, frames: UnboundedSender<ServerFrame>) -> Self {
+        Self { address, delay, frames, loss_probability: 0.0, arrival_times: [Timestamp(0); 2] }
+    }
+
+    /// A lost packet is retransmitted, and holds up the frames behind it.
+    fn draw_arrival(
+        &mut self,
+        sent_at: Timestamp,
+        is_downlink: bool,
+        random: &Random,
+    ) -> Timestamp {
+        let is_lost = self.loss_probability > 0.0 && random.draw_bool(self.loss_probability);
+        let delay = if is_lost { 3 * self.delay + RETRANSMISSION_TIMEOUT } else { self.delay };
+        let arrival = &mut self.arrival_times[usize::from(is_downlink)];
+        *arrival = (sent_at + delay).max(*arrival);
+        *arrival
+    }
 }
 
 #[derive(Default)]
@@ -57,7 +83,7 @@ impl Cluster {
         let connection = self.ground.allocate_id();
         let (frames, receiver) = mpsc::unbounded();
         if self.accepts_connections(address.satellite) {
-            let link = GroundLink { address, delay: self.random.draw_duration(2..20), frames };
+            let link = GroundLink::new(address, self.random.draw_duration(2..20), frames);
             self.send_client_input(&link, Input::ClientConnected { connection, terminal: 0 });
             self.send_client_input(
                 &link,
@@ -80,11 +106,13 @@ impl Cluster {
         &mut self,
         address: WorkerAddress,
         delay: Duration,
+        loss_probability: f64,
     ) -> (ConnectionId, UnboundedReceiver<ServerFrame>) {
         let connection = self.ground.allocate_id();
         let (frames, receiver) = mpsc::unbounded();
         if self.accepts_connections(address.satellite) {
-            self.ground.links.insert(connection, GroundLink { address, delay, frames });
+            let link = GroundLink { loss_probability, ..GroundLink::new(address, delay, frames) };
+            self.ground.links.insert(connection, link);
             self.schedule_work(
                 self.queue.now + HANDSHAKE_TRIP_COUNT * delay,
                 (address.satellite, ThreadKind::Handshakes),
@@ -102,14 +130,14 @@ impl Cluster {
         connection: ConnectionId,
         frame: Option<ClientFrame>,
     ) {
-        let Some(&GroundLink { address, delay, .. }) = self.ground.links.get(&connection) else {
-            return;
-        };
+        let Some(link) = self.ground.links.get_mut(&connection) else { return };
+        let (address, arrival) =
+            (link.address, link.draw_arrival(self.queue.now, false, &self.random));
         if frame.is_none() {
             self.ground.links.remove(&connection);
         }
         let event = Event::TerminalFrame(address, cell, connection, frame.map(Box::new));
-        self.queue.schedule_event(self.queue.now + delay, event);
+        self.queue.schedule_event(arrival, event);
     }
 
     pub(super) fn finish_handshake(&mut self, address: WorkerAddress, connection: ConnectionId) {
@@ -155,7 +183,7 @@ impl Cluster {
         {
             self.observations.push(Observation::Acknowledged(Box::new(response.clone())));
         }
-        let Some(link) = self.ground.links.get(&connection) else { return };
+        let Some(link) = self.ground.links.get_mut(&connection) else { return };
         if frame == ServerFrame::AcknowledgementRequest {
             let input = Input::ClientFrame {
                 connection,
@@ -166,7 +194,7 @@ impl Cluster {
             self.queue.schedule_event(self.queue.now + 2 * link.delay, event);
         } else {
             let event = Event::ServerFrame { from, connection, frame: Box::new(frame) };
-            self.queue.schedule_event(sent_at + link.delay, event);
+            self.queue.schedule_event(link.draw_arrival(sent_at, true, &self.random), event);
         }
     }
 }

@@ -194,7 +194,7 @@ impl Group {
         let mut cells = BTreeMap::<_, Vec<_>>::new();
         accounts.into_iter().for_each(|it| cells.entry(it.cell).or_default().push(it));
         for accounts in cells.values().flat_map(|it| it.chunks(SESSIONS_PER_TERMINAL)) {
-            let ground_delay = plan.ground_delay;
+            let ground = plan.ground;
             let terminal = Rc::new(OnceCell::new());
             for &account in accounts {
                 let (group, population) = (group.clone(), population.clone());
@@ -202,8 +202,8 @@ impl Group {
                 let delay = start_duration.mul_f64(simulation.random.draw_number(0.0..1.0));
                 simulation.spawn_task(async move |simulation| {
                     simulation.sleep_for(delay).await;
-                    let terminal = terminal
-                        .get_or_init(|| start_terminal(&simulation, account.cell, ground_delay));
+                    let terminal =
+                        terminal.get_or_init(|| start_terminal(&simulation, account.cell, ground));
                     let account = (account, &population.accounts[&account]);
                     let session = Session::start(&simulation, terminal.clone(), timeline, account);
                     group.sessions.borrow_mut().push(session);

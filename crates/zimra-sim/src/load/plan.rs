@@ -9,6 +9,7 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::{Location, Schedule};
 use zimra_protocol::{CellId, Timestamp};
 
+use super::terminal::GroundQuality;
 use super::{LoadOptions, LoadScenario};
 use crate::cluster::{Hardware, MachineSize, NetworkQuality, START_TIME};
 use crate::parameters::{FULL_PROFILE, Parameters};
@@ -42,8 +43,10 @@ pub(super) const LOAD_START: Timestamp =
 const INCIDENT_START_S: usize = 6;
 /// The time after an overload or a pause from which latency must be normal.
 const RECOVERY_DURATION_S: usize = 5;
-/// The same after a power loss, whose overload ends at an unknown time.
+/// The same after a power loss or a burst of sessions, whose overload ends at an unknown time.
 const FAILOVER_DURATION_S: usize = 10;
+/// Sessions that start within less time are a burst, which may cause errors.
+const MIN_GRADUAL_START_DURATION_S: usize = 20;
 /// The time for which normal latency is then checked.
 const CHECKED_DURATION_S: usize = 6;
 
@@ -58,7 +61,7 @@ pub(super) struct Plan {
     pub(super) measured_city_count: usize,
     pub(super) utilization: f64,
     pub(super) far_follow_share: f64,
-    pub(super) ground_delay: Duration,
+    pub(super) ground: GroundQuality,
     /// The seconds of the overload, the pause or the sessions' start, or the second of a power loss.
     pub(super) incident_s: Range<usize>,
     /// How long a satellite has no power.
@@ -78,7 +81,7 @@ impl Plan {
             epoch_unix_ms: START_TIME.0 / 1000,
             start_offset_s: random.draw_number(1000.0..86_400.0),
             phase_offsets: false,
-            worker_count: 1,
+            worker_count: random.choose_item(&[1, 1, 1, 2]),
             directory_shard_count: 1,
             post_cache_mib: 1024 / cost_scale,
             ..FULL_PROFILE.clone()
@@ -100,7 +103,7 @@ impl Plan {
             false => (32, 1_000_000),
         };
         let incident_s = match scenario {
-            LoadScenario::ColdStart => 0..random.draw_number(20..=30),
+            LoadScenario::ColdStart => 0..random.draw_number(5..=30),
             LoadScenario::SatelliteOverload | LoadScenario::HostOverload => {
                 INCIDENT_START_S..INCIDENT_START_S + random.draw_number(6..=10)
             }
@@ -110,6 +113,9 @@ impl Plan {
         let handoff_delay = match scenario {
             LoadScenario::SuccessorPowerLoss => {
                 Duration::from_secs(INCIDENT_START_S as u64) + random.draw_duration(100..3000)
+            }
+            _ if random.draw_bool(0.25) => {
+                random.draw_duration(1000..1000 * incident_s.end as u64 + 1000)
             }
             _ => random.draw_duration(45_000..60_000),
         };
@@ -122,12 +128,21 @@ impl Plan {
             measured_city_count: if is_host_shared { CITIES.len() } else { 1 },
             utilization: f64::from(options.utilization.unwrap_or(utilization_percent)) / 100.0,
             far_follow_share: random.choose_item(&[0.1, 0.5, 0.9]),
-            ground_delay: Duration::from_millis(random.choose_item(&[3, 3, 20])),
+            ground: GroundQuality {
+                delay: Duration::from_millis(random.choose_item(&[3, 3, 20])),
+                loss_probability: random.choose_item(&[0.0, 0.0, 0.001]),
+                has_resets: random.draw_bool(0.7),
+            },
             incident_s,
             outage_duration: Duration::from_secs(random.choose_item(&[2, 20])),
             config,
             handoff_delay,
         }
+    }
+
+    pub(super) fn is_session_burst(&self) -> bool {
+        self.scenario == LoadScenario::ColdStart
+            && self.incident_s.len() < MIN_GRADUAL_START_DURATION_S
     }
 
     /// Returns the seconds in which latency must be normal again. The load ends with them.
@@ -138,6 +153,7 @@ impl Plan {
                 LoadScenario::OwnerPowerLoss | LoadScenario::SuccessorPowerLoss => {
                     FAILOVER_DURATION_S
                 }
+                _ if self.is_session_burst() => FAILOVER_DURATION_S,
                 _ => RECOVERY_DURATION_S,
             };
         start..start + CHECKED_DURATION_S
@@ -168,17 +184,15 @@ impl Plan {
 impl fmt::Display for Plan {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let MachineSize { core_count, packets_per_s, .. } = self.machine_size;
+        let Self { scenario, incident_s, ground, outage_duration, handoff_delay, config, .. } =
+            self;
+        let (host_count, worker_count) = (config.hosts.len(), config.worker_count);
         write!(
             formatter,
-            "{} in seconds {:?}: {} x {core_count} cores and {packets_per_s} packets a second, \
-             {:.0}% far follows, ground delay {:?}, outage {:?}, handoff at {:.1?}, utilization {:.0}%",
-            self.scenario,
-            self.incident_s,
-            self.config.hosts.len(),
+            "{scenario} in seconds {incident_s:?}: hosts {host_count} x {core_count} cores x \
+             {packets_per_s} packets a second, workers {worker_count}, far follows {:.0}%, \
+             {ground:?}, outage {outage_duration:?}, handoff at {handoff_delay:.1?}, utilization {:.0}%",
             100.0 * self.far_follow_share,
-            self.ground_delay,
-            self.outage_duration,
-            self.handoff_delay,
             100.0 * self.utilization,
         )
     }

@@ -17,6 +17,16 @@ use crate::simulation::Simulation;
 
 pub(super) type CommandSender = UnboundedSender<Command>;
 
+/// The ground links of every terminal.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct GroundQuality {
+    /// One way.
+    pub(super) delay: Duration,
+    pub(super) loss_probability: f64,
+    /// Whether a terminal learns that a satellite has stopped. A host without power sends no reset.
+    pub(super) has_resets: bool,
+}
+
 struct Socket {
     satellite: SatelliteId,
     connection: ConnectionId,
@@ -27,7 +37,7 @@ struct Socket {
 struct Sockets {
     simulation: Rc<Simulation>,
     cell: CellId,
-    delay: Duration,
+    quality: GroundQuality,
     sockets: Vec<Socket>,
     has_new_socket: bool,
 }
@@ -49,6 +59,9 @@ impl Sockets {
         self.has_new_socket = false;
         self.sockets.iter_mut().find_map(|socket| {
             let Poll::Ready(frame) = socket.frames.poll_next_unpin(context) else { return None };
+            if frame.is_none() && !self.quality.has_resets {
+                return None;
+            }
             Some((socket.satellite, std::mem::replace(&mut socket.is_established, true), frame))
         })
     }
@@ -58,8 +71,9 @@ impl Network for Sockets {
     fn open_connection(&mut self, satellite: SatelliteId) {
         let worker = self.cell.select_worker(self.simulation.parameters.config.worker_count);
         let address = WorkerAddress { satellite, worker };
+        let GroundQuality { delay, loss_probability, .. } = self.quality;
         let (connection, frames) =
-            self.simulation.cluster.borrow_mut().connect_terminal(address, self.delay);
+            self.simulation.cluster.borrow_mut().connect_terminal(address, delay, loss_probability);
         self.sockets.push(Socket { satellite, connection, frames, is_established: false });
         self.has_new_socket = true;
     }
@@ -74,16 +88,15 @@ impl Network for Sockets {
     }
 }
 
-/// Starts a terminal in `cell`, whose ground links have the one-way `delay`.
 pub(super) fn start_terminal(
     simulation: &Rc<Simulation>,
     cell: CellId,
-    delay: Duration,
+    quality: GroundQuality,
 ) -> CommandSender {
     let (sender, commands) = mpsc::unbounded();
     simulation.spawn_task(async move |simulation| {
         let sockets =
-            Sockets { simulation, cell, delay, sockets: Vec::new(), has_new_socket: false };
+            Sockets { simulation, cell, quality, sockets: Vec::new(), has_new_socket: false };
         run_terminal(sockets, commands).await
     });
     sender

@@ -36,6 +36,7 @@ pub(super) fn list_violations(plan: &Plan, capacity: f64, timeline: &Timeline) -
     let mut results = vec![check_no_error(timeline, before.clone())];
     match plan.scenario {
         LoadScenario::Pause => {}
+        LoadScenario::ColdStart if plan.is_session_burst() => {}
         LoadScenario::Steady | LoadScenario::ColdStart => {
             results.push(check_no_error(timeline, before.end..recovered.start))
         }
