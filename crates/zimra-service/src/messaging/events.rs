@@ -18,6 +18,7 @@ use super::event_batch::{
     EventBatch, MAX_BATCH_BYTES, MAX_BATCH_POSITIONS, Subscription, read_batch,
 };
 use super::lists::encrypt_cursor;
+use super::stream_position::MAX_DEFERRED_CELLS;
 use crate::accounts::decrypt_session;
 use crate::validation::decrypt_cursor;
 use crate::{CallOptions, ReplyWindow, Service};
@@ -32,7 +33,7 @@ const POLL_EXPIRY_INTERVAL: Duration = Duration::from_micros(200);
 /// The length of a batch, unless the previous one was full. Only a longer one reserves its size.
 const LIVE_BATCH_LENGTH: usize = 16;
 /// Covers the cells that a stream can leave behind, and one event.
-const MIN_BATCH_LENGTH: usize = 4;
+const MIN_BATCH_LENGTH: usize = MAX_DEFERRED_CELLS + 1;
 /// Limits a stream that is catching up to 4 MB/s, so that little is in flight when its reader pauses it.
 const CATCH_UP_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
 

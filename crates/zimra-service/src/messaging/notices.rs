@@ -10,12 +10,12 @@ use zimra_social::messaging::{Preview, Topic, build_names_notice, build_notices}
 use zimra_social::outbox::{Notice, Versions};
 use zimra_social::streams::Record;
 
+use super::event_batch::MAX_BATCH_BYTES;
 use super::record_cache::cache_record;
 use crate::{Service, outbox};
 
-const MAX_ATTACHMENT_BYTES: usize = 64 * 1024;
-
-/// The newest records that a notice announces, except the one in its preview.
+/// The newest records that a notice announces, except the one in its preview. They fill at most one
+/// batch of events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Attachment {
     conversation: ConversationKey,
@@ -61,7 +61,7 @@ fn build_attachment(
     let mut total_bytes = 0;
     let newest_records = records.rev().take_while(|(_, record)| {
         total_bytes += estimate_size(record);
-        total_bytes <= MAX_ATTACHMENT_BYTES
+        total_bytes <= MAX_BATCH_BYTES
     });
     Attachment {
         conversation,

@@ -87,7 +87,6 @@ pub(super) async fn read_pages(
     caller: AccountKey,
     queries: &[PageQuery],
 ) -> Result<Vec<ListedPage>, Error> {
-    archive::prefetch_ranges(service, queries.iter().filter_map(PageQuery::predict_records));
     let items = queries.iter().map(|query| (query.conversation.get_home_cell(), *query));
     let build_call = |queries| ReadPages { reader: caller, queries };
     let replies = service.call_reachable_cells(items, build_call).await?;

@@ -13,7 +13,7 @@ const POSITION_BITS: usize = 34;
 const DISTANCE_BITS: usize = 10;
 /// How far a stream can advance past a deferred change.
 pub(super) const MAX_DISTANCE: u64 = (1 << DISTANCE_BITS) - 1;
-const MAX_DEFERRED_CELLS: usize = (u64::BITS as usize - POSITION_BITS) / DISTANCE_BITS;
+pub(super) const MAX_DEFERRED_CELLS: usize = (u64::BITS as usize - POSITION_BITS) / DISTANCE_BITS;
 
 /// Without deferred changes, it equals the last delivered position.
 #[derive(Clone, Copy)]
