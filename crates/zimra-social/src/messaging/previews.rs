@@ -19,8 +19,8 @@ use crate::{CellState, Table};
 
 /// A longer message has no preview.
 const MAX_PAYLOAD_BYTES: usize = 512;
-/// The mean for a cell's accounts, which is half of what a handoff may move for each.
-const MAX_BYTES_PER_ACCOUNT: u64 = 2048;
+/// The mean for a cell's accounts, which keeps a handoff of active ones below 4 KiB each.
+const MAX_BYTES_PER_ACCOUNT: u64 = 1280;
 /// The budget of a smaller cell is that of this many accounts.
 const MIN_ACCOUNT_COUNT: u32 = 16;
 /// An eviction removes the oldest of this many previews.
