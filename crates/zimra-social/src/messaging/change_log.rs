@@ -140,6 +140,10 @@ impl ChangeLog {
         if self.entries.len() == MAX_ENTRY_COUNT {
             self.entries.pop_front();
         }
+        if self.entries.len() == self.entries.capacity() {
+            // A loaded log has no spare capacity, and most get few entries before the next handoff.
+            self.entries.reserve_exact((self.entries.len() / 8).max(4));
+        }
         self.entries.push_back(entry);
         self.period_entry_count = self.period_entry_count.saturating_add(1);
     }
