@@ -97,7 +97,7 @@ impl FollowerIndex {
             for (index, edge) in batch.drain(..) {
                 let bucket = &mut self.buckets[index];
                 if bucket.len() == bucket.capacity() {
-                    bucket.reserve_exact(bucket.len() / 4 + MEAN_BUCKET_LENGTH / 2);
+                    bucket.reserve_exact(compute_capacity(bucket.len()) - bucket.len());
                 }
                 bucket.push(edge);
             }
@@ -142,6 +142,13 @@ impl FollowerIndex {
         moved.shrink_to_fit();
         self.buckets.push(moved);
     }
+}
+
+/// Returns the capacity for a full bucket of `length` edges. It fills the allocator's next size class,
+/// of which there are four for each power of two.
+fn compute_capacity(length: usize) -> usize {
+    let size_bytes = (length + 1).max(MEAN_BUCKET_LENGTH / 2) * size_of::<Edge>();
+    size_bytes.next_multiple_of(1 << (size_bytes.ilog2() - 2)) / size_of::<Edge>()
 }
 
 fn select_bucket(author: AccountKey, bucket_count: usize) -> usize {
