@@ -136,7 +136,7 @@ fn find_peer_summary(
     Some(AccountSummary {
         account_id: service.shared.cipher.encrypt_account(peer),
         handle: names.handle.to_string(),
-        display_name: names.get_display_name().to_owned(),
+        display_name: names.display_name.to_owned(),
     })
 }
 
