@@ -8,7 +8,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zimra_protocol::{AccountKey, ConversationKey, codec};
 
 use super::row::Row;
@@ -31,10 +31,10 @@ const EVICTION_SAMPLE_COUNT: usize = 8;
 struct Fields<'a, R> {
     /// The record reflects this many deletions, and no tombstone of a later one.
     progress: Progress,
-    /// The title of another cell's group.
-    title: Option<&'a str>,
     /// The record `progress.last_sequence`, unless it is long or was not at hand.
     record: Option<R>,
+    /// The title of another cell's group.
+    title: Option<&'a str>,
 }
 
 /// The end of a conversation, encoded in one allocation that notices and replicas' tables share.
@@ -73,7 +73,7 @@ impl Preview {
     /// Returns the preview for a cell whose accounts have `spans`. If none of them can read the
     /// record, that cell would not learn of its deletion, so it gets only the deletion count.
     pub(super) fn restrict_to_spans<'a>(&self, mut spans: impl Iterator<Item = &'a Span>) -> Self {
-        let Progress { last_sequence, deletion_count } = self.decode_fields().progress;
+        let (deletion_count, last_sequence, _) = self.get_version();
         if last_sequence == 0 || spans.any(|span| span.contains_record(last_sequence)) {
             return self.clone();
         }
@@ -88,13 +88,17 @@ impl Preview {
         Some(Self::new(Progress { deletion_count: 0, ..progress }, None, Some(&record)))
     }
 
+    /// A malformed preview reads as an empty one, so that loading need not decode it.
     fn decode_fields(&self) -> Fields<'_, RecordRef<'_>> {
-        codec::decode(&self.0).expect("a preview was encoded or decoded before")
+        let empty = Fields { progress: Progress::default(), record: None, title: None };
+        codec::decode(&self.0).unwrap_or(empty)
     }
 
+    /// Decodes only `progress`, and the tag of `record` that follows it.
     fn get_version(&self) -> (u64, u64, bool) {
-        let Fields { progress, record, .. } = self.decode_fields();
-        (progress.deletion_count, progress.last_sequence, record.is_some())
+        let (progress, has_record): (Progress, bool) =
+            codec::decode_next(&mut &*self.0).unwrap_or_default();
+        (progress.deletion_count, progress.last_sequence, has_record)
     }
 
     fn measure_entry(&self) -> u64 {
@@ -117,9 +121,7 @@ impl Serialize for Preview {
 
 impl<'de> Deserialize<'de> for Preview {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        codec::decode::<Fields<RecordRef>>(bytes).map_err(de::Error::custom)?;
-        Ok(Self(bytes.into()))
+        <&[u8]>::deserialize(deserializer).map(|bytes| Self(bytes.into()))
     }
 }
 
