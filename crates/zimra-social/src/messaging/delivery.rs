@@ -208,11 +208,7 @@ pub fn build_notices(
     })
 }
 
-pub(crate) fn prefetch_notices<'a>(
-    state: &CellState,
-    notices: impl Iterator<Item = &'a Notice> + Clone,
-) {
-    state.messaging.previews.prefetch_previews(notices.clone().map(|it| it.update.conversation));
+pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Item = &'a Notice>) {
     let recipients = notices.flat_map(|notice| &notice.recipients);
     Inboxes::prefetch_updates(recipients.map(|(index, _)| (&state.messaging.inboxes, *index)));
 }

@@ -142,11 +142,6 @@ impl Previews {
         self.previews.get(&conversation).is_none_or(|it| it.get_version() < preview.get_version())
     }
 
-    pub(super) fn prefetch_previews(&self, conversations: impl Iterator<Item = ConversationKey>) {
-        let previews = Table::prefetch_values(conversations.map(|key| (&self.previews, key)));
-        previews.into_iter().for_each(|preview| _ = crate::prefetch_value(&*preview.0));
-    }
-
     /// Stores `preview` if it is newer, in a cell of `account_count` accounts.
     pub(crate) fn merge_preview(
         &mut self,
