@@ -87,3 +87,11 @@ command remains, so that a log of version 0.1.0 replays to the same state.
 - An unblock keeps a row in both accounts' cells, once for each pair.
 - While a checkpoint is being encoded, a delivery copies its page of 64 feeds. In a very large cell one
   command could copy a thousand pages, an estimated 10 ms. This was not measured.
+
+## Expansions under overload
+
+Two faults made posts late without losing them. Each scan started the lowest 1,024 pending authors, so a higher one
+waited for as long as those stayed busy. And one refused step ended all running expansions, which started again from their
+first follower. In the service's tests, the last of 1,100 authors was still pending after 200 rounds of the others'
+notices, and 1,000 expansions did not finish in 10 s when 30% of proposals were refused. A scan now continues after the
+last author that it started, and a refused step repeats only itself. Both tests pass. I did not measure a real cluster.

@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
-use zimra_protocol::{AccountKey, CellId, Error};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
 use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReplyLink};
+use zimra_social::{Command, Outcome, TypedRequest};
 
 use super::notices::append_reply_link;
 use crate::Service;
@@ -76,15 +77,20 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
     service.publishing.tasks.borrow_mut().remove(&(cell, effect));
 }
 
-/// Starts new expansions while earlier ones run, so that none waits for the end of a large one.
+/// Starts new expansions while earlier ones run, so that none waits for the end of a large one. Each
+/// scan continues after the last author that was started, so busy authors starve no other.
 async fn expand_heads(service: &Service, cell: CellId) -> Result<(), Error> {
     let (mut expansions, mut started_authors) = (FuturesUnordered::new(), FxHashSet::default());
+    let mut last_author = None;
     loop {
         if let Some(state) = service.host.peek_cell(cell) {
             let free_count = MAX_CONCURRENT_EXPANSIONS - expansions.len();
-            let authors = state.publishing.pending_expansions.iter().map(|(&author, _)| author);
+            let authors = || state.publishing.pending_expansions.iter().map(|(&author, _)| author);
+            let is_earlier = move |author: &AccountKey| Some(*author) <= last_author;
+            let authors = authors().skip_while(is_earlier).chain(authors().take_while(is_earlier));
             for author in authors.filter(|&it| started_authors.insert(it)).take(free_count) {
                 expansions.push(expand_head(service, cell, author).map_ok(move |()| author));
+                last_author = Some(author);
             }
         }
         if expansions.is_empty() {
@@ -113,9 +119,25 @@ async fn expand_head(service: &Service, cell: CellId, author: AccountKey) -> Res
         wait_for_step(service, followers.len()).await;
         Ok(DeliverHead { author, head: pending.head.clone(), followers: followers.to_vec() })
     });
-    let propose = |command| service.propose_command(cell, command);
+    let propose = |command| propose_until_accepted(service, cell, command);
     steps.try_for_each_concurrent(MAX_CONCURRENT_STEPS, propose).await?;
-    service.propose_command(cell, FinishExpansion { author, version: pending.version }).await
+    let command = FinishExpansion { author, version: pending.version };
+    propose_until_accepted(service, cell, command).await
+}
+
+/// Repeats only a refused step. An error would restart every running expansion of the cell.
+async fn propose_until_accepted<C>(service: &Service, cell: CellId, command: C) -> Result<(), Error>
+where
+    C: TypedRequest<Command, Outcome, Output = ()> + Clone,
+{
+    loop {
+        match service.propose_command(cell, command.clone()).await {
+            Err(error) if error.code == ErrorCode::Overloaded => {
+                service.sleep_for(RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Paces the steps of all expansions on this worker. They take turns, so a large expansion does

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::{mpsc, oneshot};
 use futures::future::{Either, LocalBoxFuture, ready, select};
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use rand::RngCore;
+use rand::{Rng, RngCore};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::api::Receipt;
@@ -103,6 +103,10 @@ impl Host for TestHost {
         command: &Command,
         priority: Priority,
     ) -> Pending<(Outcome, Receipt)> {
+        let probability = self.world.refusal_probability.get();
+        if probability > 0.0 && self.world.random.borrow_mut().random_bool(probability) {
+            return ready(Err(ErrorCode::Overloaded.into())).boxed_local();
+        }
         let (proposer, result) = oneshot::channel();
         if self.read_cell(cell).is_ok() {
             self.world.queue_proposal(cell, codec::encode(command), priority, proposer);

@@ -74,6 +74,11 @@ impl TestCluster {
         self.block_on(self.world.sleep_for(duration));
     }
 
+    /// Refuses each proposal as `Overloaded` with `probability`.
+    pub(crate) fn set_refusal_probability(&self, probability: f64) {
+        self.world.refusal_probability.set(probability);
+    }
+
     /// Steps every wall clock to `offset_hours` from the true time.
     pub(crate) fn set_clock_offset(&self, offset_hours: i64) {
         self.world.wall_offset_us.set(offset_hours * 3_600_000_000);

@@ -65,3 +65,16 @@ fn deleted_account_leaves_feeds_and_conversations_although_its_holder_fails() {
             .is_some_and(|it| it.len() == 20 && it.iter().all(|it| it["kind"] == "deleted"))
     });
 }
+
+#[test]
+fn terminal_gets_no_further_sign_ups_from_another_satellite() {
+    let environment = Environment::new();
+    environment.extend_profile("limits.terminal_sign_ups = { per_second = 0.001, burst = 3 }");
+    let server = environment.start_cluster("");
+    let [mut user, ..] = ["alice", "bob", "carol"].map(|handle| User::sign_up(&server, handle));
+    // It has the same credential and address, so it counts as the same terminal.
+    let terminal = environment.start_terminal(DHAKA);
+    user.set_terminal(&terminal);
+    let body = json!({"handle": "dave", "password": PASSWORD});
+    assert_eq!(user.send_request("POST", "/v1/accounts", "", body).0, 429);
+}

@@ -146,6 +146,54 @@ fn small_expansion_does_not_wait_for_a_large_one() {
     assert!(state.publishing.pending_expansions.iter().map(|(author, _)| *author).eq([AUTHOR]));
 }
 
+/// Imports 130 followers of each of `author_count` authors, which is too many for a notice's command.
+fn import_followers(cluster: &TestCluster, author_count: u32) {
+    let following =
+        Vec::from_iter((0..author_count).map(|index| (AccountKey { index, ..AUTHOR }, 0)));
+    let accounts = (0..130).map(|index| ImportedAccount {
+        index,
+        following: following.clone(),
+        ..ImportedAccount::default()
+    });
+    import_accounts(cluster, FOLLOWER_CELLS[0], accounts.collect()).unwrap();
+}
+
+fn apply_heads(cluster: &TestCluster, author_count: u32) {
+    let notices = (0..author_count).map(|index| {
+        let head = AuthorHead { sequence: 1, ..AuthorHead::default() };
+        Notice::Publishing(publishing::Notice::Head(AccountKey { index, ..AUTHOR }, head))
+    });
+    let (cell, command) = (FOLLOWER_CELLS[0], ApplyNotices(notices.collect()));
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, command)).unwrap();
+}
+
+#[test]
+fn constant_notices_of_other_authors_starve_no_expansion() {
+    const AUTHOR_COUNT: u32 = 1100;
+    let cluster = TestCluster::new();
+    import_followers(&cluster, AUTHOR_COUNT);
+    apply_heads(&cluster, AUTHOR_COUNT);
+    (0..200).for_each(|_| apply_heads(&cluster, AUTHOR_COUNT - 1));
+    let last_author = AccountKey { index: AUTHOR_COUNT - 1, ..AUTHOR };
+    assert!(
+        !cluster
+            .get_state(FOLLOWER_CELLS[0])
+            .publishing
+            .pending_expansions
+            .contains_key(&last_author)
+    );
+}
+
+#[test]
+fn refused_step_restarts_no_expansion() {
+    let cluster = TestCluster::new();
+    import_followers(&cluster, 1000);
+    apply_heads(&cluster, 1000);
+    cluster.set_refusal_probability(0.3);
+    wait_for_delivery(&cluster);
+    assert_eq!(cluster.get_state(FOLLOWER_CELLS[0]).publishing.pending_expansions.len(), 0);
+}
+
 #[test]
 fn follow_beyond_the_limit_is_refused() {
     let cluster = TestCluster::new();
