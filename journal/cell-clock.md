@@ -14,7 +14,7 @@ minutes. I listed every reading of the wall clock in the state machine, the serv
 | An inbox's change log | Expired by the clock of the *sender's* cell (by reading). | Cell clock |
 | Age of an outbox backlog | A false alert, or none (by reading). | Cell clock |
 | Archiving age | One record from +2 days held back its stream for 2 days. | A record is old at a distance in either direction. |
-| Archive version | After a step and a forced recovery, the new batch had a lower version than a lost one. The holders acknowledged it without storing it, and the cell trimmed it: **lost data**. | The recovery count is above the time. |
+| Archive version | After a step and a forced recovery, the new batch had a lower version than a lost one. By reading, the holders then acknowledge it without storing it: **lost data**. Its test failed before the fix. | The recovery count is above the time. |
 | End of a drain, in the placement | The lease stayed for hours. | Monotonic time |
 | Replication's tombstones, volatile limiters | None: monotonic already. | |
 | UUIDv7 watermarks | None on answers: they compare keys with keys. A key from the future costs its sender an archive lookup for each write to that stream until then. | Unchanged |
@@ -54,4 +54,4 @@ Two existing tests failed, and both were right.
 
 I expected steps of up to a week to pass at once, since placement is only a goal. Of seeds 1-1,500, five failed. A lease
 that began during a forward step stored a wall-clock end of its drain, and the planner slept until that time instead of
-the end of the tenure. Steps of two tenures had hidden this. With that fixed, all 1,500 passed.
+the end of the tenure. Steps of two tenures had hidden this. With that fixed, all 1,500 passed, and then seeds 0-2,999.
