@@ -24,8 +24,8 @@ const SESSIONS_PER_TERMINAL: usize = 32;
 /// As in `scenarios/peak.toml`.
 const ACTIONS_PER_SESSION_S: f64 = 0.83;
 /// Unless their start is the incident, sessions start for free within this time before the load.
-const WARM_START_DURATION: Duration = Duration::from_secs(2);
-/// The time between their start and the load, in which the caches fill.
+const WARM_START_DURATION: Duration = Duration::from_secs(8);
+/// They then act for this time before the load is measured.
 const WARM_UP_DURATION: Duration = Duration::from_secs(2);
 /// The capacity is measured from this share of `ACTIONS_PER_SESSION_S`, in steps of this ratio.
 const FIRST_STEP_SHARE: f64 = 0.5;
@@ -85,6 +85,10 @@ pub(super) async fn run_load(
         plan,
         timeline,
     };
+    sleep_until(&run.simulation, LOAD_START - WARM_UP_DURATION).await;
+    for group in [run.measured.clone(), run.background.clone()] {
+        run.simulation.spawn_task(async move |it| group.generate_arrivals(&it).await);
+    }
     match capacity {
         Some(capacity) => run.run_incident(capacity).await,
         None => run.raise_load().await,
@@ -210,9 +214,6 @@ impl Group {
                 });
             }
         }
-        let task_group = group.clone();
-        simulation
-            .spawn_task(async move |simulation| task_group.generate_arrivals(&simulation).await);
         group
     }
 

@@ -36,7 +36,7 @@ const CITIES: [(f64, f64); 9] = [
 ];
 
 /// The time for the import, and for the sessions' start unless that is the incident.
-pub(super) const PRELOAD_DURATION: Duration = Duration::from_secs(12);
+pub(super) const PRELOAD_DURATION: Duration = Duration::from_secs(17);
 /// When the first measured second starts. The times below count seconds from it.
 pub(super) const LOAD_START: Timestamp =
     Timestamp(START_TIME.0 + PRELOAD_DURATION.as_micros() as u64);
