@@ -66,13 +66,13 @@ test("screens", async (suite) => {
       await clickAndAnswer(page, getRow(rafi), "Remove", "dismiss");
       await clickAndAnswer(page, page, "Leave", "dismiss");
       await clickAndAnswer(page, getRow(selam), "Remove", "accept");
-      await removedPage.getByText(/^Amara\d+ removed you$/).waitFor();
+      await removedPage.getByText(/Amara\d+\W removed you$/).waitFor();
       await removedPage.locator("textarea").waitFor({ state: "hidden" });
       assert.equal((await amara.callApi("GET", `/conversations/${groupId}`)).members.length, 2);
       await clickAndAnswer(page, page, "Leave", "accept");
 
       const remainingPage = await openScreen(context, rafi, `chat/${groupId}`);
-      await remainingPage.getByText(/^Amara\d+ left$/).waitFor();
+      await remainingPage.getByText(/Amara\d+\W left$/).waitFor();
       await remainingPage
         .locator(".bubble .name")
         .getByText(/^Selam\d+$/)
@@ -94,6 +94,42 @@ test("screens", async (suite) => {
     await page.getByText("Message deleted").waitFor();
     await peerPage.locator(".row .badge").getByText("1").waitFor();
     assert.deepEqual(await rafi.listMessageTexts(chatId), [null, "second"]);
+  });
+
+  await suite.test("an open feed drops deleted and blocked posts", async (context) => {
+    const [amara, rafi, selam] = await Promise.all(["amara", "rafi", "selam"].map(signUp));
+    await amara.createPost("own post");
+    const postId = await rafi.createPost("deleted post");
+    await selam.createPost("blocked post");
+    for (const { id } of [rafi, selam]) await amara.callApi("PUT", `/following/${id}`);
+    const page = await openScreen(context, amara, "feed");
+    const texts = page.locator("article .text");
+    await texts.nth(2).waitFor();
+    await rafi.callApi("DELETE", `/posts/${postId}`);
+    await amara.callApi("PUT", `/blocks/${selam.id}`);
+    await texts.nth(1).waitFor({ state: "detached" });
+    assert.deepEqual(await texts.allTextContents(), ["own post"]);
+  });
+
+  await suite.test("a user deletes the account, and a peer sees that", async (context) => {
+    const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    const chatId = await amara.createConversation([rafi]);
+    await amara.sendMessage(chatId, "Goodbye");
+    const peerPage = await openScreen(context, rafi, `chat/${chatId}`);
+    await readMessages(peerPage, 1);
+    const page = await openScreen(context, amara, "settings");
+    await page.getByLabel("Your password").fill("incorrect horse");
+    await clickAndAnswer(page, page, "Delete account", "accept");
+    await page.getByText("The password is wrong.").waitFor();
+    await saveScreenshot(page, "delete-account");
+    await page.getByLabel("Your password").fill(PASSWORD);
+    await clickAndAnswer(page, page, "Delete account", "accept");
+    await page.getByRole("button", { name: "Sign in" }).waitFor();
+    await peerPage.getByText("Message deleted").waitFor();
+    await peerPage.getByRole("heading", { name: "Unavailable account" }).waitFor();
+    await saveScreenshot(peerPage, "deleted-peer");
+    await peerPage.goto(`${cluster.url}/#/profile/${amara.id}`);
+    await peerPage.locator('[data-empty-text="This account is not available."]').waitFor();
   });
 
   await suite.test("a thread follows its replies and its deletion", async (context) => {
@@ -154,7 +190,7 @@ test("screens", async (suite) => {
     await rafi.callApi("PUT", `/blocks/${amara.id}`);
     const page = await openScreen(context, amara, `chat/${chatId}`);
     await submitText(page, "Hello");
-    await page.getByText("One of you has blocked the other.").waitFor();
+    await page.getByText("One of you has blocked the other").waitFor();
     await saveScreenshot(page, "refused");
     await rafi.callApi("DELETE", `/blocks/${amara.id}`);
     await clickButton(page, "Retry");
@@ -212,6 +248,12 @@ test("screens", async (suite) => {
       await signIn(page, name, button, password);
       await page.getByRole("alert").getByText(expected).waitFor();
     }
+    await signIn(page, handle, "Sign in");
+    await openTab(page, "Profile");
+    await page.getByLabel("Name").fill("\u200b");
+    await clickButton(page, "Save");
+    await page.getByText("A name must be one short line of visible text.").waitFor();
+    await saveScreenshot(page, "own-profile");
   });
 
   await suite.test("Sign out works at once while the terminal hangs", async (context) => {
@@ -240,6 +282,8 @@ test("screens", async (suite) => {
       await amara.sendMessage(chatId, "a secret");
       const page = await openScreen(context, amara, `chat/${chatId}`);
       await readMessages(page, 1);
+      // The service worker's activation would evict the page from the back/forward cache.
+      await page.waitForFunction(() => navigator.serviceWorker.controller);
       // It runs after the client's own listeners, and before the restored page is painted.
       await page.evaluate(`addEventListener("pageshow", ({ persisted }) => {
       if (persisted) localStorage.restoredText = document.body.innerText;

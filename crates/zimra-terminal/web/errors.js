@@ -6,7 +6,7 @@ const TEXTS_BY_CODE = {
   invalid_credentials: "The handle or password is wrong.",
   handle_taken: "That handle is taken. Choose another.",
   forbidden: "You are not allowed to do that.",
-  blocked: "One of you has blocked the other.",
+  blocked: "One of you has blocked the other, or the account is deleted.",
   suspended: "Your account is suspended.",
   not_found: "That is no longer available.",
   limit_exceeded: "You have reached the limit of members, follows or blocks.",

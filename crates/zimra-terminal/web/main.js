@@ -51,7 +51,10 @@ function showSignIn() {
   screenController.abort();
   document.title = "Zimra";
   for (const id of ["navigation", "offline-banner", "toast"]) getElement(id).hidden = true;
-  getElement("screen").replaceChildren(renderSignIn());
+  const form = renderSignIn();
+  // The reload that follows the end of a session would discard the user's input.
+  for (const control of form.elements) control.toggleAttribute("disabled", sessionSignal.aborted);
+  getElement("screen").replaceChildren(form);
 }
 
 /** The content security policy admits a script's URL only from the policy of this name. */

@@ -23,6 +23,10 @@ interface SyncList<T> extends List<T> {
   has_more: boolean;
 }
 
+interface Feed extends SyncList<Post> {
+  removed_post_ids: string[];
+}
+
 interface Account {
   account_id: string;
   handle: string;

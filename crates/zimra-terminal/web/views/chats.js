@@ -58,14 +58,22 @@ export function describeMessage({
 }) {
   if (kind === "text") return text ?? "";
   if (kind === "deleted") return "Message deleted";
-  const sender = getMemberName(conversation_id, sender_id);
-  if (!account_id) return `${sender} changed the title to “${title}”`;
-  const member = getMemberName(conversation_id, account_id);
+  const sender = isolateText(getMemberName(conversation_id, sender_id));
+  if (!account_id) return `${sender} changed the title to “${isolateText(title)}”`;
+  const member = isolateText(getMemberName(conversation_id, account_id));
   if (kind === "role_changed")
     return `${member} became ${role === "admin" ? "an admin" : "a member"}`;
   const isAdded = kind === "member_added";
   if (account_id === sender_id) return `${member} ${isAdded ? "joined" : "left"}`;
   return `${sender} ${isAdded ? "added" : "removed"} ${isOwnAccount(account_id) ? "you" : member}`;
+}
+
+/**
+ * Like `<bdi>`, keeps right-to-left text from reordering the sentence around it.
+ * @param {string} [text]
+ */
+function isolateText(text) {
+  return `\u2068${text}\u2069`;
 }
 
 /** @param {Conversation} conversation */

@@ -1,6 +1,6 @@
 // The feed.
 
-import { ApiError, loadResource, waitForRefresh } from "../api.js";
+import { loadResource, waitForRefresh } from "../api.js";
 import { enqueueWrite, entryAcknowledged } from "../outbox.js";
 import {
   appendPage,
@@ -9,7 +9,7 @@ import {
   renderList,
   renderScrollArea,
 } from "./components.js";
-import { POSTS_PATH, renderPendingPosts, renderPost } from "./posts.js";
+import { POSTS_PATH, findPostElement, renderPendingPosts, renderPost } from "./posts.js";
 
 /** @type {View} */
 export function renderFeed(signal) {
@@ -25,25 +25,36 @@ export function renderFeed(signal) {
 }
 
 /**
- * Fills `list`, and adds newer posts while the page is visible.
+ * Fills `list`, and keeps it current while the page is visible.
  * @param {HTMLElement} list
  * @param {AbortSignal} signal
  */
 async function followFeed(list, signal) {
-  let since = (await appendPage(list, "/feed", renderPost, signal)).since_cursor;
-  let hasMore = false;
-  try {
-    for (;;) {
-      if (!hasMore) await waitForRefresh(signal);
-      /** @type {SyncList<Post>} */
-      const page = await loadResource(`/feed?since=${since}`, signal);
-      list.prepend(...page.items.map(renderPost));
-      since = page.since_cursor;
-      hasMore = page.has_more;
-    }
-  } catch (error) {
-    if (!(error instanceof ApiError && error.code === "cursor_expired")) throw error;
+  for (;;) {
+    const { since_cursor } = await appendPage(list, "/feed", renderPost, signal);
+    await applyChanges(list, since_cursor, signal).catch((error) => {
+      if (error.code !== "cursor_expired") throw error;
+    });
     list.replaceChildren();
-    followFeed(list, signal);
+  }
+}
+
+/**
+ * Adds and removes posts. Returns when the last shown one is removed, because older ones may remain.
+ * @param {HTMLElement} list
+ * @param {string | undefined} since
+ * @param {AbortSignal} signal
+ */
+async function applyChanges(list, since, signal) {
+  for (let hasMore = false; ;) {
+    if (!hasMore) await waitForRefresh(signal);
+    /** @type {Feed} */
+    const page = await loadResource(`/feed?since=${since}`, signal);
+    const removedPosts = page.removed_post_ids.flatMap((id) => findPostElement(id) ?? []);
+    removedPosts.forEach((element) => element.remove());
+    list.prepend(...page.items.map(renderPost));
+    if (removedPosts.length && !list.querySelector("article")) return;
+    since = page.since_cursor;
+    hasMore = page.has_more;
   }
 }

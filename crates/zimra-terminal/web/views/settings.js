@@ -2,6 +2,8 @@
 
 import { callApi } from "../api.js";
 import { createElement, showToast } from "../dom.js";
+import { listEntries, removeEntry } from "../outbox.js";
+import { replaceCredentials } from "../session.js";
 import {
   appendPage,
   renderAccountItem,
@@ -25,6 +27,8 @@ export function renderSettings(signal) {
       renderPasswordForm(),
       createElement("h2", {}, "Blocked accounts"),
       blocks,
+      createElement("h2", {}, "Delete account"),
+      renderDeletionForm(),
     ),
   ];
 }
@@ -52,4 +56,19 @@ function renderPasswordForm() {
     renderSubmitButton("Change password"),
   );
   return form;
+}
+
+function renderDeletionForm() {
+  return renderForm(
+    "stack",
+    async (fields) => {
+      if (!confirm("Delete your account? This cannot be undone.")) return;
+      await callApi("DELETE", "/accounts/me", fields);
+      listEntries().forEach(({ key }) => removeEntry(key));
+      replaceCredentials(null);
+    },
+    createElement("small", {}, "This deletes your profile, posts and messages for everyone."),
+    renderPasswordField("Your password", "password", "current-password"),
+    createElement("button", {}, "Delete account"),
+  );
 }
