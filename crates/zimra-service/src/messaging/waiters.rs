@@ -13,7 +13,8 @@ use zimra_protocol::{AccountKey, CellId, Error};
 use crate::Service;
 
 /// 50,000 polls a second take about half of the next holder's worker.
-const WAKE_INTERVAL: Duration = Duration::from_micros(20);
+const WAKE_BATCH_SIZE: usize = 100;
+const WAKE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// By account index. Dropping a sender wakes its stream.
 type CellWaiters = FxHashMap<u32, SmallVec<[oneshot::Sender<()>; 2]>>;
@@ -79,20 +80,15 @@ impl Drop for Registration<'_> {
     }
 }
 
-/// Wakes the streams of `cell` that still wait after `delay`. It paces them, so that their
+/// Wakes the streams of `cell` that still wait after `delay`. It does so in batches, so that their
 /// polls do not delay the requests of the next holder.
 pub(super) fn wake_cell_gradually(service: &Service, cell: CellId, delay: Duration) {
     service.spawn_task(async move |service| {
         service.sleep_for(delay).await;
         let cell_waiters = service.messaging.waiters.cells.borrow_mut().remove(&cell);
-        let senders = cell_waiters.unwrap_or_default().into_values().flatten();
-        let start = service.host.get_time().monotonic;
-        for (sender, index) in senders.zip(0..) {
-            let time = start + WAKE_INTERVAL * index;
-            if time > service.host.get_time().monotonic {
-                service.host.sleep_until(time).await;
-            }
-            drop(sender);
+        let mut senders = cell_waiters.unwrap_or_default().into_values().flatten();
+        while senders.by_ref().take(WAKE_BATCH_SIZE).count() == WAKE_BATCH_SIZE {
+            service.sleep_for(WAKE_INTERVAL).await;
         }
     });
 }
