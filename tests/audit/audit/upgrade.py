@@ -36,7 +36,7 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     wait_until(lambda: "wire version" in read_readiness(old_port), "a refusal of the old terminal")
     cluster.start_terminals()
     for old, new in zip(old_reads, read_snapshot(workload), strict=True):
-        if old.body != new.body:
+        if not is_preserved(old, new):
             yield f"{new} returned {new.body}, but before the upgrade {old.body}"
     print(f"compared {len(old_reads)} reads across the upgrade", flush=True)
     cluster.wait_until_healthy()
@@ -44,6 +44,27 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     cluster.kill_satellites()
     cluster.start_satellites()
     cluster.wait_until_healthy()
+
+
+def is_preserved(old: Call, new: Call) -> bool:
+    """Compares two reads. Once it is read, an old deletion or group change no longer counts as
+    unread. That changes its row, which a list by `since` then returns."""
+    if not (old.is_success and new.is_success):
+        return old.body == new.body
+    if old.operation == "get_conversation":
+        return is_row_preserved(old.body, new.body)
+    if old.operation != "list_conversations":
+        return old.body == new.body
+    old_rows, new_rows = old.body["items"], new.body["items"]
+    if "since" in old.arguments:
+        old_ids = {row["conversation_id"] for row in old_rows}
+        new_rows = [row for row in new_rows if row["conversation_id"] in old_ids]
+    return len(old_rows) == len(new_rows) and all(map(is_row_preserved, old_rows, new_rows))
+
+
+def is_row_preserved(old: Json, new: Json) -> bool:
+    is_count_valid: bool = new["unread_count"] <= old["unread_count"]
+    return is_count_valid and new | {"unread_count": old["unread_count"]} == old
 
 
 def read_readiness(port: int) -> str:
@@ -76,7 +97,8 @@ def read_account(user: User) -> list[Call]:
             call.body["since_cursor"] for call in calls if call.account_id == user.account_id
         ]
         sample = cursors[:: len(cursors) // SAVED_CURSOR_COUNT + 1]
-        reads += [(operation, {"since": cursor}) for cursor in sample]
+        limit = {"limit": 200} if operation == "list_conversations" else {}
+        reads += [(operation, {"since": cursor} | limit) for cursor in sample]
     for operation, arguments in reads:
         device.complete_request(operation, **arguments)
     return [call for call in history.calls if call.retry_after is None]
