@@ -87,7 +87,7 @@ pub enum Effect {
 }
 
 /// The effects of one command, in order.
-pub type Effects = SmallVec<[Effect; 4]>;
+pub type Effects = SmallVec<[Effect; 2]>;
 
 /// Everything that applying one command returns.
 #[derive(Debug)]
