@@ -144,3 +144,32 @@ one. Notices that 0.2.0 published have no number, and are still compared with th
 - A stream that is catching up on a far conversation fetches again whenever a deletion overtakes the
   fetch, so continuous deletions there delay it.
 - Group changes are deduplicated among the group's last 1,024, and an account joins a group at most 256 times (see audit.md).
+
+## One watermark for each cell
+
+Version 0.3.0 kept a watermark for every far conversation with a deletion, for good, and scanned the outbox queue for each notice.
+A deletion's number is now its outbox position. The lowest pending number is then the queue's first position or the destination's
+first backlog entry, and one watermark covers a whole source cell. In the test, 200 conversations leave at most 2 entries. The
+old table is kept, because notices of 0.3.0 can still be repeated, but no new deletion adds to it.
+
+## Unread counts
+
+`last_sequence - read_sequence` counted deletions and changes to the group, and a second membership had to raise the read
+position to skip the absence.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| A counter in the row | Marking only some messages read cannot tell how many of those were deleted. |
+| Count in the conversation's cell | It needs every deletion for good, or an archive scan, and a call for each list. |
+| Ranges that do not count, above the read position | Chosen. A set is idempotent, and most rows have none. |
+
+A change to a group is a topic of its own, because notices of records are merged and carry only the last number. A read that
+overtakes a notice commits the tombstones and changes that it returns. That also corrects the counts that 0.3.0 left, which the
+upgrade audit first reported as 649 changed responses. A row keeps 256 ranges; older ones are moved together, which keeps the total.
+
+## Cursors of later pages
+
+A later page had the inbox's newest position as its `since_cursor`. A conversation that became active during paging had moved
+above the pages and was below that cursor. A `next_cursor` now carries the first page's position in its spare 30 bits. The feed's
+older pages lost nothing, but their cursor repeated the newer pages, so they use the same encoding. The lists of posts, replies,
+follows and blocks page by keys that never move, and have no `since_cursor`.
