@@ -51,6 +51,9 @@ def is_preserved(old: Call, new: Call) -> bool:
     unread. That changes its row, which a list by `since` then returns."""
     if not (old.is_success and new.is_success):
         return old.body == new.body
+    if old.operation == "get_feed":
+        # The cursors' content has changed, and the saved ones test that old cursors still work.
+        return all(old.body[name] == new.body[name] for name in ("items", "has_more"))
     if old.operation == "get_conversation":
         return is_row_preserved(old.body, new.body)
     if old.operation != "list_conversations":
