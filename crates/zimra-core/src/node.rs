@@ -388,6 +388,13 @@ impl NodeCore {
     }
 }
 
+// SAFETY: a core is not `Send` only because of its `Rc`s and its tasks. Every clone of those `Rc`s is
+// owned by the core's private fields, so all move together. None can leave: `Input`, `Job` and the
+// arguments of `Outputs` are `Send`, the other methods return `Send` values or borrow the core, and
+// no crate that a core runs keeps an `Rc` in a thread-local variable.
+#[expect(unsafe_code, reason = "see the comment above")]
+unsafe impl Send for NodeCore {}
+
 impl Drop for NodeCore {
     fn drop(&mut self) {
         self.handlers.service.take();

@@ -15,11 +15,12 @@ use zimra_protocol::admin::{
     ReplicaFilter, ReplicaStatus,
 };
 use zimra_protocol::{Error, ErrorCode};
-use zimra_transport::{AcceptedSocket, ConnectionId, Event, Service};
+use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
-use crate::event_loop::{EventLoop, Mailbox};
-use crate::satellite::Satellite;
-use crate::{faults, launcher_relay, process, worker};
+use crate::event_loop::EventLoop;
+use crate::mailbox::Mailbox;
+use crate::satellite::{NO_EVENT_LOOP, Satellite};
+use crate::{faults, launcher_relay, links, process, worker};
 
 const MAX_PENDING_REQUEST_COUNT: usize = 1024;
 
@@ -34,20 +35,25 @@ pub(crate) fn run_admin(
     satellite: Arc<Satellite>,
     mailbox: Arc<Mailbox<Message>>,
 ) -> Result<Infallible> {
-    let event_loop =
-        EventLoop::new(satellite.network.clone(), Service::Admin, mailbox, Duration::ZERO)
-            .context("cannot create the event loop")?;
-    let mut admin = Admin { satellite, event_loop, pending: FxHashMap::default(), last_id: 0 };
+    let mut event_loop = EventLoop::new(Duration::ZERO, Arc::default()).context(NO_EVENT_LOOP)?;
+    mailbox.attach_thread(&event_loop.signal);
+    let endpoint =
+        Endpoint::new(satellite.network.clone(), Service::Admin).context(NO_EVENT_LOOP)?;
+    let mut admin = Admin { satellite, endpoint, pending: FxHashMap::default(), last_id: 0 };
     let mut messages = Vec::new();
     loop {
-        admin.event_loop.wait_for_input(None, &mut messages).context("cannot wait for input")?;
+        event_loop.reset_signal();
+        event_loop
+            .wait_for_input(&mut [&mut admin.endpoint], None, mailbox.is_pending())
+            .context("cannot wait for input")?;
+        mailbox.take_messages(&mut messages);
         messages.drain(..).for_each(|message| admin.handle_message(message));
-        for event in Vec::from_iter(admin.event_loop.endpoint.drain_events()) {
+        for event in Vec::from_iter(admin.endpoint.drain_events()) {
             if let Event::AdminFrame { connection, frame: AdminFrame { id, request } } = event {
                 admin.handle_request(Requester { connection, request_id: id }, request);
             }
         }
-        admin.event_loop.endpoint.flush_output();
+        admin.endpoint.flush_output();
     }
 }
 
@@ -66,7 +72,7 @@ struct PendingRequest {
 
 struct Admin {
     satellite: Arc<Satellite>,
-    event_loop: EventLoop<Message>,
+    endpoint: Endpoint,
     pending: FxHashMap<u64, PendingRequest>,
     last_id: u64,
 }
@@ -110,18 +116,27 @@ impl Admin {
             CoreRequest::Suspend { .. } => 0,
         };
         let id = self.add_pending(requester, 1, AdminResponse::Done);
-        self.satellite.send_to_worker(index, worker::Message::Input(Input::Admin { id, request }));
+        self.satellite
+            .start_worker(index)
+            .send_message(worker::Message::Input(Input::Admin { id, request }));
     }
 
     fn collect_status(&mut self, requester: Requester, filter: ReplicaFilter) {
         let response = AdminResponse::Status(describe_process(&self.satellite));
         let workers = self.satellite.list_running_workers();
-        if workers.is_empty() {
+        let has_links = self.satellite.has_links();
+        let reply_count = workers.len() + usize::from(has_links);
+        if reply_count == 0 {
             return self.send_reply(requester, Ok(response));
         }
-        let id = self.add_pending(requester, workers.len(), response);
+        let id = self.add_pending(requester, reply_count, response);
         for index in workers {
-            self.satellite.send_to_worker(index, worker::Message::GetStatus { id, filter });
+            self.satellite
+                .start_worker(index)
+                .send_message(worker::Message::GetStatus { id, filter });
+        }
+        if has_links {
+            self.satellite.start_links().send_message(links::Message::GetStatus(id));
         }
     }
 
@@ -140,7 +155,7 @@ impl Admin {
 
     fn handle_message(&mut self, message: Message) {
         match message {
-            Message::Socket(socket) => self.event_loop.endpoint.adopt_socket(socket),
+            Message::Socket(socket) => self.endpoint.adopt_socket(socket),
             Message::CoreReply { id, result } => {
                 self.merge_reply(id, |merged| *merged = result.map(|()| AdminResponse::Done));
             }
@@ -167,7 +182,7 @@ impl Admin {
 
     fn send_reply(&mut self, requester: Requester, result: Result<AdminResponse, Error>) {
         let frame = AdminReplyFrame { id: requester.request_id, result };
-        self.event_loop.endpoint.send_to_client(requester.connection, &frame);
+        self.endpoint.send_to_client(requester.connection, &frame);
     }
 }
 
@@ -184,6 +199,7 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
         metrics: [("full_disks".to_owned(), satellite.is_disk_full().into())].into(),
     };
     add_metrics(&mut status, process::list_metrics(path).chain(satellite.wal.list_metrics()));
+    add_metrics(&mut status, satellite.runner_metrics.list_values());
     status
 }
 

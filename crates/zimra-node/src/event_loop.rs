@@ -1,148 +1,110 @@
-//! [`EventLoop`]: one wait for both a thread's connections and its [`Mailbox`].
-//!
-//! A sender makes a system call only if the receiver is waiting. The receiver announces a wait
-//! under the same lock under which it finds the mailbox empty, so no wake-up is lost.
+//! [`EventLoop`]: one paced wait for a thread's endpoints and for its [`Signal`].
 
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{io, mem};
 
 use zimra_protocol::MonotonicTime;
-use zimra_transport::{Endpoint, Network, Service, Waker, read_monotonic_clock};
+use zimra_transport::{Endpoint, Waiter, Waker, read_monotonic_clock};
 
 use crate::pacer::Pacer;
 
-const MAX_OFFERED_MESSAGE_COUNT: usize = 16 * 1024;
 const NOT_POISONED: &str = "no thread panics while it holds the lock";
 
-/// What the receiver is blocked in.
-enum Wait {
-    Poll(Arc<Waker>),
-    Pause,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Running,
+    Signalled,
+    Polling,
+    Paused,
 }
 
-struct State<M> {
-    messages: Vec<M>,
-    needs_turn: bool,
-    wait: Option<Wait>,
-    dropped_count: u64,
-}
-
-/// The messages for one thread from the others.
-pub(crate) struct Mailbox<M> {
-    state: Mutex<State<M>>,
+/// Ends the wait of one thread.
+pub(crate) struct Signal {
+    state: Mutex<State>,
     pause_ended: Condvar,
+    waker: Waker,
 }
 
-impl<M> Default for Mailbox<M> {
-    fn default() -> Self {
-        let state = State { messages: Vec::new(), needs_turn: false, wait: None, dropped_count: 0 };
-        Self { state: Mutex::new(state), pause_ended: Condvar::new() }
-    }
-}
-
-impl<M> Mailbox<M> {
-    /// Delivers a message that must not be lost. Its source bounds the number of such messages.
-    pub(crate) fn send_message(&self, message: M) {
-        self.update_state(|state| state.messages.push(message));
-    }
-
-    /// Delivers a message, or drops it if the mailbox is full.
-    pub(crate) fn offer_message(&self, message: M) {
-        self.update_state(|state| {
-            if state.messages.len() < MAX_OFFERED_MESSAGE_COUNT {
-                state.messages.push(message);
-            } else {
-                state.dropped_count += 1;
-            }
-        });
-    }
-
-    /// Makes the receiver run a turn, in which it sees shared state that changed before this call.
-    pub(crate) fn request_turn(&self) {
-        self.update_state(|_| {});
-    }
-
-    pub(crate) fn count_dropped_messages(&self) -> u64 {
-        self.lock_state().dropped_count
-    }
-
-    fn update_state(&self, update: impl FnOnce(&mut State<M>)) {
-        let mut state = self.lock_state();
-        update(&mut state);
-        state.needs_turn = true;
-        let wait = state.wait.take();
-        drop(state);
-        match wait {
-            Some(Wait::Poll(waker)) => waker.wake().expect("an open eventfd accepts a write"),
-            Some(Wait::Pause) => self.pause_ended.notify_one(),
-            None => {}
+impl Signal {
+    pub(crate) fn wake_thread(&self) {
+        let state = std::mem::replace(&mut *self.lock_state(), State::Signalled);
+        match state {
+            State::Polling => self.waker.wake(),
+            State::Paused => self.pause_ended.notify_one(),
+            State::Running | State::Signalled => {}
         }
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State<M>> {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect(NOT_POISONED)
     }
 }
 
-pub(crate) struct EventLoop<M> {
-    pub(crate) endpoint: Endpoint,
-    pub(crate) mailbox: Arc<Mailbox<M>>,
-    waker: Arc<Waker>,
-    pacer: Pacer,
-    pub(crate) pause_count: u64,
+/// The waits of any number of event loops.
+#[derive(Default)]
+pub(crate) struct WaitCounts {
+    pub(crate) blocking_polls: AtomicU64,
+    pub(crate) pauses: AtomicU64,
 }
 
-impl<M> EventLoop<M> {
-    pub(crate) fn new(
-        network: Arc<Network>,
-        service: Service,
-        mailbox: Arc<Mailbox<M>>,
-        poll_interval: Duration,
-    ) -> io::Result<Self> {
-        let (endpoint, waker) = Endpoint::new(network, service)?;
-        Ok(Self {
-            endpoint,
-            mailbox,
-            waker: Arc::new(waker),
-            pacer: Pacer::new(poll_interval),
-            pause_count: 0,
-        })
+pub(crate) struct EventLoop {
+    pub(crate) signal: Arc<Signal>,
+    waiter: Waiter,
+    pacer: Pacer,
+    counts: Arc<WaitCounts>,
+}
+
+impl EventLoop {
+    pub(crate) fn new(poll_interval: Duration, counts: Arc<WaitCounts>) -> io::Result<Self> {
+        let waiter = Waiter::new()?;
+        let (state, waker) = (Mutex::new(State::Running), waiter.get_waker());
+        let signal = Arc::new(Signal { state, pause_ended: Condvar::new(), waker });
+        Ok(Self { signal, waiter, pacer: Pacer::new(poll_interval), counts })
+    }
+
+    /// Forgets earlier signals. The thread then tests its mailboxes for [`Self::wait_for_input`].
+    pub(crate) fn reset_signal(&self) {
+        *self.signal.lock_state() = State::Running;
     }
 
     /// Waits for input, until `deadline` or the end of the pacer's pause, whichever is later. The
-    /// endpoint then has its events, and the empty `messages` receives the mailbox's.
+    /// `endpoints` then have their events.
     pub(crate) fn wait_for_input(
         &mut self,
-        mut deadline: Option<MonotonicTime>,
-        messages: &mut Vec<M>,
+        endpoints: &mut [&mut Endpoint],
+        deadline: Option<MonotonicTime>,
+        has_messages: bool,
     ) -> io::Result<()> {
         let now = read_monotonic_clock();
         let pause = self.pacer.get_pause(now);
-        let mut state = self.mailbox.lock_state();
-        if state.needs_turn {
-            deadline = Some(now);
-        }
-        if pause.is_zero() || !self.endpoint.is_idle() {
-            state.wait = Some(Wait::Poll(self.waker.clone()));
+        let must_poll = pause.is_zero() || endpoints.iter().any(|endpoint| !endpoint.is_idle());
+        let mut state = self.signal.lock_state();
+        let deadline =
+            if has_messages || *state == State::Signalled { Some(now) } else { deadline };
+        let is_due = deadline.is_some_and(|deadline| deadline <= now);
+        if must_poll {
+            *state = if is_due { State::Running } else { State::Polling };
             drop(state);
-            self.endpoint.receive_events(deadline)?;
+            if self.waiter.receive_events(endpoints, deadline)? {
+                self.counts.blocking_polls.fetch_add(1, Relaxed);
+            }
             if pause.is_zero() {
                 self.pacer.record_poll(read_monotonic_clock());
             }
-            state = self.mailbox.lock_state();
-        } else if deadline.is_none_or(|deadline| deadline > now) {
+            self.reset_signal();
+        } else if !is_due {
             // A message interrupts the pause, so that a follower acknowledges as soon as it has synced.
-            state.wait = Some(Wait::Pause);
-            self.pause_count += 1;
-            state = self.mailbox.pause_ended.wait_timeout(state, pause).expect(NOT_POISONED).0;
-            if !state.needs_turn {
+            *state = State::Paused;
+            self.counts.pauses.fetch_add(1, Relaxed);
+            state = self.signal.pause_ended.wait_timeout(state, pause).expect(NOT_POISONED).0;
+            if *state == State::Paused {
+                *state = State::Running;
                 drop(state);
-                return self.wait_for_input(deadline, messages);
+                return self.wait_for_input(endpoints, deadline, false);
             }
         }
-        (state.needs_turn, state.wait) = (false, None);
-        mem::swap(&mut state.messages, messages);
         Ok(())
     }
 }

@@ -4,10 +4,10 @@
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | `listener` | accepts sockets, and passes each to the thread that it names |
-//! | `worker-N` | drives one `NodeCore` and its own connections |
-//! | `terminals-N` | two threads that take over the terminals' connections of a busy `worker-N` |
-//! | `handshakes-N` | completes the TLS handshakes of `worker-N`, from its first burst of connections |
+//! | `listener` | accepts sockets, and passes each to the service that it names |
+//! | `workers` | runs the links to other satellites, and all workers with their terminals while light |
+//! | `worker-N` | runs one worker with its terminals, while the satellite is busy |
+//! | `terminals-N` | two threads that run the terminals of `worker-N`, while that is busy |
 //! | `wal` | commits the log batches of all workers together |
 //! | `wal-deletion` | deletes log segments, and then ends |
 //! | `admin` | serves operators |
@@ -23,22 +23,24 @@ mod faults;
 mod jobs;
 mod launcher_relay;
 mod lease_events;
+mod links;
+mod mailbox;
 mod pacer;
 mod process;
+mod runner;
 mod satellite;
-mod sockets;
-mod terminal_threads;
+mod terminals;
 mod threads;
-mod window_counter;
 mod worker;
 
 use std::convert::Infallible;
 use std::io::ErrorKind;
+use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use zimra_config::DataDirectory;
 use zimra_protocol::SatelliteId;
-use zimra_transport::Listener;
+use zimra_transport::{Listener, Service};
 
 use crate::satellite::Satellite;
 use crate::threads::Threads;
@@ -62,10 +64,28 @@ pub fn run(
     let listener = bind_listener(&satellite)?;
     satellite.threads.spawn_thread("listener", {
         let satellite = satellite.clone();
-        move || sockets::dispatch_sockets(&satellite, listener)
+        move || dispatch_sockets(&satellite, listener)
     });
     on_ready();
     Err(failures.recv()?)
+}
+
+fn dispatch_sockets(satellite: &Arc<Satellite>, mut listener: Listener) -> Result<Infallible> {
+    loop {
+        for (service, socket) in listener.accept_sockets().context("cannot wait for sockets")? {
+            match service {
+                Service::Worker(index) => {
+                    satellite.start_worker(index).offer_messages([worker::Message::Socket(socket)])
+                }
+                Service::Peers => {
+                    satellite.start_links().offer_messages([links::Message::Socket(socket)])
+                }
+                Service::Admin => {
+                    satellite.start_admin().offer_messages([admin::Message::Socket(socket)])
+                }
+            }
+        }
+    }
 }
 
 fn bind_listener(satellite: &Satellite) -> Result<Listener> {

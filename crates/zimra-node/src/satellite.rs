@@ -1,6 +1,5 @@
 //! [`Satellite`]: what the threads of one satellite share, and the start of each thread.
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once};
@@ -12,25 +11,29 @@ use zimra_core::{Input, NodeCore, SharedState, has_log_entries};
 use zimra_orbit::Schedule;
 use zimra_protocol::{IdCipher, LogRecord, SatelliteId, WorkerAddress};
 use zimra_storage::{ArchiveStore, SatelliteDirectory, Wal, WalConfig, WalEvent};
-use zimra_transport::{Credential, Network, Role, Service};
+use zimra_transport::{Credential, Network, Role};
 
+use crate::admin;
 use crate::clock::Clock;
-use crate::event_loop::{EventLoop, Mailbox};
 use crate::jobs::JobPools;
 use crate::lease_events::LeaseEvents;
+use crate::links::{self, Links};
+use crate::mailbox::Mailbox;
+use crate::runner::{Components, Runner, RunnerMetrics};
 use crate::threads::Threads;
-use crate::{admin, worker};
+use crate::worker::{self, Worker};
 
 /// The subdirectory of a satellite's disk that holds its archive store.
 pub(crate) const ARCHIVE_DIRECTORY: &str = "archive";
+pub(crate) const NO_EVENT_LOOP: &str = "cannot create the event loop";
 
-/// A thread that starts when it is first needed.
-struct LazyThread<M> {
+/// The mailbox of a component that starts when it is first needed.
+struct LazyComponent<M> {
     mailbox: Arc<Mailbox<M>>,
     start: Once,
 }
 
-impl<M> LazyThread<M> {
+impl<M> LazyComponent<M> {
     fn new() -> Self {
         Self { mailbox: Arc::default(), start: Once::new() }
     }
@@ -50,10 +53,12 @@ pub(crate) struct Satellite {
     pub(crate) jobs: JobPools,
     pub(crate) threads: Threads,
     pub(crate) lease_events: LeaseEvents,
+    pub(crate) runner_metrics: RunnerMetrics,
     is_draining: AtomicBool,
     is_disk_full: Arc<AtomicBool>,
-    workers: Arc<[LazyThread<worker::Message>]>,
-    admin: LazyThread<admin::Message>,
+    workers: Arc<[LazyComponent<worker::Message>]>,
+    links: LazyComponent<links::Message>,
+    admin: LazyComponent<admin::Message>,
 }
 
 impl Satellite {
@@ -75,7 +80,7 @@ impl Satellite {
         let archive_path = directory.get_path().join(ARCHIVE_DIRECTORY);
         let archive = Arc::new(ArchiveStore::open(&archive_path, deleted_text_retention)?);
 
-        let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyThread::new()).collect();
+        let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyComponent::new()).collect();
         let is_disk_full = Arc::<AtomicBool>::default();
         let wal_config = WalConfig { deleted_text_retention, may_erase_text: has_log_entries };
         let (wal, replay) = Wal::open(&directory, wal_config, {
@@ -94,7 +99,9 @@ impl Satellite {
             launcher_directory,
             lease_events: LeaseEvents::default(),
             is_draining: AtomicBool::new(false),
-            admin: LazyThread::new(),
+            runner_metrics: RunnerMetrics::default(),
+            links: LazyComponent::new(),
+            admin: LazyComponent::new(),
             cluster,
             schedule,
             directory,
@@ -107,36 +114,61 @@ impl Satellite {
         Ok((satellite, replay.records))
     }
 
-    /// Starts the workers that have `records` or a directory shard.
+    /// Starts the workers that have `records` or a directory shard. Each replays its records on a
+    /// thread of its own.
     pub(crate) fn start_initial_workers(self: &Arc<Self>, records: Vec<LogRecord>) {
         let mut records_by_worker = vec![Vec::new(); self.workers.len()];
         for record in records {
             let index = record.group.select_worker(self.cluster.worker_count);
             records_by_worker[usize::from(index)].push(record);
         }
+        // A worker that starts must not find another one unstarted, or that would lose its records.
+        let mut replays = Vec::new();
         for (index, records) in (0..self.cluster.worker_count).zip(records_by_worker) {
             let address = WorkerAddress { satellite: self.id, worker: index };
             if !records.is_empty()
                 || NodeCore::is_needed_at_start(&self.cluster, &self.schedule, address)
             {
-                self.start_worker(index, records);
+                self.workers[usize::from(index)].start.call_once(|| replays.push((index, records)));
             }
+        }
+        for (index, records) in replays {
+            let satellite = self.clone();
+            self.threads.spawn_finite_thread(&format!("worker-{index}"), move || {
+                let components = satellite.create_worker(index, records);
+                Runner::new(satellite).context(NO_EVENT_LOOP)?.run_components(components)
+            });
         }
     }
 
-    /// Starts the worker `index` with `records` unless it is running, and returns its mailbox.
-    fn start_worker(
-        self: &Arc<Self>,
-        index: u8,
-        records: Vec<LogRecord>,
-    ) -> Option<&Mailbox<worker::Message>> {
-        let thread = self.workers.get(usize::from(index))?;
-        thread.start.call_once(|| {
-            let (satellite, mailbox) = (self.clone(), thread.mailbox.clone());
-            let body = move || worker::run_worker(satellite, index, mailbox, records);
-            self.threads.spawn_thread(&format!("worker-{index}"), body);
+    fn create_worker(self: &Arc<Self>, index: u8, records: Vec<LogRecord>) -> Components {
+        let mailbox = self.workers[usize::from(index)].mailbox.clone();
+        let workers = vec![Worker::new(self.clone(), index, mailbox, records)];
+        Components { workers, ..Components::default() }
+    }
+
+    /// Starts the worker `index`, which is below `worker_count`, unless it is running. Returns its
+    /// mailbox.
+    pub(crate) fn start_worker(self: &Arc<Self>, index: u8) -> &Mailbox<worker::Message> {
+        let worker = &self.workers[usize::from(index)];
+        worker.start.call_once(|| {
+            let components = self.create_worker(index, Vec::new()).into();
+            self.start_links().send_message(links::Message::Components(components));
         });
-        Some(&thread.mailbox)
+        &worker.mailbox
+    }
+
+    /// Starts the thread of the links unless it is running, and returns their mailbox.
+    pub(crate) fn start_links(self: &Arc<Self>) -> &Mailbox<links::Message> {
+        self.links.start.call_once(|| {
+            let (satellite, mailbox) = (self.clone(), self.links.mailbox.clone());
+            self.threads.spawn_finite_thread("workers", move || {
+                let links = Some(Links::new(satellite.clone(), mailbox).context(NO_EVENT_LOOP)?);
+                let components = Components { links, ..Components::default() };
+                Runner::new(satellite).context(NO_EVENT_LOOP)?.run_components(components)
+            });
+        });
+        &self.links.mailbox
     }
 
     /// Starts the admin thread unless it is running, and returns its mailbox.
@@ -148,28 +180,8 @@ impl Satellite {
         &self.admin.mailbox
     }
 
-    /// Delivers `message` to the worker `index`, if the cluster has such a worker.
-    pub(crate) fn send_to_worker(self: &Arc<Self>, index: u8, message: worker::Message) {
-        if let Some(mailbox) = self.start_worker(index, Vec::new()) {
-            mailbox.send_message(message);
-        }
-    }
-
-    /// Like [`Self::send_to_worker`], but drops `message` if the worker's mailbox is full.
-    pub(crate) fn offer_to_worker(self: &Arc<Self>, index: u8, message: worker::Message) {
-        if let Some(mailbox) = self.start_worker(index, Vec::new()) {
-            mailbox.offer_message(message);
-        }
-    }
-
-    /// Creates the event loop of the worker `index`, or of one of its terminal threads.
-    pub(crate) fn create_event_loop<M>(
-        &self,
-        index: u8,
-        mailbox: Arc<Mailbox<M>>,
-    ) -> io::Result<EventLoop<M>> {
-        let poll_interval = Duration::from_millis(self.cluster.poll_interval_ms.into());
-        EventLoop::new(self.network.clone(), Service::Worker(index), mailbox, poll_interval)
+    pub(crate) fn has_links(&self) -> bool {
+        self.links.start.is_completed()
     }
 
     pub(crate) fn list_running_workers(&self) -> Vec<u8> {
@@ -180,7 +192,7 @@ impl Satellite {
     pub(crate) fn set_draining(&self, is_draining: bool) {
         tracing::info!(is_draining, "an operator changed the draining state");
         self.is_draining.store(is_draining, Relaxed);
-        self.workers.iter().for_each(|thread| thread.mailbox.request_turn());
+        self.workers.iter().for_each(|worker| worker.mailbox.request_turn());
     }
 
     pub(crate) fn is_draining(&self) -> bool {
@@ -194,7 +206,7 @@ impl Satellite {
 
 fn dispatch_wal_event(
     event: WalEvent,
-    workers: &[LazyThread<worker::Message>],
+    workers: &[LazyComponent<worker::Message>],
     is_disk_full: &AtomicBool,
     threads: &Threads,
 ) {
@@ -215,7 +227,7 @@ fn dispatch_wal_event(
                 tracing::info!("the disk has free space again");
             }
             is_disk_full.store(is_full, Relaxed);
-            workers.iter().for_each(|thread| thread.mailbox.request_turn());
+            workers.iter().for_each(|worker| worker.mailbox.request_turn());
         }
         WalEvent::Failed(error) => threads.report_failure(error.into()),
     }

@@ -1,88 +1,55 @@
-//! A worker thread: the loop that drives one [`NodeCore`].
-//!
-//! One turn waits, reads, reads the clock, advances the core, submits one log batch and writes each
-//! connection once. The clock is read after the input, which the safety of read leases requires.
+//! [`Worker`]: the component that drives one [`NodeCore`].
 
-use std::convert::Infallible;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
 use bytes::Bytes;
 use zimra_core::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs};
 use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
-use zimra_protocol::{
-    Error, LogOperation, LogRecord, MonotonicTime, Priority, SatelliteId, WorkerAddress,
-};
-use zimra_transport::{AcceptedSocket, Event};
+use zimra_protocol::{Error, LogOperation, LogRecord, Now, Priority, SatelliteId, WorkerAddress};
+use zimra_storage::Submission;
+use zimra_transport::AcceptedSocket;
 
-use crate::admin;
-use crate::event_loop::{EventLoop, Mailbox};
+use crate::mailbox::Mailbox;
+use crate::runner::Components;
 use crate::satellite::Satellite;
-use crate::terminal_threads::TerminalThreads;
+use crate::terminals::TerminalShards;
+use crate::{admin, links};
 
-/// A longer turn delays heartbeats enough to deserve a warning.
-const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
-
-/// What other threads send to a worker.
+/// What a worker receives from the other components and threads.
 pub(crate) enum Message {
     Input(Input),
+    /// Of a terminal.
     Socket(AcceptedSocket),
     /// Asks for an [`admin::Message::WorkerStatus`] with the same `id`.
     GetStatus {
         id: u64,
         filter: ReplicaFilter,
     },
+    /// They are to run on the worker's thread.
+    Components(Box<Components>),
 }
 
-pub(crate) fn run_worker(
+/// The output of all workers of a thread in one turn, which shares writes and a log sync.
+#[derive(Default)]
+pub(crate) struct TurnOutput {
+    pub(crate) link_messages: Vec<links::Message>,
+    /// Each with the index of a worker of this satellite.
+    pub(crate) local_frames: Vec<(u8, Input)>,
+    pub(crate) log_submissions: Vec<Submission>,
+}
+
+pub(crate) struct Worker {
     satellite: Arc<Satellite>,
-    index: u8,
-    mailbox: Arc<Mailbox<Message>>,
-    records: Vec<LogRecord>,
-) -> Result<Infallible> {
-    let event_loop = satellite
-        .create_event_loop(index, mailbox.clone())
-        .context("cannot create the event loop")?;
-    let config = CoreConfig {
-        address: WorkerAddress { satellite: satellite.id, worker: index },
-        cluster: satellite.cluster.clone(),
-        schedule: satellite.schedule.clone(),
-        shared: satellite.shared.clone(),
-        seed: rand::random(),
-        replication: Default::default(),
-        work_scale: 1,
-    };
-    let terminal_threads = TerminalThreads::new(satellite.clone(), index, mailbox);
-    let mut worker = Worker {
-        core: NodeCore::new(config, records, satellite.clock.read_time()),
-        io: WorkerIo { satellite, index, event_loop, terminal_threads, log_batch: None },
-        events: Vec::new(),
-        deadline: Some(MonotonicTime(0)),
-        status_requests: Vec::new(),
-        is_draining: false,
-        is_disk_full: false,
-    };
-    let mut messages = Vec::new();
-    loop {
-        let event_loop = &mut worker.io.event_loop;
-        event_loop
-            .wait_for_input(worker.deadline, &mut messages)
-            .context("cannot wait for input")?;
-        messages.drain(..).for_each(|message| worker.handle_message(message));
-        worker.run_turn();
-    }
-}
-
-struct Worker {
-    core: NodeCore,
-    io: WorkerIo,
-    /// Empty between turns.
-    events: Vec<Event>,
-    /// When the core must next advance. A turn that only queues emulated frames skips the core.
-    deadline: Option<MonotonicTime>,
+    pub(crate) index: u8,
+    pub(crate) mailbox: Arc<Mailbox<Message>>,
+    pub(crate) core: NodeCore,
+    terminals: TerminalShards,
+    /// Whether the core must advance before its timeout.
+    has_input: bool,
+    /// Both are empty between turns.
+    messages: Vec<Message>,
     status_requests: Vec<(u64, ReplicaFilter)>,
     /// The satellite's state as last reported to the core.
     is_draining: bool,
@@ -90,60 +57,97 @@ struct Worker {
 }
 
 impl Worker {
-    fn run_turn(&mut self) {
-        let mut events = mem::take(&mut self.events);
-        self.io.terminal_threads.receive_events(&mut self.io.event_loop.endpoint, &mut events);
-        events.drain(..).for_each(|event| self.handle_event(event));
-        self.events = events;
+    pub(crate) fn new(
+        satellite: Arc<Satellite>,
+        index: u8,
+        mailbox: Arc<Mailbox<Message>>,
+        records: Vec<LogRecord>,
+    ) -> Self {
+        let config = CoreConfig {
+            address: WorkerAddress { satellite: satellite.id, worker: index },
+            cluster: satellite.cluster.clone(),
+            schedule: satellite.schedule.clone(),
+            shared: satellite.shared.clone(),
+            seed: rand::random(),
+            replication: Default::default(),
+            work_scale: 1,
+        };
+        // The first turn reads the satellite's state.
+        mailbox.request_turn();
+        Self {
+            core: NodeCore::new(config, records, satellite.clock.read_time()),
+            satellite,
+            index,
+            mailbox,
+            terminals: TerminalShards::default(),
+            has_input: false,
+            messages: Vec::new(),
+            status_requests: Vec::new(),
+            is_draining: false,
+            is_disk_full: false,
+        }
+    }
+
+    /// Queues all input in the core, and appends the components for this thread to `arrivals`.
+    pub(crate) fn take_input(&mut self, arrivals: &mut Vec<Components>) {
+        if !self.mailbox.take_messages(&mut self.messages) {
+            return;
+        }
+        let mut messages = mem::take(&mut self.messages);
+        for message in messages.drain(..) {
+            match message {
+                Message::Input(input) => self.push_input(input),
+                Message::Socket(socket) => arrivals.extend(self.adopt_socket(socket)),
+                Message::GetStatus { id, filter } => {
+                    self.status_requests.push((id, filter));
+                    self.has_input = true;
+                }
+                Message::Components(components) => arrivals.push(*components),
+            }
+        }
+        self.messages = messages;
+        self.terminals.take_input(|input| {
+            self.core.handle_input(input);
+            self.has_input = true;
+        });
         self.forward_satellite_state();
-        self.advance_core();
-        self.io.terminal_threads.flush_replies();
-        self.io.event_loop.endpoint.flush_output();
+    }
+
+    pub(crate) fn push_input(&mut self, input: Input) {
+        self.core.handle_input(input);
+        self.has_input = true;
+    }
+
+    pub(crate) fn has_input(&self) -> bool {
+        self.has_input
+    }
+
+    pub(crate) fn advance_core(&mut self, now: Now, output: &mut TurnOutput) {
+        let Self { satellite, index, mailbox, terminals, .. } = self;
+        self.core
+            .advance(now, &mut WorkerIo { satellite, index: *index, mailbox, terminals, output });
+        self.has_input = false;
+    }
+
+    /// Passes on the replies to terminals and operators.
+    pub(crate) fn flush_replies(&mut self) {
+        self.terminals.flush_replies();
         for (id, filter) in mem::take(&mut self.status_requests) {
             self.report_status(id, filter);
         }
     }
 
-    fn push_input(&mut self, input: Input) {
-        self.core.handle_input(input);
-        self.deadline = Some(MonotonicTime(0));
-    }
-
-    fn handle_message(&mut self, message: Message) {
-        match message {
-            Message::Input(input) => self.push_input(input),
-            Message::Socket(socket) => self.io.event_loop.endpoint.adopt_socket(socket),
-            Message::GetStatus { id, filter } => {
-                self.status_requests.push((id, filter));
-                self.deadline = Some(MonotonicTime(0));
-            }
-        }
-    }
-
-    fn handle_event(&mut self, event: Event) {
-        let input = match event {
-            Event::PeerFrame { from, worker, frame } if worker != self.io.index => {
-                return self.io.send_locally(from, worker, frame);
-            }
-            Event::PeerFrame { from, frame, .. } => Input::PeerFrame { from, frame },
-            Event::TerminalConnected { connection, terminal } => {
-                Input::ClientConnected { connection: ConnectionId(connection.0), terminal }
-            }
-            Event::TerminalFrame { connection, frame, queue_delay } => {
-                let connection = ConnectionId(connection.0);
-                Input::ClientFrame { connection, frame, age: queue_delay }
-            }
-            Event::TerminalClosed { connection } => {
-                Input::ClientClosed { connection: ConnectionId(connection.0) }
-            }
-            Event::AdminFrame { .. } => return,
-        };
-        self.push_input(input);
+    fn adopt_socket(&mut self, socket: AcceptedSocket) -> Option<Components> {
+        let network = &self.satellite.network;
+        let terminals = (self.terminals.adopt_socket(socket, network, self.index, &self.mailbox))
+            .inspect_err(|error| tracing::warn!(%error, "cannot serve a connection"))
+            .ok()??;
+        Some(Components { terminals: vec![terminals], ..Components::default() })
     }
 
     fn forward_satellite_state(&mut self) {
         let (is_draining, is_disk_full) =
-            (self.io.satellite.is_draining(), self.io.satellite.is_disk_full());
+            (self.satellite.is_draining(), self.satellite.is_disk_full());
         if mem::replace(&mut self.is_draining, is_draining) != is_draining {
             self.push_input(Input::Draining(is_draining));
         }
@@ -152,70 +156,42 @@ impl Worker {
         }
     }
 
-    fn advance_core(&mut self) {
-        let now = self.io.satellite.clock.read_time();
-        if self.deadline.is_none_or(|deadline| deadline > now.monotonic) {
-            return;
-        }
-        self.core.advance(now, &mut self.io);
-        if let Some((batch_number, operations)) = self.io.log_batch.take() {
-            self.io.satellite.wal.submit_batch(self.io.index, batch_number, operations);
-        }
-        self.deadline = self.core.poll_timeout();
-
-        let duration = self.io.satellite.clock.read_time().monotonic - now.monotonic;
-        if duration > SLOW_TURN_DURATION {
-            tracing::warn!(worker = self.io.index, duration_ms = duration.as_millis(), "slow turn");
-        }
-    }
-
     fn report_status(&self, id: u64, filter: ReplicaFilter) {
-        let EventLoop { endpoint, mailbox, pause_count, .. } = &self.io.event_loop;
         let mut metrics = self.core.list_metrics();
-        metrics.extend(endpoint.list_metrics());
         metrics.extend([
             ("workers", 1),
-            ("worker_pauses_total", *pause_count),
-            ("moved_connections_total", self.io.terminal_threads.count_moved_connections()),
-            ("dropped_worker_messages_total", mailbox.count_dropped_messages()),
+            ("dropped_worker_messages_total", self.mailbox.count_dropped_messages()),
         ]);
-        let (replicas, satellite) = (self.core.list_replicas(filter), self.io.satellite.clone());
+        let (replicas, satellite) = (self.core.list_replicas(filter), self.satellite.clone());
         let send_status = move |metrics| {
             let status = admin::Message::WorkerStatus { id, replicas, metrics };
             satellite.start_admin().send_message(status);
         };
-        self.io.terminal_threads.collect_metrics(metrics, Box::new(send_status));
+        self.terminals.collect_metrics(metrics, Box::new(send_status));
     }
 }
 
 /// Carries out the outputs of one core.
-struct WorkerIo {
-    satellite: Arc<Satellite>,
+struct WorkerIo<'a> {
+    satellite: &'a Arc<Satellite>,
     index: u8,
-    event_loop: EventLoop<Message>,
-    terminal_threads: TerminalThreads,
-    /// The operations of this turn, with the last batch number.
-    log_batch: Option<(u64, Vec<LogOperation>)>,
+    mailbox: &'a Arc<Mailbox<Message>>,
+    terminals: &'a mut TerminalShards,
+    output: &'a mut TurnOutput,
 }
 
-impl WorkerIo {
-    fn send_locally(&self, from: SatelliteId, worker: u8, frame: Bytes) {
-        self.satellite.offer_to_worker(worker, Message::Input(Input::PeerFrame { from, frame }));
-    }
-}
-
-impl Outputs for WorkerIo {
+impl Outputs for WorkerIo<'_> {
     fn send_to_peer(&mut self, to: WorkerAddress, priority: Priority, frame: Bytes) {
-        if to.satellite == self.satellite.id {
-            self.send_locally(to.satellite, to.worker, frame);
-        } else {
-            self.event_loop.endpoint.send_to_peer(to, priority, frame);
+        if to.satellite != self.satellite.id {
+            self.output.link_messages.push(links::Message::Frame(to, priority, frame));
+        } else if to.worker < self.satellite.cluster.worker_count {
+            let input = Input::PeerFrame { from: to.satellite, frame };
+            self.output.local_frames.push((to.worker, input));
         }
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, frame: ServerFrame) {
-        let id = zimra_transport::ConnectionId(connection.0);
-        self.terminal_threads.send_frame(&mut self.event_loop.endpoint, id, frame);
+        self.terminals.send_frame(connection, frame);
     }
 
     fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>) {
@@ -223,24 +199,25 @@ impl Outputs for WorkerIo {
     }
 
     fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>) {
-        match &mut self.log_batch {
-            None => self.log_batch = Some((batch_number, operations)),
-            Some((last_number, earlier_operations)) => {
-                *last_number = batch_number;
-                earlier_operations.extend(operations);
+        let submissions = &mut self.output.log_submissions;
+        match submissions.iter_mut().find(|submission| submission.worker == self.index) {
+            None => submissions.push(Submission { worker: self.index, batch_number, operations }),
+            Some(submission) => {
+                submission.batch_number = batch_number;
+                submission.operations.extend(operations);
             }
         }
     }
 
     fn run_job(&mut self, job: Job) {
-        let mailbox = self.event_loop.mailbox.clone();
+        let mailbox = self.mailbox.clone();
         self.satellite.jobs.run_task(job.pool, move || {
             mailbox.send_message(Message::Input(Input::JobFinished(job.run())));
         });
     }
 
     fn prepare_connection(&mut self, to: SatelliteId) {
-        self.event_loop.endpoint.prepare_connection(to);
+        self.output.link_messages.push(links::Message::PrepareConnection(to));
     }
 
     fn record_lease_event(&mut self, event: LeaseEvent) {

@@ -14,7 +14,7 @@ mod wal;
 pub use archive::{ArchiveFault, ArchiveStore};
 pub use directory::SatelliteDirectory;
 pub use error::StorageError;
-pub use wal::{DiskFault, Replay, Wal, WalConfig, WalEvent};
+pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent};
 
 /// The version of a satellite's directory. Each version can read the records of all earlier ones.
 pub const FORMAT_VERSION: u32 = 4;

@@ -1,8 +1,8 @@
 //! The messages that open a connection.
 //!
 //! The connector sends a plaintext preamble that names a [`Service`], completes the TLS handshake
-//! and sends a [`Hello`]. The satellite answers with a [`HelloReply`]. The preamble only selects a
-//! thread: the hello repeats it under TLS, and the certificate alone grants a role.
+//! and sends a [`Hello`]. The satellite answers with a [`HelloReply`]. The preamble only selects an
+//! endpoint: the hello repeats it under TLS, and the certificate alone grants a role.
 
 use std::time::Duration;
 
@@ -19,13 +19,15 @@ pub(crate) const MAX_HELLO_BYTES: usize = 256;
 
 pub(crate) type Preamble = [u8; 4];
 
-/// The thread of a satellite that serves a connection.
+/// The part of a satellite that serves a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Service {
-    /// A worker, by index. It serves terminals and other satellites.
+    /// A worker, by index. It serves terminals.
     Worker(u8),
-    /// The thread that serves operators.
+    /// The service for operators.
     Admin,
+    /// The links to other satellites, which all workers share.
+    Peers,
 }
 
 impl Service {
@@ -33,11 +35,12 @@ impl Service {
         match self {
             Self::Worker(index) => [b'Z', b'M', b'W', index],
             Self::Admin => *b"ZMA\0",
+            Self::Peers => *b"ZMP\0",
         }
     }
 
     pub(crate) fn from_preamble(preamble: Preamble, worker_count: u8) -> Option<Self> {
-        let mut services = (0..worker_count).map(Self::Worker).chain([Self::Admin]);
+        let mut services = (0..worker_count).map(Self::Worker).chain([Self::Admin, Self::Peers]);
         services.find(|service| service.to_preamble() == preamble)
     }
 }
@@ -73,7 +76,7 @@ pub enum Refusal {
     /// The certificate has this role, which does not permit the connection.
     #[error("the {0} credential does not permit this kind of connection")]
     WrongRole(Role),
-    /// The hello names another satellite or thread than the one that received it.
+    /// The hello names another satellite or service than the one that received it.
     #[error("the address belongs to satellite {0}; check `hosts` and `base_port` in cluster.toml")]
     WrongAddress(SatelliteId),
     /// The satellite is below the terminal's horizon. Only an emulated cluster checks this.

@@ -2,8 +2,8 @@
 //!
 //! - A [`Credential`] proves a [`Role`] in one cluster. [`generate_credentials`] creates them.
 //! - On the ground, a [`Connector`] opens a [`Connection`] on tokio.
-//! - A satellite has one [`Network`]. Its [`Listener`] accepts sockets, and each of its threads
-//!   drives its own connections through a non-blocking [`Endpoint`].
+//! - A satellite has one [`Network`]. Its [`Listener`] accepts sockets, and non-blocking
+//!   [`Endpoint`]s serve them. A thread waits for its endpoints with a [`Waiter`].
 
 mod clock;
 mod credential;
@@ -22,9 +22,8 @@ pub use emulation::NetworkFault;
 pub use error::TransportError;
 pub use ground::{AdminConnection, Connection, Connector, TerminalConnection};
 pub use handshake::{Refusal, Service};
-pub use mio::Waker;
 pub use satellite::{
-    AcceptedSocket, ConnectionId, DetachedTerminal, Endpoint, Event, Handshaker, Listener, Network,
+    AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network, Waiter, Waker,
 };
 
 /// The number of variants of `zimra_protocol::Priority`.

@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 pub use replay::Replay;
 use zimra_protocol::{GroupId, LogOperation};
 
-use self::queue::{Queue, Submission};
+use self::queue::Queue;
+pub use self::queue::Submission;
 use self::writer::{Metrics, Writer};
 use crate::error::IoContext;
 use crate::{SatelliteDirectory, StorageError};
@@ -85,7 +86,12 @@ impl Wal {
     /// Queues `operations`, which become durable together and after all earlier submissions. It
     /// blocks only while the queue is full.
     pub fn submit_batch(&self, worker: u8, batch_number: u64, operations: Vec<LogOperation>) {
-        self.queue.push_submission(Submission { worker, batch_number, operations });
+        self.submit_batches(&mut vec![Submission { worker, batch_number, operations }]);
+    }
+
+    /// Like [`Self::submit_batch`] for each of `submissions`, which it removes. They share one sync.
+    pub fn submit_batches(&self, submissions: &mut Vec<Submission>) {
+        self.queue.push_submissions(submissions);
     }
 
     /// Emulates `fault` for `duration`, in place of an earlier fault of the same kind.

@@ -12,10 +12,14 @@ use super::DiskFault;
 const MAX_QUEUED_BYTES: usize = 512 * 1024 * 1024;
 const NOT_POISONED: &str = "no thread panics while it holds the lock";
 
-pub(super) struct Submission {
-    pub(super) worker: u8,
-    pub(super) batch_number: u64,
-    pub(super) operations: Vec<LogOperation>,
+/// The log operations of one worker's turn.
+pub struct Submission {
+    /// The index of the worker.
+    pub worker: u8,
+    /// The number that the worker is told once `operations` are durable.
+    pub batch_number: u64,
+    /// They become durable together.
+    pub operations: Vec<LogOperation>,
 }
 
 /// The emulated faults, each with the time at which it ends.
@@ -53,16 +57,17 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub(super) fn push_submission(&self, submission: Submission) {
+    pub(super) fn push_submissions(&self, submissions: &mut Vec<Submission>) {
         let measure_size = |operation: &LogOperation| match operation {
             LogOperation::Append(record) => size_of::<LogOperation>() + record.payload.len(),
             LogOperation::Mark(_) | LogOperation::TruncateToMark(_) => size_of::<LogOperation>(),
         };
-        let operation_bytes: usize = submission.operations.iter().map(measure_size).sum();
+        let operation_bytes: usize =
+            submissions.iter().flat_map(|it| &it.operations).map(measure_size).sum();
         let is_full = |state: &mut State| state.queued_bytes >= MAX_QUEUED_BYTES;
         let mut state = self.has_space.wait_while(self.lock_state(), is_full).expect(NOT_POISONED);
-        state.queued_bytes += size_of::<Submission>() + operation_bytes;
-        state.submissions.push(submission);
+        state.queued_bytes += size_of_val(&submissions[..]) + operation_bytes;
+        state.submissions.append(submissions);
         let is_writer_waiting = mem::take(&mut state.is_writer_waiting);
         drop(state);
         if is_writer_waiting {

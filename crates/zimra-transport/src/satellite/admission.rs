@@ -46,7 +46,7 @@ pub(super) fn check_hello(
         {
             return Err(Refusal::OtherHostAssignment);
         }
-        (Role::Host, Origin::Satellite { id, .. }, Service::Worker(_)) if network.is_peer(id) => {
+        (Role::Host, Origin::Satellite { id, .. }, Service::Peers) if network.is_peer(id) => {
             return Ok(None);
         }
         (Role::Terminal | Role::Admin, Origin::Terminal(location), Service::Worker(_)) => location,

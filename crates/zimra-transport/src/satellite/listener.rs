@@ -1,4 +1,4 @@
-//! [`Listener`]: accepts the sockets of a satellite's one port, and reads which thread each is for.
+//! [`Listener`]: accepts the sockets of a satellite's one port, and reads which service each is for.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};

@@ -61,10 +61,6 @@ impl Stream {
         Ok(certificate.ok_or(rustls::Error::NoCertificatesPresented)?)
     }
 
-    pub(super) fn is_handshaking(&self) -> bool {
-        self.tls.is_handshaking()
-    }
-
     pub(super) fn count_unsent_bytes(&self) -> usize {
         self.output.len() - self.encrypted_bytes
     }

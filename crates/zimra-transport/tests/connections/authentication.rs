@@ -73,8 +73,8 @@ fn only_the_admin_credential_opens_an_admin_connection() {
 fn terminal_and_admin_credentials_cannot_act_as_a_satellite() {
     for role in [Role::Terminal, Role::Admin] {
         let mut cluster = TestCluster::without_emulation();
-        let mut satellite = cluster.start_worker(FIRST);
-        let mut impostor = cluster.start_satellite(SECOND.satellite, Service::Worker(0), role);
+        let mut satellite = cluster.start_links(FIRST);
+        let mut impostor = cluster.start_satellite(SECOND.satellite, Service::Peers, role);
         impostor.endpoint.send_to_peer(FIRST, Priority::Control, "vote".into());
         satellite.endpoint.send_to_peer(SECOND, Priority::Control, "log entry".into());
         repeat_until(|| {
@@ -148,10 +148,10 @@ fn satellite_with_another_host_assignment_is_refused() {
 
 fn assert_peer_is_refused(change_config: fn(&mut zimra_config::ClusterConfig)) {
     let mut cluster = TestCluster::without_emulation();
-    let mut sender = cluster.start_worker(FIRST);
+    let mut sender = cluster.start_links(FIRST);
     change_config(Arc::make_mut(&mut cluster.config));
     cluster.schedule = cluster.config.build_schedule().unwrap().into();
-    let mut receiver = cluster.start_worker(SECOND);
+    let mut receiver = cluster.start_links(SECOND);
     sender.endpoint.send_to_peer(SECOND, Priority::Control, "frame".into());
     repeat_until(|| {
         assert!(sender.run_turn().is_empty() && receiver.run_turn().is_empty());

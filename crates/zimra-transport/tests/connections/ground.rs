@@ -1,16 +1,13 @@
 //! Connections from terminals.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use zimra_orbit::Location;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{Error, ErrorCode, Timestamp};
-use zimra_transport::{
-    ConnectionId, Endpoint, Event, Handshaker, Network, Refusal, Role, Service, TransportError,
-};
+use zimra_transport::{Endpoint, Event, Refusal, Role, TransportError};
 
-use crate::harness::{FIRST, TestCluster, repeat_until};
+use crate::harness::{FIRST, TestCluster};
 
 /// Returns a frame with `id` whose size is about `id` bytes.
 fn create_reply(id: u64) -> ServerFrame {
@@ -50,36 +47,9 @@ fn list_mixed_ids() -> Vec<u64> {
     (0..15_000).map(|index| index % 300).chain([8_000_000, 1, 3_000_000, 2]).collect()
 }
 
-/// Moves `connection` to a new endpoint, which replaces `endpoint`.
-fn replace_endpoint(endpoint: &mut Endpoint, network: &Arc<Network>, connection: ConnectionId) {
-    endpoint.flush_output();
-    let terminal = endpoint.detach_terminal(connection).unwrap();
-    *endpoint = Endpoint::new(network.clone(), Service::Worker(0)).unwrap().0;
-    endpoint.attach_terminal(terminal);
-}
-
 #[test]
 fn many_small_and_some_large_frames_arrive_in_order() {
     exchange_frames(TestCluster::without_emulation(), list_mixed_ids());
-}
-
-#[test]
-fn connection_keeps_its_partial_input_and_blocked_output_when_it_moves() {
-    let mut cluster = TestCluster::without_emulation();
-    let client = create_client(&cluster, list_mixed_ids());
-    let mut satellite = cluster.start_worker(FIRST);
-    let (network, mut move_count) = (satellite.network.clone(), 0);
-    satellite.serve_client(client, |endpoint, event| {
-        if let Event::TerminalFrame {
-            connection, frame: ClientFrame::Unsubscribe { id: 1 }, ..
-        } = event
-        {
-            replace_endpoint(endpoint, &network, connection);
-            move_count += 1;
-        }
-        answer_frame(endpoint, event);
-    });
-    assert_eq!(move_count, 51);
 }
 
 #[test]
@@ -132,24 +102,6 @@ fn client_that_does_not_read_is_disconnected() {
     satellite.serve_client(client, answer_frame);
     assert_eq!(satellite.get_metric("slow_client_disconnects_total"), 1);
     assert_eq!(satellite.get_metric("terminal_connections"), 0);
-}
-
-#[test]
-fn handshaker_passes_on_a_terminal_and_the_failure_of_another_clusters_terminal() {
-    let mut cluster = TestCluster::without_emulation();
-    let handshaker = cluster.handshaker.insert(Handshaker::new().unwrap()).clone();
-    std::thread::spawn(move || handshaker.run_handshakes());
-    let mut satellite = cluster.start_worker(FIRST);
-    satellite.serve_client(create_client(&cluster, vec![1, 2]), answer_frame);
-
-    cluster.credentials = TestCluster::without_emulation().credentials;
-    let connector = cluster.create_connector(Role::Terminal);
-    let client = async move { connector.connect_terminal(FIRST, Location::LAGOS).await.is_err() };
-    assert!(satellite.serve_client(client, |_, _| panic!("the terminal was admitted")));
-    repeat_until(|| {
-        assert!(satellite.run_turn().is_empty());
-        satellite.get_metric("failed_handshakes_total") == 1
-    });
 }
 
 #[test]

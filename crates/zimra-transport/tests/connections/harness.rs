@@ -10,8 +10,8 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::{Location, Schedule};
 use zimra_protocol::{SatelliteId, Timestamp, WorkerAddress};
 use zimra_transport::{
-    AcceptedSocket, Connector, Credential, Endpoint, Event, Handshaker, Listener, Network, Role,
-    Service, generate_credentials, read_clocks,
+    AcceptedSocket, Connector, Credential, Endpoint, Event, Listener, Network, Role, Service,
+    Waiter, generate_credentials, read_clocks,
 };
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,7 +25,6 @@ pub(crate) struct TestCluster {
     pub(crate) schedule: Arc<Schedule>,
     /// Keeps other tests off each satellite's port until the satellite starts.
     pub(crate) reservations: [Option<TcpListener>; 2],
-    pub(crate) handshaker: Option<Handshaker>,
 }
 
 impl TestCluster {
@@ -44,7 +43,7 @@ impl TestCluster {
         };
         configure(&mut config);
         let schedule = Arc::new(config.build_schedule().unwrap());
-        Self { credentials, config: Arc::new(config), schedule, reservations, handshaker: None }
+        Self { credentials, config: Arc::new(config), schedule, reservations }
     }
 
     pub(crate) fn without_emulation() -> Self {
@@ -67,6 +66,10 @@ impl TestCluster {
         self.start_satellite(address.satellite, Service::Worker(address.worker), Role::Host)
     }
 
+    pub(crate) fn start_links(&mut self, address: WorkerAddress) -> TestSatellite {
+        self.start_satellite(address.satellite, Service::Peers, Role::Host)
+    }
+
     pub(crate) fn start_satellite(
         &mut self,
         id: SatelliteId,
@@ -79,27 +82,22 @@ impl TestCluster {
         self.reservations[usize::from(id.0)] = None;
         let mut listener = Listener::bind(network.clone()).unwrap();
         let (sender, sockets) = mpsc::channel();
-        let handshaker = self.handshaker.clone();
         thread::spawn(move || {
             for (_, socket) in
                 std::iter::repeat_with(|| listener.accept_sockets().unwrap()).flatten()
             {
-                let sender = sender.clone();
-                let send_socket = move |socket| drop(sender.send(socket));
-                match &handshaker {
-                    Some(handshaker) => handshaker.start_handshake(socket, send_socket),
-                    None => send_socket(socket),
-                }
+                _ = sender.send(socket);
             }
         });
-        let (endpoint, _) = Endpoint::new(network.clone(), service).unwrap();
-        TestSatellite { network, endpoint, sockets }
+        let endpoint = Endpoint::new(network.clone(), service).unwrap();
+        TestSatellite { network, endpoint, waiter: Waiter::new().unwrap(), sockets }
     }
 }
 
 pub(crate) struct TestSatellite {
     pub(crate) network: Arc<Network>,
     pub(crate) endpoint: Endpoint,
+    waiter: Waiter,
     sockets: mpsc::Receiver<AcceptedSocket>,
 }
 
@@ -108,9 +106,8 @@ impl TestSatellite {
     pub(crate) fn run_turn(&mut self) -> Vec<Event> {
         self.sockets.try_iter().for_each(|socket| self.endpoint.adopt_socket(socket));
         self.endpoint.flush_output();
-        self.endpoint
-            .receive_events(Some(read_clocks().monotonic + Duration::from_micros(100)))
-            .unwrap();
+        let deadline = read_clocks().monotonic + Duration::from_micros(100);
+        self.waiter.receive_events(&mut [&mut self.endpoint], Some(deadline)).unwrap();
         self.endpoint.drain_events().collect()
     }
 

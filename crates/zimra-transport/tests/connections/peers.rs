@@ -30,7 +30,7 @@ fn create_event(from: WorkerAddress, worker: u8, frame: impl Into<Bytes>) -> Eve
 #[test]
 fn one_connection_to_a_named_host_carries_both_directions_and_any_worker_index() {
     let mut cluster = TestCluster::new(|config| config.hosts = vec!["localhost".into()]);
-    let (mut first, mut second) = (cluster.start_worker(FIRST), cluster.start_worker(SECOND));
+    let (mut first, mut second) = (cluster.start_links(FIRST), cluster.start_links(SECOND));
     first.endpoint.send_to_peer(
         WorkerAddress { worker: 3, ..SECOND },
         Priority::Interactive,
@@ -45,7 +45,7 @@ fn one_connection_to_a_named_host_carries_both_directions_and_any_worker_index()
 #[test]
 fn control_frame_passes_bulk_frames_that_fill_the_socket() {
     let mut cluster = TestCluster::without_emulation();
-    let (mut first, mut second) = (cluster.start_worker(FIRST), cluster.start_worker(SECOND));
+    let (mut first, mut second) = (cluster.start_links(FIRST), cluster.start_links(SECOND));
     let chunk: Bytes = (0..8_000_000).map(|index| (index % 251) as u8).collect();
     (0..4).for_each(|_| first.endpoint.send_to_peer(SECOND, Priority::Bulk, chunk.clone()));
     let mut events = receive_events(&mut first, &mut second, 1);
@@ -63,7 +63,7 @@ fn control_frame_passes_bulk_frames_that_fill_the_socket() {
 #[test]
 fn frames_for_an_absent_peer_are_dropped_and_it_is_reached_once_it_starts() {
     let mut cluster = TestCluster::without_emulation();
-    let mut first = cluster.start_worker(FIRST);
+    let mut first = cluster.start_links(FIRST);
     let reservation = cluster.reservations[1].as_ref().unwrap();
     reservation.set_nonblocking(true).unwrap();
     first.endpoint.send_to_peer(SECOND, Priority::Control, "stale".into());
@@ -72,7 +72,7 @@ fn frames_for_an_absent_peer_are_dropped_and_it_is_reached_once_it_starts() {
         first.run_turn();
         first.get_metric("dropped_peer_frames_total") == 1
     });
-    let mut second = cluster.start_worker(SECOND);
+    let mut second = cluster.start_links(SECOND);
     first.endpoint.send_to_peer(SECOND, Priority::Control, "fresh".into());
     assert_eq!(receive_events(&mut first, &mut second, 1), [create_event(FIRST, 0, "fresh")]);
 }
@@ -80,7 +80,7 @@ fn frames_for_an_absent_peer_are_dropped_and_it_is_reached_once_it_starts() {
 #[test]
 fn emulated_link_holds_frames_for_the_route_delay_and_keeps_their_order() {
     let mut cluster = TestCluster::new(|config| config.emulation.hop_delay_ms = 100.0);
-    let (mut first, mut second) = (cluster.start_worker(FIRST), cluster.start_worker(SECOND));
+    let (mut first, mut second) = (cluster.start_links(FIRST), cluster.start_links(SECOND));
     let start = Instant::now();
     (0..50).for_each(|index| {
         first.endpoint.send_to_peer(SECOND, Priority::Control, vec![index].into())
@@ -94,7 +94,7 @@ fn emulated_link_holds_frames_for_the_route_delay_and_keeps_their_order() {
 #[test]
 fn cutoff_of_either_end_loses_frames_until_it_ends() {
     let mut cluster = TestCluster::new(|_| {});
-    let (mut first, mut second) = (cluster.start_worker(FIRST), cluster.start_worker(SECOND));
+    let (mut first, mut second) = (cluster.start_links(FIRST), cluster.start_links(SECOND));
     let faults = [
         (first.network.clone(), NetworkFault::Cutoff { inbound: false, outbound: true }),
         (second.network.clone(), NetworkFault::Cutoff { inbound: true, outbound: false }),

@@ -14,7 +14,7 @@ use crate::satellite::connection::{Connection, State};
 use crate::satellite::peer::PeerState;
 use crate::satellite::stream::Stream;
 use crate::satellite::{AcceptedSocket, ConnectionId};
-use crate::{TransportError, read_monotonic_clock};
+use crate::{TransportError, read_clocks};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(30);
 /// A connection to a peer is finished at the end of this many intervals since its last use.
@@ -83,10 +83,7 @@ impl Endpoint {
         let mut connection = Box::new(Connection::new(stream, state));
         self.poller.register_socket(&connection.stream.socket, id)?;
         connection.queue_for_write(id, &mut self.writable);
-        // A handshaker may have read the hello.
-        if !connection.stream.input.is_empty() {
-            self.readable.push_connection(id, &mut connection, read_monotonic_clock());
-        }
+        self.now = read_clocks();
         self.connections.insert(id, connection);
         self.set_timeout(id, Some(HANDSHAKE_TIMEOUT));
         Ok(id)
@@ -144,7 +141,7 @@ impl Endpoint {
     }
 
     /// The queues for reading and writing skip the id of a connection that has been removed.
-    pub(super) fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
+    fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
         let connection = self.connections.remove(&id)?;
         if let Some(deadline) = connection.deadline {
             self.timers.remove(&(deadline, Timer::Connection(id)));

@@ -1,7 +1,6 @@
-//! [`Endpoint`]: all connections of one thread.
+//! [`Endpoint`]: a set of connections of one service.
 
 mod lifecycle;
-mod migration;
 mod receive;
 mod send;
 
@@ -11,14 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mio::Waker;
 use rustc_hash::FxHashMap;
 use zimra_protocol::admin::AdminFrame;
 use zimra_protocol::api::ClientFrame;
 use zimra_protocol::{MonotonicTime, Now, SatelliteId};
 
 use self::lifecycle::Timer;
-pub use self::migration::DetachedTerminal;
 use self::receive::ReadQueues;
 use self::send::ClientOutput;
 use super::connection::{Connection, Received, State};
@@ -28,8 +25,7 @@ use super::{ConnectionId, Network, PeerFrame};
 use crate::emulation::DelayQueue;
 use crate::{PRIORITY_COUNT, Service, read_clocks};
 
-/// Something that an endpoint received. Only the admin service receives `AdminFrame`, and only a
-/// worker receives the others.
+/// Something that an endpoint received. Each service receives only the events of its own kind.
 #[derive(Debug, PartialEq)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Event {
@@ -72,11 +68,11 @@ impl Metrics {
     }
 }
 
-/// The connections of one thread. A client is a terminal, an operator, or a connection that has not
+/// Connections that one thread at a time serves. A client is a terminal, an operator, or a connection that has not
 /// said which it is; a peer is another satellite.
 ///
-/// One turn of the thread is [`Self::receive_events`], then [`Self::drain_events`] and any sends,
-/// then [`Self::flush_output`].
+/// One turn is [`crate::Waiter::receive_events`], then [`Self::drain_events`] and any sends, then
+/// [`Self::flush_output`].
 pub struct Endpoint {
     network: Arc<Network>,
     service: Service,
@@ -103,14 +99,13 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// Creates the endpoint of `service`, and a waker with which other threads end its wait.
-    pub fn new(network: Arc<Network>, service: Service) -> io::Result<(Self, Waker)> {
-        let (poller, waker) = Poller::new()?;
-        let endpoint = Self {
+    /// Creates the endpoint of `service`.
+    pub fn new(network: Arc<Network>, service: Service) -> io::Result<Self> {
+        Ok(Self {
             delay_queue: DelayQueue::new(network.links.clone()),
             network,
             service,
-            poller,
+            poller: Poller::new()?,
             now: read_clocks(),
             connections: FxHashMap::default(),
             peers: FxHashMap::default(),
@@ -121,12 +116,11 @@ impl Endpoint {
             blocked_bytes_by_client: FxHashMap::default(),
             blocked_bytes: 0,
             client_output: ClientOutput::default(),
-            read_buffer: vec![0; receive::PEER_BUDGET.read_bytes].into(),
+            read_buffer: vec![0; receive::get_read_bytes(service)].into(),
             received: Vec::new(),
             events: Vec::new(),
             metrics: Metrics::default(),
-        };
-        Ok((endpoint, waker))
+        })
     }
 
     /// Removes and returns the events that were received.
@@ -159,7 +153,6 @@ impl Endpoint {
             ("sent_bulk_frames_total", bulk_count),
             ("dropped_peer_frames_total", metrics.dropped_frame_count),
             ("emulated_frame_losses_total", self.delay_queue.lost_frame_count),
-            ("worker_wakeups_total", self.poller.blocking_wait_count),
         ]
     }
 }

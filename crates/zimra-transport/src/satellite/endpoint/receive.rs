@@ -1,4 +1,4 @@
-//! The first half of a turn: waiting, and reading within a budget.
+//! The first half of a turn: reading within a budget.
 //!
 //! Peers and clients have separate budgets, so a turn is short and no amount of client input keeps
 //! a heartbeat unread. Within each, connections take turns. Unread input stays in the kernel, where
@@ -6,6 +6,7 @@
 //! Handshakes have a third budget. Otherwise the requests of a reconnecting city would wait behind
 //! them, where admission control cannot see the delay.
 
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 use std::{io, mem};
 
@@ -15,23 +16,27 @@ use zimra_protocol::{CellId, FairQueue, MonotonicTime};
 use super::{Endpoint, Event};
 use crate::satellite::connection::{Connection, Received, State};
 use crate::satellite::{ConnectionId, PeerFrame};
-use crate::{TransportError, read_clocks, read_monotonic_clock};
+use crate::{Service, TransportError, read_clocks, read_monotonic_clock};
 
-pub(super) struct ReadBudget {
+struct ReadBudget {
     /// For all connections in one turn.
     turn_bytes: usize,
     /// For one connection in one turn.
-    pub(super) read_bytes: usize,
+    read_bytes: usize,
 }
 
-pub(super) const PEER_BUDGET: ReadBudget =
-    ReadBudget { turn_bytes: 2 * 1024 * 1024, read_bytes: 256 * 1024 };
+const PEER_BUDGET: ReadBudget = ReadBudget { turn_bytes: 2 * 1024 * 1024, read_bytes: 256 * 1024 };
 const CLIENT_BUDGET: ReadBudget = ReadBudget { turn_bytes: 128 * 1024, read_bytes: 16 * 1024 };
 const HANDSHAKE_BUDGET: ReadBudget =
-    ReadBudget { turn_bytes: 32 * HANDSHAKE_READ_COST_BYTES, ..CLIENT_BUDGET };
+    ReadBudget { turn_bytes: 16 * HANDSHAKE_READ_COST_BYTES, ..CLIENT_BUDGET };
 /// What a read is charged beside its bytes, for its system call or its public-key operations.
 const READ_COST_BYTES: usize = 256;
 const HANDSHAKE_READ_COST_BYTES: usize = 4096;
+
+/// Returns the size of the largest read by an endpoint of `service`.
+pub(super) fn get_read_bytes(service: Service) -> usize {
+    if service == Service::Peers { PEER_BUDGET.read_bytes } else { CLIENT_BUDGET.read_bytes }
+}
 
 /// Connections with unread input, by the cell of their terminal.
 type ReadQueue = FairQueue<Option<CellId>, ConnectionId>;
@@ -64,12 +69,18 @@ impl ReadQueues {
 }
 
 impl Endpoint {
-    /// Waits for input or the waker, at most until `deadline`, and queues the resulting events. It
-    /// may return early and without events.
-    pub fn receive_events(&mut self, deadline: Option<MonotonicTime>) -> io::Result<()> {
-        self.poller.wait_until(deadline.into_iter().chain(self.poll_timeout()).min())?;
+    /// Reads, and queues the resulting events.
+    pub(in crate::satellite) fn receive_events(
+        &mut self,
+        has_socket_events: bool,
+    ) -> io::Result<()> {
+        if has_socket_events {
+            self.poller.poll_events()?;
+        }
         self.now = read_clocks();
-        self.queue_ready_connections();
+        if has_socket_events {
+            self.queue_ready_connections();
+        }
         self.read_connections(|endpoint| &mut endpoint.readable.peers, PEER_BUDGET);
         self.read_connections(|endpoint| &mut endpoint.readable.handshakes, HANDSHAKE_BUDGET);
         self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
@@ -89,7 +100,12 @@ impl Endpoint {
             && self.events.is_empty()
     }
 
-    fn poll_timeout(&self) -> Option<MonotonicTime> {
+    /// Returns a descriptor that is readable while a socket has an event.
+    pub(in crate::satellite) fn get_descriptor(&self) -> BorrowedFd<'_> {
+        self.poller.get_descriptor()
+    }
+
+    pub(in crate::satellite) fn poll_timeout(&self) -> Option<MonotonicTime> {
         if !self.is_idle() {
             return Some(self.now.monotonic);
         }
@@ -114,13 +130,13 @@ impl Endpoint {
     }
 
     fn read_connections(&mut self, get_queue: fn(&mut Self) -> &mut ReadQueue, budget: ReadBudget) {
-        let mut spent_bytes = 0;
+        let (limit_bytes, mut spent_bytes) = (budget.read_bytes.min(self.read_buffer.len()), 0);
         for _ in 0..get_queue(self).len() {
             if spent_bytes >= budget.turn_bytes {
                 break;
             }
             let Some(id) = get_queue(self).pop() else { break };
-            if let Err(error) = self.read_connection(id, budget.read_bytes, &mut spent_bytes) {
+            if let Err(error) = self.read_connection(id, limit_bytes, &mut spent_bytes) {
                 self.close_connection(id, &error);
             }
         }

@@ -1,4 +1,4 @@
-//! [`Inbox`]: the events that a terminal thread has read, until its worker takes them.
+//! [`Inbox`]: the events that a share of the terminals has sent, until its worker takes them.
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};

@@ -1,0 +1,228 @@
+//! [`Runner`]: a thread that runs some of the satellite's components, in turns.
+//!
+//! The components are the [`Links`], each [`Worker`], and each worker's [`Terminals`]. They exchange
+//! messages through mailboxes, so any of them can move to another thread between two turns.
+//!
+//! A light satellite runs all on one thread, where they share each wake-up, write and log sync. A
+//! busy thread splits: that of the links gives each worker a thread, with its terminals, and that of
+//! a worker gives each of its terminals one. A light thread returns its components, and ends.
+
+#[cfg(test)]
+mod tests;
+mod utilization;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use std::{io, mem};
+
+use anyhow::{Context, Result};
+use zimra_protocol::{MonotonicTime, Now};
+use zimra_transport::read_monotonic_clock;
+
+use self::utilization::{Load, Sample, Utilization};
+use crate::event_loop::{EventLoop, WaitCounts};
+use crate::links::{self, Links};
+use crate::satellite::Satellite;
+use crate::terminals::Terminals;
+use crate::worker::{self, TurnOutput, Worker};
+
+/// A longer turn delays heartbeats enough to deserve a warning.
+const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
+/// How often a core can advance in one turn: for its input, a local call, and a local reply.
+const MAX_PASS_COUNT: usize = 3;
+
+/// Terminals run on the thread of their worker, or alone.
+#[derive(Default)]
+pub(crate) struct Components {
+    pub(crate) links: Option<Links>,
+    pub(crate) workers: Vec<Worker>,
+    pub(crate) terminals: Vec<Terminals>,
+}
+
+/// Of all runners of a satellite.
+#[derive(Default)]
+pub(crate) struct RunnerMetrics {
+    wait_counts: Arc<WaitCounts>,
+    thread_count: AtomicU64,
+    started_thread_count: AtomicU64,
+}
+
+impl RunnerMetrics {
+    pub(crate) fn list_values(&self) -> [(&'static str, u64); 4] {
+        [
+            ("worker_threads", &self.thread_count),
+            ("started_worker_threads_total", &self.started_thread_count),
+            ("worker_wakeups_total", &self.wait_counts.blocking_polls),
+            ("worker_pauses_total", &self.wait_counts.pauses),
+        ]
+        .map(|(name, value)| (name, value.load(Relaxed)))
+    }
+}
+
+pub(crate) struct Runner {
+    satellite: Arc<Satellite>,
+    event_loop: EventLoop,
+    components: Components,
+    /// Both are empty between turns.
+    arrivals: Vec<Components>,
+    output: TurnOutput,
+}
+
+impl Runner {
+    /// Creates a runner without components.
+    pub(crate) fn new(satellite: Arc<Satellite>) -> io::Result<Self> {
+        let poll_interval = Duration::from_millis(satellite.cluster.poll_interval_ms.into());
+        let wait_counts = satellite.runner_metrics.wait_counts.clone();
+        Ok(Self {
+            satellite,
+            event_loop: EventLoop::new(poll_interval, wait_counts)?,
+            components: Components::default(),
+            arrivals: Vec::new(),
+            output: TurnOutput::default(),
+        })
+    }
+
+    /// Runs `components` on the calling thread. Returns when it has passed them all on.
+    pub(crate) fn run_components(mut self, components: Components) -> Result<()> {
+        let satellite = self.satellite.clone();
+        satellite.runner_metrics.thread_count.fetch_add(1, Relaxed);
+        satellite.runner_metrics.started_thread_count.fetch_add(1, Relaxed);
+        let may_merge = components.links.is_none();
+        self.adopt_components(components);
+        let thread_count = u32::from(satellite.cluster.worker_count.max(2)) + 1;
+        let read_sample = || Sample::read_thread(read_monotonic_clock());
+        let mut utilization = Utilization::new(thread_count, read_sample());
+        loop {
+            self.run_turn(may_merge.then(|| utilization.poll_timeout()))?;
+            match utilization.record_sample(read_sample()) {
+                Load::Busy => self.split_thread(),
+                Load::Light if may_merge => break,
+                Load::Light | Load::Medium => {}
+            }
+        }
+        satellite.runner_metrics.thread_count.fetch_sub(1, Relaxed);
+        self.return_components();
+        Ok(())
+    }
+
+    fn adopt_components(&mut self, Components { links, workers, terminals }: Components) {
+        let signal = &self.event_loop.signal;
+        links.iter().for_each(|it| it.mailbox.attach_thread(signal));
+        workers.iter().for_each(|it| it.mailbox.attach_thread(signal));
+        terminals.iter().for_each(|it| it.mailbox.attach_thread(signal));
+        if links.is_some() {
+            self.components.links = links;
+        }
+        self.components.workers.extend(workers);
+        self.components.terminals.extend(terminals);
+    }
+
+    /// Moves components to new threads. A process that is out of file descriptors keeps them here.
+    fn split_thread(&mut self) {
+        let Components { links, workers, terminals } = &mut self.components;
+        let movable_count = match (&links, workers.len()) {
+            (Some(_), worker_count) => worker_count,
+            (None, 0) => 0,
+            (None, _) => terminals.len(),
+        };
+        for _ in 0..movable_count {
+            let Ok(runner) = Self::new(self.satellite.clone()) else { return };
+            let mut moved = Components::default();
+            let name = if let Some(worker) = workers.pop_if(|_| links.is_some()) {
+                let index = worker.index;
+                moved.workers.push(worker);
+                moved.terminals.extend(terminals.extract_if(.., |it| it.worker_index == index));
+                format!("worker-{index}")
+            } else {
+                moved.terminals.extend(terminals.pop());
+                format!("terminals-{}", workers[0].index)
+            };
+            self.satellite.threads.spawn_finite_thread(&name, || runner.run_components(moved));
+        }
+    }
+
+    /// Sends a worker to the thread of the links, or lone terminals to the thread of their worker.
+    fn return_components(self) {
+        let components = Box::new(self.components);
+        match (&components.workers[..], &components.terminals[..]) {
+            ([], [terminals]) => (self.satellite.start_worker(terminals.worker_index))
+                .send_message(worker::Message::Components(components)),
+            _ => self.satellite.start_links().send_message(links::Message::Components(components)),
+        }
+    }
+
+    /// Waits at most until `deadline`, reads, advances the cores, submits their log batches together
+    /// and writes each connection once.
+    fn run_turn(&mut self, deadline: Option<MonotonicTime>) -> Result<()> {
+        self.wait_for_input(deadline).context("cannot wait for input")?;
+        let Components { links, workers, terminals } = &mut self.components;
+        links.iter_mut().for_each(Links::forward_input);
+        terminals.iter_mut().for_each(Terminals::forward_input);
+        workers.iter_mut().for_each(|worker| worker.take_input(&mut self.arrivals));
+        let is_worker_remote = workers.is_empty();
+        if is_worker_remote {
+            terminals.iter_mut().for_each(Terminals::refuse_overdue);
+        } else {
+            // The clock is read after the input, which the safety of read leases requires.
+            self.advance_workers(self.satellite.clock.read_time());
+        }
+        let Components { links, terminals, .. } = &mut self.components;
+        links.iter_mut().for_each(|links| links.write_output(&mut self.arrivals));
+        terminals.iter_mut().for_each(|terminals| terminals.write_output(is_worker_remote));
+        for components in mem::take(&mut self.arrivals) {
+            self.adopt_components(components);
+        }
+        Ok(())
+    }
+
+    fn wait_for_input(&mut self, deadline: Option<MonotonicTime>) -> io::Result<()> {
+        let Components { links, workers, terminals } = &mut self.components;
+        self.event_loop.reset_signal();
+        let has_messages = links.iter().any(|it| it.mailbox.is_pending())
+            || workers.iter().any(|it| it.mailbox.is_pending())
+            || terminals.iter().any(|it| it.mailbox.is_pending());
+        let deadline = match &workers[..] {
+            [] => terminals.iter().filter_map(Terminals::poll_timeout).chain(deadline).min(),
+            _ => workers.iter().filter_map(|it| it.core.poll_timeout()).chain(deadline).min(),
+        };
+        let mut endpoints: Vec<_> = (links.iter_mut().map(|it| &mut it.endpoint))
+            .chain(terminals.iter_mut().map(|it| &mut it.endpoint))
+            .collect();
+        self.event_loop.wait_for_input(&mut endpoints, deadline, has_messages)
+    }
+
+    /// Advances the cores as if they were one. A frame between two of them stems from input that was
+    /// received before `now`, so it is handled at `now` too.
+    fn advance_workers(&mut self, now: Now) {
+        let Self { satellite, components: Components { workers, .. }, output, .. } = self;
+        for pass in 1..=MAX_PASS_COUNT {
+            for worker in workers.iter_mut() {
+                let timeout = worker.core.poll_timeout().filter(|_| pass == 1);
+                if worker.has_input() || timeout.is_some_and(|it| it <= now.monotonic) {
+                    worker.advance_core(now, output);
+                }
+            }
+            for (index, input) in output.local_frames.drain(..) {
+                match workers.iter_mut().find(|worker| worker.index == index) {
+                    Some(worker) if pass < MAX_PASS_COUNT => worker.push_input(input),
+                    _ => satellite
+                        .start_worker(index)
+                        .offer_messages([worker::Message::Input(input)]),
+                }
+            }
+        }
+        if !output.log_submissions.is_empty() {
+            satellite.wal.submit_batches(&mut output.log_submissions);
+        }
+        if !output.link_messages.is_empty() {
+            satellite.start_links().offer_messages(output.link_messages.drain(..));
+        }
+        workers.iter_mut().for_each(Worker::flush_replies);
+
+        let duration = read_monotonic_clock() - now.monotonic;
+        if duration > SLOW_TURN_DURATION {
+            tracing::warn!(duration_ms = duration.as_millis(), "slow turn");
+        }
+    }
+}

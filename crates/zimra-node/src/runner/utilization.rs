@@ -1,0 +1,104 @@
+//! [`Utilization`]: decides from a thread's CPU time whether it is to split or to merge.
+//!
+//! Wall time would not do: on a saturated machine every thread would split, and so cost more.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use zimra_protocol::MonotonicTime;
+
+/// Above this share of a core, requests begin to wait for each other.
+const MAX_UTILIZATION: f64 = 0.6;
+/// The CPU time above that share for which a thread is busy. At full load it takes 12.5 ms.
+const MAX_EXCESS_CPU_TIME: Duration = Duration::from_millis(5);
+/// A thread is light if its mean utilization over this long is low.
+const MERGE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Load {
+    /// So low that any `thread_count` such threads together are not busy.
+    Light,
+    Medium,
+    Busy,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    time: MonotonicTime,
+    cpu_time: Duration,
+}
+
+impl Sample {
+    /// Reads the CPU time of the calling thread.
+    pub(super) fn read_thread(time: MonotonicTime) -> Self {
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+        Self { time, cpu_time: cpu_time.expect("a thread's CPU time is not negative") }
+    }
+
+    /// Returns the CPU time since `earlier`, and the part of it that a thread may use.
+    fn measure_since(self, earlier: Self) -> (Duration, Duration) {
+        (self.cpu_time - earlier.cpu_time, (self.time - earlier.time).mul_f64(MAX_UTILIZATION))
+    }
+}
+
+pub(super) struct Utilization {
+    thread_count: u32,
+    last_sample: Sample,
+    interval_start: Sample,
+    excess_cpu_time: Duration,
+}
+
+impl Utilization {
+    /// `thread_count` is the number of threads that can merge into one.
+    pub(super) fn new(thread_count: u32, start: Sample) -> Self {
+        let excess_cpu_time = Duration::ZERO;
+        Self { thread_count, last_sample: start, interval_start: start, excess_cpu_time }
+    }
+
+    /// Returns when a sample can next show a light load.
+    pub(super) fn poll_timeout(&self) -> MonotonicTime {
+        self.interval_start.time + MERGE_INTERVAL
+    }
+
+    pub(super) fn record_sample(&mut self, sample: Sample) -> Load {
+        let (used, allowed) = sample.measure_since(self.last_sample);
+        self.last_sample = sample;
+        self.excess_cpu_time = (self.excess_cpu_time + used).saturating_sub(allowed);
+        if self.excess_cpu_time > MAX_EXCESS_CPU_TIME {
+            *self = Self::new(self.thread_count, sample);
+            return Load::Busy;
+        }
+        if sample.time < self.poll_timeout() {
+            return Load::Medium;
+        }
+        let (used, allowed) = sample.measure_since(self.interval_start);
+        self.interval_start = sample;
+        if used * self.thread_count < allowed { Load::Light } else { Load::Medium }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the first load that is not medium, and its time in ms, within 10 s of `percent` load.
+    fn find_first_change(percent: u64) -> Option<(Load, u64)> {
+        let create_sample = |time_ms| Sample {
+            time: MonotonicTime(time_ms * 1000),
+            cpu_time: Duration::from_micros(time_ms * percent * 10),
+        };
+        let mut utilization = Utilization::new(5, create_sample(0));
+        (1..10_000)
+            .map(|time_ms| (utilization.record_sample(create_sample(time_ms)), time_ms))
+            .find(|&(load, _)| load != Load::Medium)
+    }
+
+    #[test]
+    fn thread_splits_within_milliseconds_and_merges_only_if_the_merged_thread_is_not_busy() {
+        assert_eq!(find_first_change(100), Some((Load::Busy, 13)));
+        assert_eq!(find_first_change(63), Some((Load::Busy, 167)));
+        assert_eq!(find_first_change(59), None);
+        assert_eq!(find_first_change(13), None);
+        assert_eq!(find_first_change(11), Some((Load::Light, 1000)));
+    }
+}

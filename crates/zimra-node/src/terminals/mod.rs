@@ -1,0 +1,191 @@
+//! [`Terminals`]: a share of one worker's connections to terminals, and the worker's end of them.
+//!
+//! A cell cannot use more than one worker, and sockets and TLS cost as much as the core. So they are
+//! components of their own, which a busy worker's thread moves to further threads.
+//!
+//! The component never waits for its worker. It refuses the requests that a blocked worker has not
+//! taken, so that they are answered in time and its inbox stays bounded.
+
+mod inbox;
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::{io, mem};
+
+use zimra_core::Input;
+use zimra_protocol::MonotonicTime;
+use zimra_protocol::api::ServerFrame;
+use zimra_transport::{
+    AcceptedSocket, ConnectionId, Endpoint, Event, Network, Service, read_monotonic_clock,
+};
+
+use self::inbox::Inbox;
+use crate::mailbox::Mailbox;
+use crate::worker;
+
+/// For each worker. One thread would saturate before the worker does.
+const SHARD_COUNT: usize = 2;
+
+type Replies = Vec<(ConnectionId, ServerFrame)>;
+type Metrics = Vec<(&'static str, u64)>;
+type MetricsConsumer = Box<dyn FnOnce(Metrics) + Send>;
+
+pub(crate) enum Message {
+    Socket(AcceptedSocket),
+    Replies(Replies),
+    /// The component appends its own metrics, and passes all to the consumer.
+    Metrics(Metrics, MetricsConsumer),
+}
+
+pub(crate) struct Terminals {
+    pub(crate) worker_index: u8,
+    pub(crate) mailbox: Arc<Mailbox<Message>>,
+    pub(crate) endpoint: Endpoint,
+    worker_mailbox: Arc<Mailbox<worker::Message>>,
+    inbox: Arc<Inbox>,
+    sent_replies: Sender<Replies>,
+    /// Empty between turns.
+    messages: Vec<Message>,
+}
+
+impl Terminals {
+    /// Returns when the oldest request that the worker has not taken is overdue.
+    pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.inbox.poll_timeout()
+    }
+
+    /// Passes the received events to the worker.
+    pub(crate) fn forward_input(&mut self) {
+        let events = Vec::from_iter(self.endpoint.drain_events());
+        if !events.is_empty() {
+            self.inbox.push_events(read_monotonic_clock(), events);
+            self.worker_mailbox.request_turn();
+        }
+    }
+
+    pub(crate) fn refuse_overdue(&mut self) {
+        self.inbox.refuse_overdue(read_monotonic_clock(), |id, mut frame| {
+            self.endpoint.send_to_terminal(id, &mut frame)
+        });
+    }
+
+    /// Writes the worker's replies. If `is_worker_remote`, they return to the worker's thread to be
+    /// freed, so that its allocator cache can reuse their memory.
+    pub(crate) fn write_output(&mut self, is_worker_remote: bool) {
+        let endpoint = &mut self.endpoint;
+        if !self.mailbox.take_messages(&mut self.messages) && endpoint.is_idle() {
+            return;
+        }
+        for message in self.messages.drain(..) {
+            match message {
+                Message::Socket(socket) => endpoint.adopt_socket(socket),
+                Message::Replies(mut replies) => {
+                    replies.iter_mut().for_each(|(id, it)| endpoint.send_to_terminal(*id, it));
+                    if is_worker_remote {
+                        _ = self.sent_replies.send(replies);
+                    }
+                }
+                Message::Metrics(metrics, consumer) => {
+                    consumer([metrics, endpoint.list_metrics()].concat())
+                }
+            }
+        }
+        endpoint.flush_output();
+    }
+}
+
+/// The worker's end of one [`Terminals`].
+struct Shard {
+    mailbox: Arc<Mailbox<Message>>,
+    inbox: Arc<Inbox>,
+    sent_replies: Receiver<Replies>,
+    unsent_replies: Replies,
+}
+
+/// The worker's end of all its terminals. A connection id of the core includes its shard's index.
+#[derive(Default)]
+pub(crate) struct TerminalShards {
+    /// Each is created for its first socket.
+    shards: Vec<Shard>,
+    socket_count: usize,
+    /// Empty between turns.
+    events: Vec<Event>,
+}
+
+impl TerminalShards {
+    /// Passes `socket` to the next shard. Returns that shard's component if it is new.
+    pub(crate) fn adopt_socket(
+        &mut self,
+        socket: AcceptedSocket,
+        network: &Arc<Network>,
+        worker_index: u8,
+        worker_mailbox: &Arc<Mailbox<worker::Message>>,
+    ) -> io::Result<Option<Terminals>> {
+        let (index, mut terminals) = (self.socket_count % SHARD_COUNT, None);
+        if index == self.shards.len() {
+            let (reply_sender, sent_replies) = mpsc::channel();
+            let Terminals { mailbox, inbox, .. } = terminals.insert(Terminals {
+                worker_index,
+                mailbox: Arc::default(),
+                endpoint: Endpoint::new(network.clone(), Service::Worker(worker_index))?,
+                worker_mailbox: worker_mailbox.clone(),
+                inbox: Arc::default(),
+                sent_replies: reply_sender,
+                messages: Vec::new(),
+            });
+            let (mailbox, inbox) = (mailbox.clone(), inbox.clone());
+            self.shards.push(Shard { mailbox, inbox, sent_replies, unsent_replies: Vec::new() });
+        }
+        self.socket_count += 1;
+        self.shards[index].mailbox.offer_messages([Message::Socket(socket)]);
+        Ok(terminals)
+    }
+
+    /// Passes what the shards have received to `handle_input`.
+    pub(crate) fn take_input(&mut self, mut handle_input: impl FnMut(Input)) {
+        for (index, shard) in self.shards.iter().enumerate() {
+            let to_core_id = |id: ConnectionId| {
+                zimra_core::ConnectionId(id.0 * SHARD_COUNT as u64 + index as u64)
+            };
+            shard.inbox.take_events(read_monotonic_clock(), &mut self.events);
+            for event in self.events.drain(..) {
+                handle_input(match event {
+                    Event::TerminalConnected { connection, terminal } => {
+                        Input::ClientConnected { connection: to_core_id(connection), terminal }
+                    }
+                    Event::TerminalFrame { connection, frame, queue_delay: age } => {
+                        Input::ClientFrame { connection: to_core_id(connection), frame, age }
+                    }
+                    Event::TerminalClosed { connection } => {
+                        Input::ClientClosed { connection: to_core_id(connection) }
+                    }
+                    Event::PeerFrame { .. } | Event::AdminFrame { .. } => continue,
+                });
+            }
+        }
+    }
+
+    /// Queues `frame` until [`Self::flush_replies`].
+    pub(crate) fn send_frame(&mut self, connection: zimra_core::ConnectionId, frame: ServerFrame) {
+        let (id, index) = (connection.0 / SHARD_COUNT as u64, connection.0 as usize % SHARD_COUNT);
+        self.shards[index].unsent_replies.push((ConnectionId(id), frame));
+    }
+
+    /// Passes the replies of this turn to the shards.
+    pub(crate) fn flush_replies(&mut self) {
+        for shard in self.shards.iter_mut().filter(|it| !it.unsent_replies.is_empty()) {
+            let next_replies = Vec::with_capacity(shard.unsent_replies.len());
+            let replies = mem::replace(&mut shard.unsent_replies, next_replies);
+            shard.mailbox.send_message(Message::Replies(replies));
+            shard.sent_replies.try_iter().for_each(drop);
+        }
+    }
+
+    /// Appends the metrics of each shard to `metrics`, and then calls `consumer` on any thread.
+    pub(crate) fn collect_metrics(&self, metrics: Metrics, mut consumer: MetricsConsumer) {
+        for mailbox in self.shards.iter().map(|shard| shard.mailbox.clone()) {
+            consumer = Box::new(move |it| mailbox.send_message(Message::Metrics(it, consumer)));
+        }
+        consumer(metrics);
+    }
+}
