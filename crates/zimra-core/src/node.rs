@@ -30,6 +30,7 @@ use crate::host::WorkerHost;
 use crate::io::{Input, Outputs};
 use crate::leases::Leases;
 use crate::placement::Placer;
+use crate::proposals::Round;
 use crate::scheduler::Scheduler;
 use crate::status::Status;
 use crate::wire::PeerMessage;
@@ -208,6 +209,17 @@ impl NodeCore {
     /// core that its machine is short of CPU time.
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         self.timeout
+    }
+
+    /// Returns the commit round that this core starts at `now`, or would start to share the sync of
+    /// another core's log batch. The least [`Round`] of a thread's cores is the one to join.
+    pub fn find_round(&self, now: MonotonicTime, has_log_batch: bool) -> Option<Round> {
+        self.groups.proposals.borrow().find_round(now, has_log_batch)
+    }
+
+    /// Joins the `round` of any core. Returns whether the driver must advance this one at `now`.
+    pub fn join_round(&mut self, now: MonotonicTime, round: Round) -> bool {
+        self.groups.proposals.borrow_mut().join_round(now, round)
     }
 
     /// Describes the local replicas that `filter` selects, as of the last turn.

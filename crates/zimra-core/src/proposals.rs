@@ -6,7 +6,8 @@
 //! joins the next round or heartbeat. After an idle interval, a command does not wait.
 //!
 //! A holder is also a follower of the satellite ahead. A round that is nearly due starts when that
-//! one's entries arrive, so that both share a sync.
+//! one's entries arrive, so that both share a sync. Cores that share a thread start their rounds
+//! together, with [`Proposals::join_round`].
 
 use std::time::Duration;
 
@@ -36,6 +37,15 @@ pub(crate) enum ProposalResult {
     Activated,
     Cell(Outcome, Receipt),
     Directory(Option<DirectoryEntry>),
+}
+
+/// A commit round that starts in the current turn, and that other cores can join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Round {
+    /// A core has started it. It tells whether the round shares a sync that happens anyway.
+    Started(bool),
+    /// A core's round is near enough to share the sync of another core.
+    Early,
 }
 
 type ResultSender = oneshot::Sender<Result<ProposalResult, Error>>;
@@ -111,6 +121,22 @@ impl Proposals {
         Some(self.last_round_at + self.round_interval * percent / 100)
     }
 
+    /// Returns the round that starts at `now`. `has_log_batch` tells whether any core has one.
+    pub(crate) fn find_round(&self, now: MonotonicTime, has_log_batch: bool) -> Option<Round> {
+        if self.last_round_at == now {
+            return Some(Round::Started(self.was_sync_shared));
+        }
+        let earliest_start =
+            self.last_round_at + self.round_interval * EARLIEST_ROUND_PERCENT / 100;
+        (has_log_batch && self.has_urgent_command && earliest_start <= now).then_some(Round::Early)
+    }
+
+    /// Makes all commands of the turn at `now` due. Returns whether any is queued.
+    pub(crate) fn join_round(&mut self, now: MonotonicTime, round: Round) -> bool {
+        (self.last_round_at, self.was_sync_shared) = (now, round != Round::Started(false));
+        !self.queued.is_empty()
+    }
+
     /// Makes the queued commands due in this turn, so that they precede a transfer of their lease.
     pub(crate) fn expedite_round(&mut self) {
         self.last_round_at = MonotonicTime::default();
@@ -126,8 +152,10 @@ impl Proposals {
         if self.get_round_deadline(now, engine).is_none_or(|deadline| now < deadline) {
             return false;
         }
-        counters.commit_rounds.increment();
-        self.was_sync_shared = engine.has_log_batch();
+        if self.last_round_at != now {
+            counters.commit_rounds.increment();
+            self.was_sync_shared = engine.has_log_batch();
+        }
         let Proposals {
             queued, queued_bytes, has_urgent_command, last_round_at, in_flight, ..
         } = self;

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zimra_core::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs};
+use zimra_core::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, Round};
 use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Error, LogOperation, LogRecord, Now, Priority, SatelliteId, WorkerAddress};
@@ -116,6 +116,10 @@ impl Worker {
     pub(crate) fn push_input(&mut self, input: Input) {
         self.core.handle_input(input);
         self.has_input = true;
+    }
+
+    pub(crate) fn join_round(&mut self, now: Now, round: Round) {
+        self.has_input |= self.core.join_round(now.monotonic, round);
     }
 
     pub(crate) fn has_input(&self) -> bool {

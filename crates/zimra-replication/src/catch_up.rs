@@ -11,7 +11,7 @@ use std::time::Duration;
 use zimra_protocol::{GroupId, MonotonicTime};
 
 /// A quiet engine sends all its groups after this many heartbeats.
-const MAX_HEARTBEAT_COUNT: u32 = 4;
+const MAX_HEARTBEAT_COUNT: u64 = 4;
 /// An engine that commits this many entries before then is busy.
 const BUSY_ENTRY_COUNT: u64 = 96;
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(25);
@@ -23,18 +23,19 @@ pub(crate) struct CatchUp {
     pub(crate) groups: VecDeque<GroupId>,
     /// The entries that have committed since the last batch.
     pub(crate) entry_count: u64,
-    heartbeat_count: u32,
+    heartbeat_count: u64,
     last_batch_at: MonotonicTime,
 }
 
 impl CatchUp {
-    /// Returns the groups of the next batch, if that is due.
+    /// Returns the groups of the next batch, if that is due. `heartbeat_index` is that of a heartbeat
+    /// at `now`, by which the quiet engines of a satellite come to send their batches together.
     pub(crate) fn take_due_groups(
         &mut self,
         now: MonotonicTime,
-        is_heartbeat_due: bool,
+        heartbeat_index: Option<u64>,
     ) -> Option<Vec<GroupId>> {
-        self.heartbeat_count += u32::from(is_heartbeat_due);
+        self.heartbeat_count += u64::from(heartbeat_index.is_some());
         let elapsed = now - self.last_batch_at;
         let share = if self.heartbeat_count >= MAX_HEARTBEAT_COUNT {
             1.0
@@ -43,7 +44,8 @@ impl CatchUp {
         } else {
             return None;
         };
-        (self.entry_count, self.heartbeat_count, self.last_batch_at) = (0, 0, now);
+        self.heartbeat_count = heartbeat_index.unwrap_or(0) % MAX_HEARTBEAT_COUNT;
+        (self.entry_count, self.last_batch_at) = (0, now);
         Some(self.groups.drain(..(self.groups.len() as f64 * share).ceil() as usize).collect())
     }
 }
@@ -57,10 +59,12 @@ mod tests {
         let groups: Vec<_> = (0..20).map(GroupId::Directory).collect();
         let mut catch_up = CatchUp { groups: groups.clone().into(), ..CatchUp::default() };
         let now = MonotonicTime(0) + ROTATION_PERIOD / 4;
-        assert_eq!(catch_up.take_due_groups(now, false), None);
+        assert_eq!(catch_up.take_due_groups(now, None), None);
         catch_up.entry_count = BUSY_ENTRY_COUNT;
-        assert_eq!(catch_up.take_due_groups(now, false).unwrap(), groups[..5]);
-        let batches = [(); 4].map(|()| catch_up.take_due_groups(now, true));
+        assert_eq!(catch_up.take_due_groups(now, None).unwrap(), groups[..5]);
+        let batches = [2, 3, 4, 5].map(|index| catch_up.take_due_groups(now, Some(index)));
         assert_eq!(batches, [None, None, None, Some(groups[5..].to_vec())]);
+        let is_due = [6, 7, 8].map(|index| catch_up.take_due_groups(now, Some(index)).is_some());
+        assert_eq!(is_due, [false, false, true]);
     }
 }

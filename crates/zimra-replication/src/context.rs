@@ -12,6 +12,7 @@ use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 use crate::catch_up::CatchUp;
 use crate::checkpoint::{CheckpointSender, CheckpointWriter};
 use crate::disk::Disk;
+use crate::heartbeat_grid::HeartbeatGrid;
 use crate::message::{Epoch, Incarnation};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -26,6 +27,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) now: MonotonicTime,
     /// Leaders schedule their periodic work for this time too, so that it costs no extra wake-up.
     pub(crate) next_heartbeat_at: MonotonicTime,
+    pub(crate) heartbeat_grid: HeartbeatGrid,
     pub(crate) catch_up: CatchUp,
     pub(crate) is_accepting_replicas: bool,
     /// The host of each satellite, by its id. Those that are not listed share one.
@@ -56,6 +58,7 @@ impl<M: StateMachine> Context<M> {
             satellite,
             now,
             next_heartbeat_at: now,
+            heartbeat_grid: HeartbeatGrid::new(config.heartbeat_interval, satellite),
             catch_up: CatchUp::default(),
             is_accepting_replicas: true,
             hosts: Arc::default(),

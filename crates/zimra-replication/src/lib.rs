@@ -23,6 +23,7 @@ mod context;
 mod defects;
 mod disk;
 mod engine;
+mod heartbeat_grid;
 mod log;
 mod membership;
 mod message;

@@ -263,15 +263,18 @@ impl Peers {
         1 + grace_period.unwrap_or_default().div_duration_f64(config.max_replication_lag) as u64
     }
 
+    /// Only a heartbeat with an odd `index` is skipped, so a satellite's engines skip the same ones.
     pub(crate) fn send_periodic_heartbeats(
         &mut self,
         config: &Config,
         now: MonotonicTime,
+        index: u64,
         outbox: &mut Outbox,
     ) {
         self.added.clear();
         for (&satellite, peer) in &mut self.by_satellite {
-            if !peer.may_skip_heartbeat(config, now) || outbox.has_frame_for(satellite) {
+            let may_skip = index % 2 == 1 && peer.may_skip_heartbeat(config, now);
+            if !may_skip || outbox.has_frame_for(satellite) {
                 outbox.send(satellite, &peer.build_heartbeat(config, now));
             } else {
                 peer.has_skipped_heartbeat = true;

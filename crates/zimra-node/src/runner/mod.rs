@@ -203,6 +203,12 @@ impl Runner {
                     worker.advance_core(now, output);
                 }
             }
+            let has_log_batch = !output.log_submissions.is_empty();
+            let rounds =
+                workers.iter().filter_map(|it| it.core.find_round(now.monotonic, has_log_batch));
+            if let Some(round) = rounds.min().filter(|_| pass < MAX_PASS_COUNT) {
+                workers.iter_mut().for_each(|worker| worker.join_round(now, round));
+            }
             for (index, input) in output.local_frames.drain(..) {
                 match workers.iter_mut().find(|worker| worker.index == index) {
                     Some(worker) if pass < MAX_PASS_COUNT => worker.push_input(input),

@@ -20,8 +20,9 @@ impl<M: StateMachine> Engine<M> {
         let now = self.context.now;
         self.expire_promises();
         let is_heartbeat_due = self.context.next_heartbeat_at <= now;
+        let heartbeat_index = is_heartbeat_due.then(|| self.context.heartbeat_grid.get_index(now));
         if is_heartbeat_due {
-            self.context.next_heartbeat_at = now + self.context.config.heartbeat_interval;
+            self.context.next_heartbeat_at = self.context.heartbeat_grid.get_next_heartbeat(now);
             self.check_health();
         }
         while let Some(&(deadline, group)) = self.timers.first()
@@ -30,7 +31,7 @@ impl<M: StateMachine> Engine<M> {
             self.timers.pop_first();
             self.update_replica(group, |replica, _| replica.deadline = None);
         }
-        let due_groups = self.context.catch_up.take_due_groups(now, is_heartbeat_due);
+        let due_groups = self.context.catch_up.take_due_groups(now, heartbeat_index);
         for &group in due_groups.iter().flatten() {
             self.update_replica(group, |replica, _| replica.start_catch_up());
         }
@@ -42,8 +43,13 @@ impl<M: StateMachine> Engine<M> {
         // A replica cannot mark another as dirty, so only the allocation is restored.
         self.dirty_groups = groups;
         let context = &mut self.context;
-        if is_heartbeat_due {
-            context.peers.send_periodic_heartbeats(&context.config, now, &mut context.outbox);
+        if let Some(index) = heartbeat_index {
+            context.peers.send_periodic_heartbeats(
+                &context.config,
+                now,
+                index,
+                &mut context.outbox,
+            );
         } else {
             context.peers.send_first_heartbeats(&context.config, now, &mut context.outbox);
         }
