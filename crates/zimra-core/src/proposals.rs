@@ -181,3 +181,27 @@ impl Proposals {
         is_any_refused
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::SatelliteId;
+
+    use super::*;
+
+    #[test]
+    fn core_joins_the_round_or_the_sync_of_another_core() {
+        let to_time = |time_ms: u64| MonotonicTime(time_ms * 1000);
+        let engine = Engine::new(Default::default(), SatelliteId(0), 0, Vec::new(), to_time(900));
+        let mut proposals = Proposals::new(Duration::from_millis(10));
+        assert!(!proposals.join_round(to_time(100), Round::Started(false)));
+        drop(proposals.queue_command(GroupId::Directory(0), Bytes::new(), Priority::Interactive));
+        assert_eq!(proposals.get_round_deadline(to_time(101), &engine), Some(to_time(110)));
+
+        assert_eq!(proposals.find_round(to_time(105), true), None);
+        assert_eq!(proposals.find_round(to_time(106), false), None);
+        assert_eq!(proposals.find_round(to_time(106), true), Some(Round::Early));
+        assert!(proposals.join_round(to_time(106), Round::Early));
+        assert_eq!(proposals.get_round_deadline(to_time(106), &engine), Some(to_time(106)));
+        assert_eq!(proposals.find_round(to_time(106), false), Some(Round::Started(true)));
+    }
+}

@@ -28,9 +28,9 @@ pub(crate) const ARCHIVE_DIRECTORY: &str = "archive";
 pub(crate) const NO_EVENT_LOOP: &str = "cannot create the event loop";
 
 /// The mailbox of a component that starts when it is first needed.
-struct LazyComponent<M> {
-    mailbox: Arc<Mailbox<M>>,
-    start: Once,
+pub(crate) struct LazyComponent<M> {
+    pub(crate) mailbox: Arc<Mailbox<M>>,
+    pub(crate) start: Once,
 }
 
 impl<M> LazyComponent<M> {
@@ -57,7 +57,7 @@ pub(crate) struct Satellite {
     is_draining: AtomicBool,
     is_disk_full: Arc<AtomicBool>,
     workers: Arc<[LazyComponent<worker::Message>]>,
-    links: LazyComponent<links::Message>,
+    pub(crate) links: LazyComponent<links::Message>,
     admin: LazyComponent<admin::Message>,
 }
 

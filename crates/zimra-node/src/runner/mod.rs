@@ -97,7 +97,7 @@ impl Runner {
             self.run_turn(may_merge.then(|| utilization.poll_timeout()))?;
             match utilization.record_sample(read_sample()) {
                 Load::Busy => self.split_thread(),
-                Load::Light if may_merge => break,
+                Load::Light if may_merge && self.is_every_worker_running() => break,
                 Load::Light | Load::Medium => {}
             }
         }
@@ -140,6 +140,13 @@ impl Runner {
             };
             self.satellite.threads.spawn_finite_thread(&name, || runner.run_components(moved));
         }
+    }
+
+    /// Returns whether the worker of lone terminals would adopt them. They must go on refusing the
+    /// requests for one that is blocked.
+    fn is_every_worker_running(&self) -> bool {
+        let Components { workers, terminals, .. } = &self.components;
+        !workers.is_empty() || terminals.iter().all(Terminals::is_worker_running)
     }
 
     /// Sends a worker to the thread of the links, or lone terminals to the thread of their worker.
