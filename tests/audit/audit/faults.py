@@ -38,7 +38,7 @@ HANDOFF_OFFSETS_MS = [-500, -100, -20, 0, 5, 20, 100]
 DURATIONS_MS = [300, 1000, 2500]
 KILLS_AFTER_SENDS_COUNT = 3
 # These show which rare paths a run has reached. A satellite's restart resets its share.
-PRINTED_METRICS = "late_handoffs_total", "send_intent_lookups_total", "moved_connections_total"
+PRINTED_METRICS = "late_handoffs_total", "send_intent_lookups_total", "started_worker_threads_total"
 
 
 def inject_faults(cluster: Cluster, history: History, users: list[User], duration_s: float) -> None:
