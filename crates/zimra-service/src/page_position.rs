@@ -6,15 +6,16 @@ pub(crate) const BOUNDARY_BITS: u32 = 34;
 /// Where an older page starts, and the `since_cursor` that it repeats from the first page. A later
 /// one would skip what arrived above the pages meanwhile, and an earlier one would repeat items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct PagePosition {
+pub struct PagePosition {
     /// The highest position that the page may hold.
-    pub(crate) boundary: u64,
+    pub boundary: u64,
     /// It is at least `boundary`.
     pub(crate) since: u64,
 }
 
 impl PagePosition {
-    pub(crate) fn from_bits(bits: u64) -> Self {
+    /// Decodes the value of a cursor. `boundary` is also right for a feed's `since_cursor`.
+    pub fn from_bits(bits: u64) -> Self {
         let boundary = bits % (1 << BOUNDARY_BITS);
         Self { boundary, since: boundary + (bits >> BOUNDARY_BITS) }
     }

@@ -5,6 +5,7 @@
 use zimra_protocol::api::{Operation, PostRequest, Response, SyncPosition};
 use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_protocol::{AccountKey, CursorKind, ErrorCode, IdCipher, Timestamp};
+use zimra_service::PagePosition;
 
 use super::Attempt;
 
@@ -34,9 +35,13 @@ impl ExpiredCursors {
         };
         let decrypt_cursor = |cursor| {
             (cipher.decrypt_cursor(CursorKind::Feed, reader, cursor))
+                .map(|bits| PagePosition::from_bits(bits).boundary)
                 .map_err(|code| format!("an issued feed cursor gives {code:?}"))
         };
         match (position, &attempt.result) {
+            // Such a cursor names a post instead of a position, and expires with that post.
+            (Before(cursor), _)
+                if cipher.decrypt_cursor(CursorKind::EvictedPosts, reader, cursor).is_ok() => {}
             (Before(cursor) | Since(cursor), Some(Err(error)))
                 if error.code == ErrorCode::CursorExpired =>
             {
