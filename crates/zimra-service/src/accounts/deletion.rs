@@ -12,7 +12,6 @@ use super::{admit_request, decrypt_session};
 use crate::Service;
 use crate::messaging::EraseSender;
 
-const MAX_CONCURRENT_CONVERSATIONS: usize = 16;
 /// A cell erases no more of a deleted account while this many erasures wait for the archive.
 const MAX_PENDING_ERASURES: usize = 16_384;
 
@@ -53,7 +52,11 @@ pub(crate) fn check_erasure_backlog(service: &Service, cell: CellId) -> Result<(
 
 /// Takes one step for each deleted account of `cell` and each of its conversations. So the newest
 /// messages of all conversations go first, and a failure holds back no other step.
-pub(crate) async fn erase_accounts(service: &Service, cell: CellId) -> Result<(), Error> {
+pub(crate) async fn erase_accounts(
+    service: &Service,
+    cell: CellId,
+    max_concurrent_steps: usize,
+) -> Result<(), Error> {
     let (indexes, conversations) = {
         let erasures = &service.host.read_cell(cell)?.erasures;
         let indexes = Vec::from_iter(erasures.accounts.iter().map(|(&index, _)| index));
@@ -66,7 +69,7 @@ pub(crate) async fn erase_accounts(service: &Service, cell: CellId) -> Result<()
     let steps = stream::iter(conversations).map(|((index, conversation), end_sequence)| {
         erase_page(service, AccountKey { cell, index }, conversation, end_sequence)
     });
-    let results = steps.buffer_unordered(MAX_CONCURRENT_CONVERSATIONS);
+    let results = steps.buffer_unordered(max_concurrent_steps);
     results.fold(result, async |first, next| first.and(next)).await
 }
 

@@ -12,8 +12,8 @@ use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReply
 use zimra_social::{Command, Outcome, TypedRequest};
 
 use super::notices::append_reply_link;
-use crate::Service;
 use crate::accounts::erase_accounts;
+use crate::{RETRY_DELAY, Service};
 
 /// The followers of one command, chosen so that applying it takes well under a millisecond.
 const STEP_FOLLOWER_COUNT: usize = 1024;
@@ -23,13 +23,12 @@ const STEP_INTERVAL: Duration = Duration::from_micros(500);
 const EXPANSION_DURATION: Duration = Duration::from_millis(600);
 /// An expansion with fewer steps takes proportionally less time.
 const FULL_DURATION_STEP_COUNT: usize = 16;
+/// The unfinished steps of one expansion, of the reply links, or of the erasures.
 const MAX_CONCURRENT_STEPS: usize = 32;
 /// An expansion takes two commits, and a large cell starts thousands a second.
 const MAX_CONCURRENT_EXPANSIONS: usize = 1024;
-const MAX_CONCURRENT_REPLY_LINKS: usize = 32;
 /// The interval at which a cell with running expansions looks for new ones.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Resumes the work that the previous holder left.
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
@@ -68,10 +67,10 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
         let result = match effect {
             Effect::ExpansionPending => expand_heads(&service, cell).await,
             Effect::ReplyLinkPending => append_reply_links(&service, cell).await,
-            Effect::ErasurePending => erase_accounts(&service, cell).await,
+            Effect::ErasurePending => erase_accounts(&service, cell, MAX_CONCURRENT_STEPS).await,
         };
         if result.is_err() {
-            service.sleep_for(RETRY_INTERVAL).await;
+            service.sleep_for(RETRY_DELAY).await;
         }
     }
     service.publishing.tasks.borrow_mut().remove(&(cell, effect));
@@ -133,7 +132,7 @@ where
     loop {
         match service.propose_command(cell, command.clone()).await {
             Err(error) if error.code == ErrorCode::Overloaded => {
-                service.sleep_for(RETRY_INTERVAL).await
+                service.sleep_for(RETRY_DELAY).await
             }
             result => return result,
         }
@@ -155,7 +154,7 @@ async fn wait_for_step(service: &Service, follower_count: usize) {
 async fn append_reply_links(service: &Service, cell: CellId) -> Result<(), Error> {
     let links: Vec<_> = (service.host.read_cell(cell)?.publishing.pending_reply_links.iter())
         .map(|(&link, ())| link)
-        .take(MAX_CONCURRENT_REPLY_LINKS)
+        .take(MAX_CONCURRENT_STEPS)
         .collect();
     let appends = links.into_iter().map(async |link| {
         append_reply_link(service, link).await?;
