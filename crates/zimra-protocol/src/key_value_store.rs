@@ -30,6 +30,11 @@ pub trait KeyValueStore: Send + Sync {
     /// Returns the value of `key`.
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
 
+    /// Like [`Self::get`], for a small value that is read often. The store may keep it in memory.
+    fn get_cached(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.get(key)
+    }
+
     /// Visits the entries whose keys are in `first..=last`, in ascending order.
     fn scan_range(
         &self,

@@ -119,7 +119,9 @@ pub(super) struct StoredPartition<'a> {
 
 impl StoredPartition<'_> {
     pub(super) fn get_version(&self) -> Result<u64, HolderError> {
-        Ok(self.get_value(&self.partition.build_version_key())?.unwrap_or(0))
+        let key = self.partition.build_version_key();
+        let bytes = self.store.get_cached(&key)?;
+        bytes.map_or(Ok(0), |bytes| decode_value(&key, &bytes).ok_or(HolderError::Damaged))
     }
 
     /// Returns the batches that follow `version`, up to the first damaged one or until they exceed

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use lsm_tree::{AbstractTree, AnyTree};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -16,11 +17,17 @@ use crate::directory::create_directory;
 use crate::log::SegmentLog;
 
 pub(super) const TREE_DIRECTORY: &str = "tree";
-const MEMTABLE_BYTES: u64 = 768 * 1024;
+/// Compactions write less with a larger memtable, but every satellite keeps one in memory.
+const MEMTABLE_BYTES: u64 = 1536 * 1024;
 /// While the maintenance thread is busy with a long compaction, a write flushes at this size.
 const MAX_MEMTABLE_BYTES: u64 = 32 * 1024 * 1024;
 /// Writes are refused while this many flushes wait for a compaction. `lsm_tree` allows 255.
 const MAX_UNCOMPACTED_RUN_COUNT: usize = 128;
+
+/// The cache of values is emptied at this size.
+const MAX_CACHED_VALUE_COUNT: usize = 16_384;
+
+type ValueCache = FxHashMap<Vec<u8>, Option<Vec<u8>>>;
 
 #[derive(Serialize, Deserialize)]
 struct JournalBatch {
@@ -37,6 +44,8 @@ struct Journal {
 pub(super) struct Database {
     pub(super) tree: AnyTree,
     journal: Mutex<Journal>,
+    /// It ends with this opening, because the next one may find an earlier state.
+    cached_values: Mutex<ValueCache>,
 }
 
 impl Database {
@@ -49,14 +58,36 @@ impl Database {
             has_gap |= batch.number > last_number + 1;
             if batch.number == last_number + 1 {
                 last_number = batch.number;
-                insert_batch(&tree, batch);
+                insert_batch(&tree, &batch);
             }
         };
         let (log, _) = SegmentLog::open(&directory.join("journal"), || false, replay_batch)?;
         if has_gap {
             return Err(Failure::Damage(format!("the journal lacks batch {}", last_number + 1)));
         }
-        Ok(Self { tree, journal: Mutex::new(Journal { log, last_number }) })
+        let journal = Mutex::new(Journal { log, last_number });
+        Ok(Self { tree, journal, cached_values: Mutex::default() })
+    }
+
+    pub(super) fn get_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Vec<u8>>> {
+        Ok(self.tree.get(key, LATEST)?.map(|value| value.to_vec()))
+    }
+
+    pub(super) fn get_cached_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Vec<u8>>> {
+        let mut cached_values = self.lock_cached_values();
+        if let Some(value) = cached_values.get(key) {
+            return Ok(value.clone());
+        }
+        if cached_values.len() == MAX_CACHED_VALUE_COUNT {
+            cached_values.clear();
+        }
+        let value = self.get_value(key)?;
+        cached_values.insert(key.to_vec(), value.clone());
+        Ok(value)
+    }
+
+    fn lock_cached_values(&self) -> MutexGuard<'_, ValueCache> {
+        self.cached_values.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_journal(&self) -> MutexGuard<'_, Journal> {
@@ -87,7 +118,13 @@ impl Database {
         }
         journal.log.write_batch(|| false)?;
         journal.last_number = batch.number;
-        insert_batch(&self.tree, batch);
+        insert_batch(&self.tree, &batch);
+        let mut cached_values = self.lock_cached_values();
+        for (key, value) in batch.entries {
+            if let Some(cached_value) = cached_values.get_mut(key.as_slice()) {
+                *cached_value = Some(value.into_vec());
+            }
+        }
         Ok(())
     }
 
@@ -123,8 +160,8 @@ impl Drop for Database {
     }
 }
 
-fn insert_batch(tree: &AnyTree, batch: JournalBatch) {
-    for (key, value) in batch.entries {
+fn insert_batch(tree: &AnyTree, batch: &JournalBatch) {
+    for (key, value) in &batch.entries {
         tree.insert(key.as_slice(), value.as_slice(), batch.number);
     }
 }

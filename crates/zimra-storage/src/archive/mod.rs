@@ -82,13 +82,13 @@ impl ArchiveStore {
 
     fn run_read<T>(
         &self,
-        read: impl FnOnce(&lsm_tree::AnyTree) -> lsm_tree::Result<T>,
+        read: impl FnOnce(&Database) -> lsm_tree::Result<T>,
     ) -> Result<T, StoreError> {
         self.0.run_operation(|database| {
             if is_active(self.0.lock_health().failing_read_until) {
                 return Err(lsm_tree::Error::Io(Errno::IO.into()).into());
             }
-            Ok(read(&database.tree)?)
+            Ok(read(database)?)
         })
     }
 }
@@ -161,7 +161,11 @@ impl Store {
 
 impl KeyValueStore for ArchiveStore {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        self.run_read(|tree| Ok(tree.get(key, LATEST)?.map(|value| value.to_vec())))
+        self.run_read(|database| database.get_value(key))
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.run_read(|database| database.get_cached_value(key))
     }
 
     fn scan_range(
@@ -170,8 +174,8 @@ impl KeyValueStore for ArchiveStore {
         last: &[u8],
         visit: &mut EntryVisitor<'_>,
     ) -> Result<(), StoreError> {
-        self.run_read(|tree| {
-            for entry in tree.range(first..=last, LATEST, None) {
+        self.run_read(|database| {
+            for entry in database.tree.range(first..=last, LATEST, None) {
                 let (key, value) = entry.into_inner()?;
                 if visit(&key, &value).is_break() {
                     break;

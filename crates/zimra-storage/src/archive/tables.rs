@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lsm_tree::compaction::Leveled;
-use lsm_tree::config::{CompressionPolicy, PartitioningPolicy};
+use lsm_tree::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, SeqNo};
 
 use super::error::Failure;
@@ -17,7 +17,7 @@ use crate::error::IoContext;
 /// Every read sees the latest batch, so no older value of a key is kept for a snapshot.
 pub(super) const LATEST: SeqNo = SeqNo::MAX;
 /// Most satellites are nearly idle, so the store relies on the operating system's page cache.
-const BLOCK_CACHE_BYTES: u64 = 1024 * 1024;
+const BLOCK_CACHE_BYTES: u64 = 256 * 1024;
 /// Every fourth flush rewrites the first level, which holds four tables.
 const TABLE_BYTES: u64 = 8 * 1024 * 1024;
 const MAX_OPEN_FILES: usize = 64;
@@ -27,13 +27,17 @@ pub(super) fn open_tables(directory: &Path) -> Result<AnyTree, Failure> {
     create_directory(directory)?;
     verify_table_list(directory)?;
     let [plain, lz4] = [CompressionType::None, CompressionType::Lz4];
+    // Every read visits the two small upper levels, so their filters and indexes stay in memory. Of
+    // a deeper table, only the index of their partitions does.
+    let partitioning = PartitioningPolicy::new([false, false, true]);
     let config = Config::new(directory, Default::default(), Default::default())
         .use_cache(Arc::new(Cache::with_capacity_bytes(BLOCK_CACHE_BYTES)))
         .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
         .data_block_compression_policy(CompressionPolicy::new([plain, plain, lz4]))
-        // A whole table's filter or index exceeds the small cache, and would be read for every key.
-        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
-        .index_block_partitioning_policy(PartitioningPolicy::all(true));
+        .filter_block_partitioning_policy(partitioning.clone())
+        .index_block_partitioning_policy(partitioning)
+        .filter_block_pinning_policy(PinningPolicy::all(true))
+        .index_block_pinning_policy(PinningPolicy::all(true));
     Ok(config.open()?)
 }
 

@@ -54,7 +54,7 @@ impl Fixture {
     pub(crate) fn write_filler(&self, round: usize) -> Result<(), StoreError> {
         let build_entry =
             |index| (format!("filler {index}").into(), round.to_string().repeat(10_000).into());
-        self.get_store().write_batch((0..100).map(build_entry).collect(), WriteKind::Update)
+        self.get_store().write_batch((0..200).map(build_entry).collect(), WriteKind::Update)
     }
 
     /// Moves all batches so far into a table.

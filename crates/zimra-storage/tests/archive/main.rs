@@ -10,9 +10,10 @@ mod purge;
 use std::ops::ControlFlow;
 
 use zimra_protocol::KeyValueStore;
+use zimra_storage::ArchiveFault;
 
 use crate::files::{Snapshot, wait_until};
-use crate::harness::Fixture;
+use crate::harness::{DAY, Fixture};
 
 #[test]
 fn store_opens_lazily_and_keeps_entries_across_restarts() {
@@ -38,4 +39,22 @@ fn journal_keeps_only_what_no_table_has() {
     wait_until(|| Snapshot::take(&fixture.directory.join("journal")).0.is_empty());
     fixture.restart_store();
     assert!(fixture.read_value("filler 0").unwrap().unwrap().starts_with('9'));
+}
+
+#[test]
+fn cached_value_follows_writes_and_resets() {
+    let fixture = Fixture::new();
+    let store = fixture.get_store();
+    assert_eq!(store.get_cached(b"key"), Ok(None));
+    for value in ["first", "second"] {
+        fixture.write_value("key", value).unwrap();
+        assert_eq!(store.get_cached(b"key"), Ok(Some(value.into())));
+    }
+    store.inject_fault(ArchiveFault::FailingSync, DAY);
+    fixture.write_value("key", "unsynced").unwrap_err();
+    assert_eq!(store.get_cached(b"key"), Ok(Some("second".into())));
+    store.inject_fault(ArchiveFault::FailingRead, DAY);
+    store.get(b"key").unwrap_err();
+    store.reset().unwrap();
+    assert_eq!(store.get_cached(b"key"), Ok(None));
 }
