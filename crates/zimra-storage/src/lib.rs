@@ -18,10 +18,3 @@ pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent};
 
 /// The version of a satellite's directory. Each version can read the records of all earlier ones.
 pub const FORMAT_VERSION: u32 = 4;
-
-/// Whether the experiment `name` is in the environment variable `X_LOG`.
-fn is_experiment(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("X_LOG").unwrap_or_default());
-    NAMES.contains(name)
-}

@@ -26,25 +26,16 @@ pub(super) struct Appender {
     length: u64,
     /// The appended blocks and the zeros after them.
     file_length: u64,
-    has_grown: bool,
 }
 
 impl Appender {
     pub(super) fn create(path: &Path) -> io::Result<Self> {
-        Self::new(File::create_new(path)?)
-    }
-
-    pub(super) fn reuse(path: &Path) -> io::Result<Self> {
-        Self::new(File::options().write(true).open(path)?)
-    }
-
-    fn new(file: File) -> io::Result<Self> {
-        let file_length = file.metadata()?.len();
+        let file = File::create_new(path)?;
         if let Err(error) = fcntl_setfl(&file, OFlags::DIRECT) {
             tracing::debug!(%error, "the file system has no direct I/O; using the page cache");
         }
         let buffer = vec![0; MAX_WRITE_BYTES + BLOCK_BYTES].into();
-        Ok(Self { file, buffer, length: 0, file_length, has_grown: true })
+        Ok(Self { file, buffer, length: 0, file_length: 0 })
     }
 
     /// Appends a prefix of `bytes`, padded with zeros to whole blocks, and returns the length of the
@@ -57,28 +48,18 @@ impl Appender {
 
         let padded_bytes = byte_count.next_multiple_of(BLOCK_BYTES);
         let mut write_bytes = padded_bytes.max(BLOCK_BYTES);
-        if self.length + write_bytes as u64 > self.file_length
-            && byte_count <= SMALL_WRITE_BYTES
-            && !crate::is_experiment("append")
-        {
+        if self.length + write_bytes as u64 > self.file_length && byte_count <= SMALL_WRITE_BYTES {
             write_bytes += ZERO_FILL_BYTES;
         }
         blocks[byte_count..write_bytes].fill(0);
         self.file.write_all_at(&blocks[..write_bytes], self.length)?;
 
-        self.has_grown |= self.length + write_bytes as u64 > self.file_length;
         self.file_length = self.file_length.max(self.length + write_bytes as u64);
         self.length += padded_bytes as u64;
         Ok(byte_count)
     }
 
-    pub(super) fn sync_data(&mut self) -> io::Result<()> {
-        // On ext4, the sync of any clean file on the same device flushes the device's cache.
-        static CLEAN_FILE: std::sync::LazyLock<File> =
-            std::sync::LazyLock::new(|| File::open("/etc/os-release").unwrap());
-        if !std::mem::take(&mut self.has_grown) && crate::is_experiment("flush") {
-            return CLEAN_FILE.sync_data();
-        }
+    pub(super) fn sync_data(&self) -> io::Result<()> {
         self.file.sync_data()
     }
 }

@@ -138,11 +138,6 @@ impl SegmentLog {
         mut should_wait: impl FnMut() -> bool,
     ) -> Result<(), StorageError> {
         let path = get_segment_path(&self.directory, self.current.number);
-        let spare_path = self.directory.join("spare");
-        let is_recycled = self.appender.is_none() && spare_path.exists();
-        if is_recycled {
-            self.appender = Some(Appender::reuse(&spare_path).describe_error("open", &spare_path)?);
-        }
         let appender = match &mut self.appender {
             Some(appender) => appender,
             None => {
@@ -165,9 +160,6 @@ impl SegmentLog {
             return Err(Errno::IO).describe_error("sync", &path);
         }
         appender.sync_data().describe_error("sync", &path)?;
-        if is_recycled {
-            fs::rename(&spare_path, &path).describe_error("rename", &spare_path)?;
-        }
         if self.current.length_bytes == 0 {
             sync_parent(&path)?;
         }
@@ -252,12 +244,6 @@ fn list_segment_numbers(directory: &Path) -> Result<Vec<u64>, StorageError> {
 
 fn delete_segment(directory: &Path, number: u64) -> Result<(), StorageError> {
     let path = get_segment_path(directory, number);
-    let (cwd, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::NOREPLACE);
-    let is_recycled = crate::is_experiment("recycle")
-        && directory.ends_with("wal")
-        && rustix::fs::renameat_with(cwd, &path, cwd, directory.join("spare"), flags).is_ok();
-    if !is_recycled {
-        fs::remove_file(&path).describe_error("delete", &path)?;
-    }
+    fs::remove_file(&path).describe_error("delete", &path)?;
     sync_parent(&path)
 }

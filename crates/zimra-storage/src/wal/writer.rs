@@ -201,8 +201,7 @@ impl Writer {
         let live_bytes = self.retention.get_live_bytes();
         let limit_bytes = match live_bytes {
             0 => 0,
-            _ => (live_bytes / if crate::is_experiment("eighth") { 8 } else { 4 })
-                .clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+            _ => (live_bytes / 4).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
         };
         if self.log.get_current().length_bytes > limit_bytes {
             self.log.seal_current();
@@ -222,16 +221,8 @@ impl Writer {
             self.may_have_garbage = true;
             return self.log.start_deletion(self.retention.get_oldest_needed_segment());
         }
-        let mut pinned_bytes = 0;
-        let is_cheap = crate::is_experiment("local")
-            && self.retention.list_groups_needing(oldest.number).all(|(_, bytes)| {
-                pinned_bytes += bytes;
-                pinned_bytes <= oldest.length_bytes / 2
-            });
-        let amplification = if crate::is_experiment("twice") { 2 } else { MAX_SPACE_AMPLIFICATION };
         if self.is_purging()
-            || is_cheap
-            || self.log.get_total_bytes() > amplification * live_bytes + MIN_SEGMENT_BYTES
+            || self.log.get_total_bytes() > MAX_SPACE_AMPLIFICATION * live_bytes + MIN_SEGMENT_BYTES
         {
             self.request_checkpoints(oldest.number);
         }
