@@ -122,6 +122,10 @@ pub(crate) fn measure_available_bytes(path: &Path) -> Result<u64, StorageError> 
 
 /// Makes the creation or removal of `path` durable.
 pub(crate) fn sync_parent(path: &Path) -> Result<(), StorageError> {
-    let parent = path.parent().unwrap_or(path);
-    File::open(parent).and_then(|directory| directory.sync_all()).describe_error("sync", parent)
+    sync_directory(path.parent().unwrap_or(path))
+}
+
+/// Makes every creation and removal of a file in the directory at `path` durable.
+pub(crate) fn sync_directory(path: &Path) -> Result<(), StorageError> {
+    File::open(path).and_then(|directory| directory.sync_all()).describe_error("sync", path)
 }

@@ -11,7 +11,7 @@ use lsm_tree::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, SeqNo};
 
 use super::error::Failure;
-use crate::directory::{RESERVED_BYTES, create_directory, measure_available_bytes, sync_parent};
+use crate::directory::{RESERVED_BYTES, create_directory, measure_available_bytes, sync_directory};
 use crate::error::IoContext;
 
 /// Every read sees the latest batch, so no older value of a key is kept for a snapshot.
@@ -77,5 +77,5 @@ pub(super) fn rewrite_tables(tree: &AnyTree) -> Result<(), Failure> {
     if tree.table_count() > 0 {
         tree.major_compact(TABLE_BYTES, LATEST)?;
     }
-    Ok(sync_parent(&directory.join("tables/0"))?)
+    Ok(sync_directory(&directory.join("tables"))?)
 }
