@@ -78,6 +78,31 @@ as corruption.
 Trimming a batch of 4,096 records occupied the worker for 8.0 ms at the median and 14.2 ms at p99. At 2,048
 it is 3.5 and 6.8 ms, so that is the limit.
 
+## The cost of a query
+
+A query cost about 200 us in a fleet, and the suspect was its range scan. A profile of a real cluster was flat: a satellite answers a few queries a second,
+so every structure that one touches is cold, and the cost follows their number. Repeating one query, as the first measurement above did, hides that.
+
+A throwaway test filled several stores with the 70,000 chunks of a real one, and queried them in turn, writing 4 MB of memory before each query. These are medians of the
+thread's CPU time in us, for three rounds of 400 queries at a load average above 100. Each store had two runs in level 0 and one below.
+
+| | Rounds |
+|---|---|
+| Before: two reads of the partition's version, and a scan | 147, 106, 115 |
+| The version cached | 105, 72, 80 |
+| The two upper levels' filters and indexes in memory, and a block cache of 256 KiB for 1 MiB | 120, 89, 97 |
+| **Both** | 90, 58, 66 |
+| Both, with one point lookup for the scan (not built) | 48, 31, 33 |
+
+The version is cached inside one opening of the store, not in the holder, because a reopened store may have an earlier state.
+
+The scan stays. A point lookup finds one chunk, and a page of a slow conversation has a chunk for nearly every message. Merging a window's chunks at write
+time would cost a lookup for each stream of each batch on three holders, up to 135,000 a second where the fleet has 6,200 queries. Trying the lookup first would
+win only on preloaded history, whose conversations are one batch each, and could miss the newer of two overlapping chunks after a forced recovery.
+Data blocks of 2 KiB changed nothing.
+
+fjall kept two memtables of 768 KiB. The store now has one of twice the size, which cut the bytes written for 24 MB of entries from 154 to 107 MB.
+
 ## Not solved
 
 - A conversation's header stays in its cell for ever. Those of old reply lists now leave (bounded-state.md).

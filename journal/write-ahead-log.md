@@ -1,5 +1,7 @@
 # One write-ahead log per satellite, with checkpoints inside it
 
+Later changes are in [failed-syncs.md](failed-syncs.md), [deleted-text.md](deleted-text.md) and [disk-cost.md](disk-cost.md).
+
 ## Problem
 
 A satellite carries up to a few thousand replicas, each for about four minutes, and every
