@@ -44,6 +44,10 @@ dense, but needs a second write or a second copy whenever a batch crosses a bloc
 An idle satellite probes its disk once a second. Padded, that would have filled a segment every four minutes and caused checkpoints for
 ever. A probe now writes a block of zeros at the end and does not advance.
 
+I first counted padding as garbage, and that was wrong. A log of small batches then reached its space limit every 256 syncs, and checkpointed all its
+groups: one run of `busy_failover.toml` made 433,208 requests for a checkpoint, against 16,331 with 0.3.0. The limit now applies to unpadded bytes, as it did
+before, and padding counts only beyond eight times the limit. The figures in [disk-cost.md](disk-cost.md) are from before this change.
+
 ## Leaving fjall, and keeping its tables
 
 | Option | Consequence |

@@ -58,6 +58,8 @@ pub(super) struct DecodedSegment<B> {
     pub(super) checksums: Vec<Checksum>,
     /// The offset after the last batch.
     pub(super) end_offset: usize,
+    /// The size of the padding before `end_offset`.
+    pub(super) padding_bytes: usize,
 }
 
 /// Returns `None` unless `content` has a valid header and at least one valid batch.
@@ -69,14 +71,19 @@ pub(super) fn decode_segment<B: DeserializeOwned>(content: &[u8]) -> Option<Deco
         _ => return None,
     };
     let mut previous = Checksum(take_field(&mut input)?);
-    let mut segment =
-        DecodedSegment { batches: Vec::new(), checksums: vec![previous], end_offset: 0 };
+    let mut segment = DecodedSegment {
+        batches: Vec::new(),
+        checksums: vec![previous],
+        end_offset: 0,
+        padding_bytes: 0,
+    };
     while let Some((batch, checksum)) = take_batch(&mut input, previous) {
         segment.batches.push(batch);
         segment.checksums.push(checksum);
         previous = checksum;
-        let padded_end = (content.len() - input.len()).next_multiple_of(alignment);
-        segment.end_offset = padded_end.min(content.len());
+        let batch_end = content.len() - input.len();
+        segment.end_offset = batch_end.next_multiple_of(alignment).min(content.len());
+        segment.padding_bytes += segment.end_offset - batch_end;
         input = &content[segment.end_offset..];
     }
     (!segment.batches.is_empty()).then_some(segment)

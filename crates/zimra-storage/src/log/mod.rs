@@ -31,6 +31,8 @@ const RETAINED_BUFFER_BYTES: usize = 256 * 1024;
 pub(crate) struct Segment {
     pub(crate) number: u64,
     pub(crate) length_bytes: u64,
+    /// The part of `length_bytes` that is not padding.
+    unpadded_bytes: u64,
 }
 
 pub(crate) struct SegmentLog {
@@ -56,7 +58,7 @@ impl SegmentLog {
             directory: directory.to_owned(),
             total_bytes: sealed.iter().map(|segment| segment.length_bytes).sum(),
             sealed,
-            current: Segment { number, length_bytes: 0 },
+            current: Segment { number, length_bytes: 0, unpadded_bytes: 0 },
             appender: None,
             last_checksum,
             encoded_batch: Vec::new(),
@@ -76,6 +78,10 @@ impl SegmentLog {
 
     pub(crate) fn get_total_bytes(&self) -> u64 {
         self.total_bytes
+    }
+
+    pub(crate) fn sum_unpadded_bytes(&self) -> u64 {
+        self.sealed.iter().chain([&self.current]).map(|segment| segment.unpadded_bytes).sum()
     }
 
     pub(crate) fn get_directory(&self) -> &Path {
@@ -123,6 +129,7 @@ impl SegmentLog {
         if result.is_ok() {
             let padded_bytes = self.encoded_batch.len().next_multiple_of(BLOCK_BYTES) as u64;
             self.current.length_bytes += padded_bytes;
+            self.current.unpadded_bytes += self.encoded_batch.len() as u64;
             self.total_bytes += padded_bytes;
             self.last_checksum = self.encoded_checksum;
         } else {
@@ -170,7 +177,8 @@ impl SegmentLog {
     pub(crate) fn seal_current(&mut self) {
         if self.appender.take().is_some() && self.current.length_bytes > 0 {
             self.sealed.push_back(self.current);
-            self.current = Segment { number: self.current.number + 1, length_bytes: 0 };
+            self.current =
+                Segment { number: self.current.number + 1, length_bytes: 0, unpadded_bytes: 0 };
         }
     }
 

@@ -103,7 +103,9 @@ impl<B: DeserializeOwned, F: FnMut(u64, B)> LogReader<B, F> {
             && self.continue_after(segment.checksums[0])
         {
             remainder = &content[segment.end_offset..];
-            self.segments.push_back(Segment { number, length_bytes: content.len() as u64 });
+            let length_bytes = content.len() as u64;
+            let unpadded_bytes = (segment.end_offset - segment.padding_bytes) as u64;
+            self.segments.push_back(Segment { number, length_bytes, unpadded_bytes });
             self.last_segment = Some((number, segment));
             // The log continues here, so the previous segment's tail was never part of it.
             self.discarded_bytes = 0;
