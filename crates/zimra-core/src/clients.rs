@@ -84,9 +84,12 @@ impl Clients {
             ClientFrame::Request { id, request, elapsed_ms } => {
                 let arrived_at = worker.get_time().monotonic - age;
                 let class = request.operation.get_work_class();
+                // The request has waited in queues that its age omits, and so will its answer.
+                let queue_delay = self.context.scheduler.admission.borrow().get_queue_delay();
+                let elapsed = Duration::from_millis(elapsed_ms.into()) + 2 * queue_delay;
                 let deadline = match class {
                     WorkClass::Password => arrived_at + PASSWORD_REQUEST_TIMEOUT,
-                    _ => arrived_at + REQUEST_TIMEOUT - Duration::from_millis(elapsed_ms.into()),
+                    _ => arrived_at + REQUEST_TIMEOUT - elapsed,
                 };
                 let request = ClientRequest {
                     connection,

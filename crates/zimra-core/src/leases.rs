@@ -269,7 +269,7 @@ impl Leases {
             drop(replicas);
             if let GroupId::Cell { cell, .. } = group {
                 let keeps_replica = by_transfer && self.groups.is_accepting_replicas();
-                let drain_duration = keeps_replica.then(|| self.placer.get_drain_duration(cell));
+                let drain_duration = keeps_replica.then(|| self.placer.get_drain_duration());
                 self.service.handle_lease_released(cell, drain_duration.unwrap_or_default());
             }
         }

@@ -23,8 +23,6 @@ use crate::worker::Worker;
 const LATE_HANDOFF_DELAY: Duration = Duration::from_secs(1);
 /// How often a postponed handoff, or its preparation, checks whether it can proceed.
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// In a cell with this many accounts, the event streams are too many to poll the successor at once.
-const LARGE_CELL_ACCOUNT_COUNT: u32 = 10_000;
 
 /// The facts about one lease that its placements depend on.
 struct Planner<'a> {
@@ -133,7 +131,7 @@ impl Placer {
                 .unwrap_or_default(),
             drain_end: Timestamp(0),
         };
-        let drain_end = self.worker.get_time().monotonic + self.get_drain_duration(cell);
+        let drain_end = self.worker.get_time().monotonic + self.get_drain_duration();
         // Satellites whose clocks disagree by a whole tenure would otherwise pass the lease to and
         // fro without serving. An elected holder does not wait, because its clients are elsewhere.
         let minimum_lease_duration = if by_transfer {
@@ -214,14 +212,9 @@ impl Placer {
         }
     }
 
-    /// Returns how long the previous holder of `cell` remains a learner. Its replica tells it which
+    /// Returns how long the previous holder of a cell remains a learner. Its replica tells it which
     /// of its event streams must poll the successor, until the clients have moved the others.
-    pub(crate) fn get_drain_duration(&self, cell: CellId) -> Duration {
-        let account_count =
-            self.groups.peek_cell(cell).map_or(0, |state| state.get_account_count());
-        if account_count < LARGE_CELL_ACCOUNT_COUNT {
-            return Duration::ZERO;
-        }
+    pub(crate) fn get_drain_duration(&self) -> Duration {
         self.worker.schedule.get_client_overlap()
     }
 

@@ -20,10 +20,6 @@ use crate::simulation::Simulation;
 
 /// The time after a single fault from which a request to any other satellite must succeed.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The longest time by which congestion postpones an election.
-const MAX_POSTPONEMENT: Duration = Duration::from_secs(4);
-/// A link's queue drains within 2 s. The postponement then shrinks by half a second each second.
-const CONGESTION_DECAY_TIME: Duration = Duration::from_secs(10);
 
 /// The role of the satellite at which a fault is aimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
@@ -58,8 +54,6 @@ pub(crate) struct Faults {
     pub(crate) steps: StepDetector,
     pub(crate) injections: Vec<Injection>,
     last_damaged_satellite: Option<SatelliteId>,
-    /// The time from which no earlier fault postpones an election.
-    congested_until: Timestamp,
     is_stopped: bool,
 }
 
@@ -121,15 +115,11 @@ fn permit_retry_signals(
     satellite: SatelliteId,
     duration: Duration,
 ) {
-    let (now, mut faults) = (simulation.get_time(), simulation.faults.borrow_mut());
-    let postponement = ((faults.congested_until - now) / 2).min(MAX_POSTPONEMENT);
-    let outage = if kind.is_masked() { postponement } else { duration };
+    let now = simulation.get_time();
+    let outage = if kind.is_masked() { Duration::ZERO } else { duration };
     let mut checks = simulation.checks.borrow_mut();
     checks.available_since = Some(now + outage + FAILOVER_TIMEOUT).max(checks.available_since);
     checks.fault_ends.insert(satellite, now + duration + FAILOVER_TIMEOUT);
-    if matches!(kind, FaultKind::CpuShortage) {
-        faults.congested_until = now + duration + CONGESTION_DECAY_TIME;
-    }
 }
 
 async fn wait_for_step(simulation: &Simulation, step: Step) -> Option<Participants> {
