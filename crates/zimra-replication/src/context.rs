@@ -96,6 +96,11 @@ impl<M: StateMachine> Context<M> {
         (1..hosts.len()).all(|index| !hosts[..index].contains(&hosts[index]))
     }
 
+    pub(crate) fn exclude_pause(&mut self, pause: Duration) {
+        self.promises.exclude_pause(pause);
+        self.disk.exclude_pause(pause);
+    }
+
     pub(crate) fn is_disk_stalled(&self) -> bool {
         self.disk.is_stalled(self.now, self.config.disk_stall_timeout)
     }

@@ -43,6 +43,7 @@ pub(crate) struct Peer {
     min_round_trip: Option<Duration>,
     /// The moving average of the round trip, with queueing.
     smoothed_round_trip: Duration,
+    latest_round_trip: Duration,
     responded_at: MonotonicTime,
     /// Counting heartbeats, rather than time, keeps a pause of this process from causing suspicion.
     unanswered_count: u32,
@@ -89,7 +90,8 @@ impl Peer {
         self.min_round_trip.unwrap_or_default()
     }
 
-    /// Returns `None` unless the peer is answering. Answers that are too late to renew a promise
+    /// Returns the moving average, or the latest round trip if that shows that a queue has drained.
+    /// It is `None` unless the peer is answering. Answers that are too late to renew a promise
     /// count, because they are the strongest sign of congestion.
     pub(crate) fn get_smoothed_round_trip(
         &self,
@@ -98,7 +100,7 @@ impl Peer {
     ) -> Option<Duration> {
         let timeout = config.election_timeout + self.get_grace_period(config);
         (self.response.is_some() && now - self.responded_at < timeout)
-            .then_some(self.smoothed_round_trip)
+            .then_some(self.smoothed_round_trip.min(self.latest_round_trip))
     }
 
     /// Returns the time by which queueing prolongs the timeouts between this engine and the peer.
@@ -124,6 +126,7 @@ impl Peer {
         response: HeartbeatResponse,
     ) -> bool {
         let round_trip = now - response.sent_at;
+        self.latest_round_trip = round_trip;
         // The responses that a pause has held back arrive together, and are one late sample.
         if now - self.responded_at >= config.heartbeat_interval / 2 {
             let sample = round_trip.min(config.election_timeout);

@@ -336,7 +336,10 @@ impl<T> Calls<T> {
             }
             if is_answering {
                 call.attempt = Some((holder, now));
-                call.wake_at = now + 2 * (now - sent_at).saturating_sub(call.request.handler_time);
+                call.wake_at = now
+                    + 2 * (now - sent_at)
+                        .saturating_sub(call.request.handler_time)
+                        .max(ATTEMPT_MARGIN);
                 return;
             }
             call.failure_count += 1;

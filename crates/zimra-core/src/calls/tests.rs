@@ -90,13 +90,17 @@ impl Fixture {
     }
 
     fn start_call(&mut self, is_write: bool) -> u64 {
+        self.start_long_call(is_write, Duration::ZERO)
+    }
+
+    fn start_long_call(&mut self, is_write: bool, handler_time: Duration) -> u64 {
         let request = NewCall {
             destination: Destination::Holder(self.target),
             body: Bytes::new(),
             traits: create_traits(is_write),
             priority: Priority::Interactive,
-            deadline: self.context.now.get().monotonic + TIMEOUT,
-            handler_time: Duration::ZERO,
+            deadline: self.context.now.get().monotonic + TIMEOUT + handler_time,
+            handler_time,
             was_interrupted: false,
         };
         self.calls.start_call(&self.context, request, ())
@@ -170,6 +174,19 @@ fn slow_owner_that_answers_other_calls_gets_the_repeat_alone() {
     fixture.run_to_timeout();
     assert_eq!(fixture.list_destinations(), [fixture.voters[0]; 3]);
     assert!(fixture.calls.poll_timeout() > Some(START.monotonic + 3 * ATTEMPT_MARGIN));
+}
+
+#[test]
+fn repeats_of_a_long_poll_on_a_slow_owner_stay_apart() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    fixture.start_long_call(false, Duration::from_secs(1));
+    while let Some(time) = fixture.calls.poll_timeout() {
+        fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
+        fixture.run_until(time);
+    }
+    let attempts = fixture.context.attempts.borrow();
+    assert!(attempts.len() > 3);
+    assert!(attempts.windows(2).all(|pair| pair[1].time_ms - pair[0].time_ms >= 440));
 }
 
 #[test]

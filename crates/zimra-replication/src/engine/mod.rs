@@ -28,6 +28,8 @@ pub struct Engine<M: StateMachine> {
     dirty_groups: Vec<GroupId>,
     timers: BTreeSet<(MonotonicTime, GroupId)>,
     next_peer_sweep_at: MonotonicTime,
+    /// Whether the last turn followed a pause.
+    was_paused: bool,
 }
 
 impl<M: StateMachine> Engine<M> {
@@ -49,6 +51,7 @@ impl<M: StateMachine> Engine<M> {
             dirty_groups: Vec::new(),
             timers: BTreeSet::new(),
             next_peer_sweep_at: now,
+            was_paused: false,
         };
         let mut payloads_by_group: BTreeMap<GroupId, Vec<Bytes>> = BTreeMap::new();
         for LogRecord { group, payload } in records {
@@ -236,10 +239,13 @@ impl<M: StateMachine> Engine<M> {
     /// While it times a peer or its disk, the engine asks for turns that are closer together than
     /// the pause threshold. A longer gap shows that it was not running, so it counts against neither.
     fn set_time(&mut self, now: MonotonicTime) {
-        let gap = now - self.context.now;
-        if gap > self.context.config.get_pause_threshold() {
-            self.context.promises.exclude_pause(gap);
-            self.context.disk.exclude_pause(gap);
+        let (gap, config) = (now - self.context.now, &self.context.config);
+        let is_pause = gap > config.get_pause_threshold();
+        if !gap.is_zero() && std::mem::replace(&mut self.was_paused, is_pause) && is_pause {
+            // Every turn is late, so time must pass for a failure to be detected at all.
+            self.context.exclude_pause(gap - config.get_watchdog_interval());
+        } else if is_pause {
+            self.context.exclude_pause(gap);
         }
         self.context.now = self.context.now.max(now);
     }

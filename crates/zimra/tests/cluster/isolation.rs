@@ -110,7 +110,7 @@ fn unread_event_streams_hold_little_memory_and_delay_no_other_stream() {
         assert_eq!(reader.read_event("message")["sequence"], sequence);
     }
     // The streams have 200 MiB of events.
-    let growth_mib = (fixture.get_peak_memory_bytes() - initial_bytes) / MIB;
+    let growth_mib = fixture.get_peak_memory_bytes().saturating_sub(initial_bytes) / MIB;
     assert!(growth_mib < 64, "the terminal grew by {growth_mib} MiB");
 }
 
