@@ -62,3 +62,10 @@ replaces the longest idle one.
 
 The SSE standard lets `id` stand alone, with no event. The npm package `eventsource` 4.1.1 ignores such a block, by reading
 its source, so the stream starts with a `ready` event that has data. A stream with a cursor needs none, and is unchanged.
+
+## Cost in the terminal
+
+The accept loop, CORS and the count of unread replies add work to every request, and `axum-server`'s wrappers are gone.
+Callgrind counted the terminal's instructions for an empty feed load, in release builds, with 8 connections and three runs
+of 2,000 requests: 76,451-76,538 in 0.3.0, and 76,512-76,847 afterwards. The second build also had that day's other changes
+to the client. The satellite's side was not measured.

@@ -1,4 +1,4 @@
-// Regenerates web-client.png and map.png in docs/images: `node screenshot.js`.
+// Regenerates web-client.png and map.png in docs/images: `node screenshot.js`. It needs the Noto fonts.
 
 import { join } from "node:path";
 import { test } from "node:test";
