@@ -41,8 +41,13 @@ pub struct ClusterConfig {
     pub start_offset_s: f64,
     /// Speeds up the orbits, never timeouts or link delays.
     pub time_scale: f64,
-    /// Whether the handoffs of neighbouring cells are spread over time.
+    /// Whether the cells of a region are spread over the satellites in view: their handoffs over
+    /// time, and the most populous regions over northbound and southbound satellites.
     pub phase_offsets: bool,
+    /// Cells with one ancestor at this H3 resolution have the same owners, so that one terminal
+    /// serves them all without forwarding. The default, 5, groups no cells, because a zone's
+    /// cells hand off at once. Use 3 with city gateways; see journal/city-gateways.md.
+    pub zone_resolution: u8,
     /// A cell is handed to every satellite of a plane (1), or to every second or third. A stride of
     /// `n` moves `n` times fewer bytes, but makes every commit's round trip `n` times as long and
     /// needs a lower minimum elevation. Raise it only if link bandwidth is the limit; see
@@ -78,6 +83,7 @@ impl ClusterConfig {
             start_offset_s: self.start_offset_s,
             time_scale: self.time_scale,
             phase_offsets: self.phase_offsets,
+            zone_resolution: self.zone_resolution,
             handoff_stride: self.handoff_stride,
             host_count: self.hosts.len(),
             host_strides: self.host_strides,

@@ -1,10 +1,10 @@
 //! Satellite positions in the Earth-fixed frame, as a function of orbit time in seconds.
 
-use std::f64::consts::TAU;
+use std::f64::consts::{PI, TAU};
 
 use zimra_protocol::SatelliteId;
 
-use crate::{Constellation, Location};
+use crate::{Constellation, Heading, Location};
 
 pub(crate) const EARTH_RADIUS_KM: f64 = 6371.0;
 pub(crate) const EARTH_ROTATION_RAD_PER_S: f64 = 7.292_115_9e-5;
@@ -97,14 +97,20 @@ impl Ephemeris {
         Direction([x * node_cosine - y * node_sine, x * node_sine + y * node_cosine, z])
     }
 
-    /// Returns `(node_rad, anomaly_rad)` of a northbound satellite directly above `location`.
+    /// Returns `(node_rad, anomaly_rad)` of a satellite with `heading` directly above `location`.
     /// Above the inclination, it returns the highest point of an orbit at the same longitude.
-    pub(crate) fn find_overhead_orbit(&self, location: Location) -> (f64, f64) {
+    pub(crate) fn find_overhead_orbit(&self, location: Location, heading: Heading) -> (f64, f64) {
         let anomaly_sine =
             (location.latitude.to_radians().sin() / self.inclination_sine).clamp(-1.0, 1.0);
         let anomaly_cosine = (1.0 - anomaly_sine * anomaly_sine).sqrt();
         let east_of_node_rad = (anomaly_sine * self.inclination_cosine).atan2(anomaly_cosine);
-        (location.longitude.to_radians() - east_of_node_rad, anomaly_sine.asin())
+        let longitude_rad = location.longitude.to_radians();
+        match heading {
+            Heading::Northbound => (longitude_rad - east_of_node_rad, anomaly_sine.asin()),
+            Heading::Southbound => {
+                (longitude_rad + east_of_node_rad - PI, PI - anomaly_sine.asin())
+            }
+        }
     }
 
     /// Returns the one-way delay of a ground link whose ends are at an angle with `cosine`, or

@@ -8,6 +8,7 @@
 mod constellation;
 mod ephemeris;
 mod ground;
+mod heading;
 mod host_strides;
 mod hosts;
 mod location;
@@ -15,8 +16,10 @@ mod placement;
 mod routes;
 mod schedule;
 mod succession;
+mod zones;
 
 pub use constellation::{Constellation, ParameterError};
+pub use heading::Heading;
 pub use host_strides::HostStrides;
 pub use location::{Location, LocationError};
 pub use routes::{Link, Outages, Routes};

@@ -8,8 +8,9 @@ use zimra_protocol::{CellId, SatelliteId, Timestamp};
 use crate::ephemeris::Ephemeris;
 use crate::hosts::assign_hosts;
 use crate::placement::mix_bits;
-use crate::succession::{CellOrigin, MAXIMUM_PHASE_OFFSET, Succession};
-use crate::{Constellation, HostStrides, Location, ParameterError};
+use crate::succession::{CellOrigin, Succession};
+use crate::zones::Zones;
+use crate::{Constellation, Heading, HostStrides, Location, ParameterError};
 
 /// Everything that a [`Schedule`] depends on. All members of a cluster must agree on it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -22,8 +23,11 @@ pub struct ScheduleParameters {
     pub start_offset_s: f64,
     /// Speeds up the orbits, on top of the constellation's `speed_scale`.
     pub time_scale: f64,
-    /// Whether the handoffs of neighbouring cells are spread over the tenure length.
+    /// Whether the cells of a region are spread over the satellites in view: their handoffs over
+    /// the tenure length, and the most populous regions over both headings.
     pub phase_offsets: bool,
+    /// Cells with one ancestor at this H3 resolution form a zone, and have the same tenures.
+    pub zone_resolution: u8,
     /// The number of slots between consecutive owners of a cell.
     pub handoff_stride: u8,
     /// The number of machines that run the satellites.
@@ -45,6 +49,7 @@ impl Default for ScheduleParameters {
             start_offset_s: 0.0,
             time_scale: 1.0,
             phase_offsets: true,
+            zone_resolution: 5,
             handoff_stride: 1,
             host_count: 1,
             host_strides: None,
@@ -75,6 +80,7 @@ pub struct Schedule {
     pub(crate) hosts: Arc<[u16]>,
     pub(crate) archive_satellites: Arc<[OnceLock<[SatelliteId; 3]>]>,
     pub(crate) succession: Succession,
+    zones: Zones,
     margin_tenures: f64,
     wall_us_per_orbit_s: f64,
 }
@@ -96,8 +102,9 @@ impl Schedule {
         let ephemeris = Ephemeris::new(constellation);
         ParameterError::check_range("handoff_stride", parameters.handoff_stride, 1..=3)?;
         let succession = Succession::new(ephemeris, parameters.handoff_stride)?;
+        let zones = Zones::new(parameters.zone_resolution)?;
         let maximum_phase_offset =
-            if parameters.phase_offsets { MAXIMUM_PHASE_OFFSET } else { 0.0 };
+            if parameters.phase_offsets { zones.maximum_phase_offset } else { 0.0 };
         let hosts = match parameters.host_strides {
             Some(strides) => strides.assign_hosts(&constellation, host_count as u16),
             None => assign_hosts(&constellation, &succession, host_count as u16),
@@ -110,7 +117,8 @@ impl Schedule {
                 .map(|_| OnceLock::new())
                 .collect(),
             succession,
-            margin_tenures: succession.find_margin(maximum_phase_offset)?,
+            margin_tenures: succession.find_margin(zones.radius_km, maximum_phase_offset)?,
+            zones,
             wall_us_per_orbit_s: 1e6 / (time_scale * constellation.speed_scale),
         })
     }
@@ -204,13 +212,39 @@ impl Schedule {
         self.select_replicas(offsets.map(get_owner), is_usable)
     }
 
+    /// Returns the central cell of the zone that contains `cell`.
+    pub fn get_zone(&self, cell: CellId) -> CellId {
+        cell.get_centre_cell(self.parameters.zone_resolution)
+    }
+
+    /// Returns the heading of the owners of `cell`.
+    pub fn get_heading(&self, cell: CellId) -> Heading {
+        if self.parameters.phase_offsets { Heading::from_cell(cell) } else { Heading::Northbound }
+    }
+
+    /// Returns the position that `cell` would have with `heading`, in planes and tenures. At any
+    /// time, a satellite owns the cells of its heading within one unit square of these coordinates.
+    pub fn get_coordinates(&self, cell: CellId, heading: Heading) -> [f64; 2] {
+        self.succession.get_square_coordinates(self.compute_origin(cell, heading))
+    }
+
     fn get_origin(&self, cell: CellId) -> CellOrigin {
+        self.compute_origin(cell, self.get_heading(cell))
+    }
+
+    fn compute_origin(&self, cell: CellId, heading: Heading) -> CellOrigin {
+        let cell = self.get_zone(cell);
         let phase_offset = if self.parameters.phase_offsets {
-            mix_bits(cell.0.into()) as i64 as f64 / i64::MAX as f64 * MAXIMUM_PHASE_OFFSET
+            mix_bits(cell.0.into()) as i64 as f64 / i64::MAX as f64
+                * self.zones.maximum_phase_offset
         } else {
             0.0
         };
-        self.succession.get_origin(Location::from_cell(cell).unwrap_or_default(), phase_offset)
+        self.succession.get_origin(
+            Location::from_cell(cell).unwrap_or_default(),
+            heading,
+            phase_offset,
+        )
     }
 
     fn find_tenure_index(&self, origin: CellOrigin, time: Timestamp) -> i64 {

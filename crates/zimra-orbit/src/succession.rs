@@ -1,7 +1,7 @@
 //! The sequence of a cell's owners, in closed form and in orbit time.
 //!
 //! Two coordinates of a cell rise linearly with time. The *plane coordinate* is the fractional
-//! index of the plane whose northbound track crosses the cell. The *tenure coordinate* counts the
+//! index of the plane whose track crosses the cell with the cell's [`Heading`]. The *tenure coordinate* counts the
 //! satellites that have passed. Tenure `k` lasts while the tenure coordinate is in `k..k + 1`. Its
 //! owner is in the plane `p` nearest to the plane coordinate at the tenure's midpoint, at slot
 //! `-k - plane_slot_shift * p`. With a `stride` of `n`, a tenure spans `n` units and `n` slots.
@@ -15,13 +15,8 @@ use std::f64::consts::TAU;
 use zimra_protocol::SatelliteId;
 
 use crate::ephemeris::{Direction, EARTH_RADIUS_KM, EARTH_ROTATION_RAD_PER_S, Ephemeris};
-use crate::{Location, ParameterError};
+use crate::{Heading, Location, ParameterError};
 
-/// The largest phase offset of a cell, in slots. At 0.5, an equatorial cell midway between two
-/// planes of the real constellation would have no visibility margin left.
-pub(crate) const MAXIMUM_PHASE_OFFSET: f64 = 0.4;
-/// An upper bound on the distance from the centre of a cell to its vertices.
-const CELL_RADIUS_KM: f64 = 11.0;
 /// The visibility margins to try, in tenures.
 const MARGINS: [f64; 4] = [0.5, 0.25, 0.125, 0.0625];
 
@@ -74,14 +69,24 @@ impl Succession {
         })
     }
 
-    pub(crate) fn get_origin(&self, centre: Location, phase_offset: f64) -> CellOrigin {
+    pub(crate) fn get_origin(
+        &self,
+        centre: Location,
+        heading: Heading,
+        phase_offset: f64,
+    ) -> CellOrigin {
         let constellation = &self.ephemeris.constellation;
-        let (node_rad, anomaly_rad) = self.ephemeris.find_overhead_orbit(centre);
+        let (node_rad, anomaly_rad) = self.ephemeris.find_overhead_orbit(centre, heading);
         let plane = node_rad / TAU * f64::from(constellation.plane_count);
         let slot = anomaly_rad / TAU * f64::from(constellation.slots_per_plane);
         let tenure = 0.5
             + (phase_offset - slot - self.slots_per_plane_shift * plane) / f64::from(self.stride);
         CellOrigin { plane, tenure }
+    }
+
+    /// Returns coordinates in which the cells of one owner always fill a unit square.
+    pub(crate) fn get_square_coordinates(&self, origin: CellOrigin) -> [f64; 2] {
+        [origin.plane - origin.tenure * self.planes_per_s / self.tenures_per_s, origin.tenure]
     }
 
     pub(crate) fn get_tenure_index(&self, origin: CellOrigin, time_s: f64) -> i64 {
@@ -117,14 +122,18 @@ impl Succession {
         constellation.get_satellite(plane, slot)
     }
 
-    /// Returns the largest of [`MARGINS`] for which every owner is visible from its whole cell.
-    pub(crate) fn find_margin(&self, maximum_phase_offset: f64) -> Result<f64, ParameterError> {
+    /// Returns the largest of [`MARGINS`] for which every owner is visible from its whole zone.
+    pub(crate) fn find_margin(
+        &self,
+        zone_radius_km: f64,
+        maximum_phase_offset: f64,
+    ) -> Result<f64, ParameterError> {
         const LATITUDE_STEP_COUNT: u8 = 24;
         let minimum_cosine =
-            (self.ephemeris.footprint_rad - CELL_RADIUS_KM / EARTH_RADIUS_KM).cos();
+            (self.ephemeris.footprint_rad - zone_radius_km / EARTH_RADIUS_KM).cos();
         let step_degrees =
             self.ephemeris.constellation.latitude_limit_degrees / f64::from(LATITUDE_STEP_COUNT);
-        // The southern hemisphere mirrors the northern.
+        // The southern hemisphere mirrors the northern, and a southbound pass a northbound one.
         let is_visible = |margin: &f64| {
             (0..=LATITUDE_STEP_COUNT).all(|step| {
                 let centre = Location { latitude: f64::from(step) * step_degrees, longitude: 0.0 };
@@ -146,7 +155,8 @@ impl Succession {
     fn get_lowest_cosine(&self, centre: Location, maximum_phase_offset: f64, margin: f64) -> f64 {
         let plane_rad = TAU / f64::from(self.ephemeris.constellation.plane_count);
         let slot_rad = TAU / f64::from(self.ephemeris.constellation.slots_per_plane);
-        let (node_rad, anomaly_rad) = self.ephemeris.find_overhead_orbit(centre);
+        let (node_rad, anomaly_rad) =
+            self.ephemeris.find_overhead_orbit(centre, Heading::Northbound);
         let centre = Direction::from(centre);
         let mut lowest_cosine = 1.0_f64;
         for elapsed_tenures in [-0.5 - margin, 0.5 + margin] {

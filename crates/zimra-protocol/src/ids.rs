@@ -47,6 +47,12 @@ impl CellId {
         Self::H3_CONSTANT_BITS | (self.0 as u64) << Self::H3_SHIFT
     }
 
+    /// Returns the central cell of this cell's ancestor at the H3 `resolution`, which is at most 5.
+    pub const fn get_centre_cell(self, resolution: u8) -> Self {
+        let finer_digit_bits = 3 * (5 - resolution as u32);
+        Self(self.0 >> finer_digit_bits << finer_digit_bits)
+    }
+
     /// Returns the index of the worker that carries this cell, which is the same on every satellite.
     pub const fn select_worker(self, worker_count: u8) -> u8 {
         crate::hash::select_bucket(self.0 as u64, worker_count as u16) as u8

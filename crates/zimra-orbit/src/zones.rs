@@ -1,0 +1,27 @@
+//! [`Zones`]: groups of neighbouring cells that have the same owners at all times.
+//!
+//! A zone follows the schedule of its central cell. An owner must be visible from the whole zone,
+//! so a larger zone leaves less of a pass for phase offsets.
+
+use crate::ParameterError;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Zones {
+    /// An upper bound on the distance from the centre of a zone to its points.
+    pub(crate) radius_km: f64,
+    /// The largest phase offset of a zone, in slots. With 0.1 more, an equatorial zone midway
+    /// between two planes of the real constellation would have no visibility margin left.
+    pub(crate) maximum_phase_offset: f64,
+}
+
+impl Zones {
+    pub(crate) fn new(resolution: u8) -> Result<Self, ParameterError> {
+        ParameterError::check_range("zone_resolution", resolution, 3..=5)?;
+        let (radius_km, maximum_phase_offset) = match resolution {
+            3 => (80.0, 0.15),
+            4 => (30.0, 0.3),
+            _ => (11.0, 0.4),
+        };
+        Ok(Self { radius_km, maximum_phase_offset })
+    }
+}
