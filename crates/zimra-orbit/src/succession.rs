@@ -77,7 +77,6 @@ impl Succession {
     ) -> CellOrigin {
         let constellation = &self.ephemeris.constellation;
         let (node_rad, anomaly_rad) = self.ephemeris.find_overhead_orbit(centre, heading);
-        let phase_offset = widen_phase_offset(phase_offset, centre);
         let plane = node_rad / TAU * f64::from(constellation.plane_count);
         let slot = anomaly_rad / TAU * f64::from(constellation.slots_per_plane);
         let tenure = 0.5
@@ -158,7 +157,6 @@ impl Succession {
         let slot_rad = TAU / f64::from(self.ephemeris.constellation.slots_per_plane);
         let (node_rad, anomaly_rad) =
             self.ephemeris.find_overhead_orbit(centre, Heading::Northbound);
-        let maximum_phase_offset = widen_phase_offset(maximum_phase_offset, centre);
         let centre = Direction::from(centre);
         let mut lowest_cosine = 1.0_f64;
         for elapsed_tenures in [-0.5 - margin, 0.5 + margin] {
@@ -179,10 +177,4 @@ impl Succession {
         }
         lowest_cosine
     }
-}
-
-/// Planes converge towards the poles, so more of a plane's satellites are in view there.
-fn widen_phase_offset(phase_offset: f64, centre: Location) -> f64 {
-    let widening = 2.6 * centre.latitude.to_radians().sin().powi(2);
-    phase_offset * if centre.latitude.abs() < 38.0 { 1.0 + widening } else { 1.0 }
 }
