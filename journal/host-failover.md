@@ -77,3 +77,37 @@ The stall metrics had the opposite flaw: a refused write ends early, and so coun
 
 Runs with a lost host report handoff pauses of up to 10 s, also when no write stalled for more than 1.3 s. They are
 probably transfers to the lost host that the report pairs with a later lease. I did not confirm that.
+
+## Dividing a lost host's load (0.4.0)
+
+With `host = P * plane + S * slot`, the successor of every satellite of a host is on one other host. `host_strides` now adds
+one of six offsets by slot, so the successors are on up to six. `host_figures` computes the busiest host's share of the work at 200
+instants of a day, with the real `select_voters` and weights of 0.7, 0.2 and 0.1. All rows have the [new headings](load-spreading.md).
+
+| Hosts | Assignment | All up: mean; maximum | Worst single loss: mean; maximum | Ratio of maximums |
+|--:|---|--:|--:|--:|
+| 11 | `plane = 1, slot = 1` | 13.3%; 16.5% | 21.2%; 25.2% | 1.53 |
+| 11 | With offsets | H11A | H11B | H11C |
+| 16 | `plane = 8, slot = 1` | 8.9%; 10.7% | 13.8%; 16.3% | 1.52 |
+| 16 | With offsets | H16A | H16B | H16C |
+
+At 16 hosts, much of the better ratio comes from a worse balance with all hosts up: a lattice fits the population better.
+The capacity that a host needs for a loss falls by only 7% there, and by a quarter at 11 hosts. No cluster was run with a lost host.
+
+A throwaway model compared the forms, by the mean load after the worst loss, at 11 and 16 hosts. It had an earlier table of headings.
+
+| Form | 11 hosts | 16 hosts |
+|---|--:|--:|
+| Lattice | 18.7% | 14.1% |
+| Two slot strides, by plane | 18.5% | 13.5% |
+| 2; 3; 6 offsets, by slot | 16.4%; 15.5%; 15.1% | 12.6%; 12.0%; 12.0% |
+| Lattice, and half of a lost satellite's cells to each follower | 16.3% | 12.2% |
+| 6 offsets, and the same | 14.4% | 11.0% |
+
+Dividing the cells between both followers would gain another 5-8%. It changes every failover, and is still not built.
+
+The objective mattered as much as the form. The sum over 48 instants gave 16 hosts a better mean but a **worse** maximum than the
+lattice (18.0% after a loss). Twice the usual load plus the worst load after a loss chose assignments that divide nothing.
+The search now minimizes the maximum over 400 instants, which also lets it drop a candidate at its first bad instant.
+
+Hand-written strides are validated only when a cluster is created. The key is fixed, so refusing it later would lock a cluster's data.

@@ -37,10 +37,10 @@ impl Cluster {
         if config.epoch_unix_ms == 0 {
             config.epoch_unix_ms = Timestamp::from(SystemTime::now()).0 / 1000;
         }
-        if config.host_strides.is_none() {
-            config.validate()?;
-            config.host_strides = config.build_schedule()?.select_host_strides();
-        }
+        config.validate()?;
+        let schedule = config.build_schedule()?;
+        schedule.validate_host_strides()?;
+        config.host_strides = config.host_strides.or_else(|| schedule.select_host_strides());
         let cluster = Self::new(root, config)?;
         cluster.check_unused()?;
         generate_credentials(&cluster.directory.get_credentials_directory())?;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Print regions.csv: the most populous H3 resolution 2 cells, each named by its largest cell.
+"""Print regions.csv: the most populous H3 resolution 3 cells, each named by its largest cell.
 
 Usage: python3 generate_regions.py < ../../zimra-bench/data/population.csv > regions.csv
 """
@@ -8,9 +8,9 @@ import csv
 import sys
 from collections import defaultdict
 
-REGION_COUNT = 256
-# An H3 index ends with three bits for each of the resolutions 3 to 15.
-FINER_DIGIT_BITS = 39
+REGION_COUNT = 1024
+# An H3 index ends with three bits for each of the resolutions 4 to 15.
+FINER_DIGIT_BITS = 36
 
 
 def main() -> None:

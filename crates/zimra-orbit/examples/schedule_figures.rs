@@ -1,8 +1,9 @@
-//! Prints handoff, load and cost figures for two hours of the real constellation's schedule.
+//! Prints handoff and cost figures for two hours of the real constellation's schedule.
 //!
-//! `cargo run --release -p zimra-orbit --example schedule_figures < crates/zimra-bench/data/population.csv`
+//! `cargo run --release -p zimra-orbit --example schedule_figures`
 
-use std::collections::BTreeMap;
+mod population;
+
 use std::error::Error;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -11,35 +12,20 @@ use zimra_orbit::{Location, Outages, Schedule, ScheduleParameters};
 use zimra_protocol::{CellId, SatelliteId, Timestamp};
 
 const END: Timestamp = Timestamp(7_200_000_000);
-const SESSION_COUNT: f64 = 3e6;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let mut cells = Vec::new();
-    for line in std::io::stdin().lines().skip(1) {
-        let line = line?;
-        let (cell, population) = line.split_once(',').ok_or("expected `cell,population`")?;
-        cells.push((CellId::from_h3(u64::from_str_radix(cell, 16)?), population.parse::<f64>()?));
-    }
+    let cells = population::list_cells();
     let parameters = ScheduleParameters { hop_delay: Duration::ZERO, ..Default::default() };
     for phase_offsets in [false, true] {
         println!("phase_offsets = {phase_offsets}");
         let schedule = Schedule::new(ScheduleParameters { phase_offsets, ..parameters })?;
         print_handoffs(&schedule, &cells);
-        print_load(&schedule, &cells);
     }
     for host_count in [2, 3, 4, 5, 6, 7, 8, 16] {
         print_host_conflicts(
             &Schedule::new(ScheduleParameters { host_count, ..parameters })?,
             host_count,
         );
-    }
-    for host_count in [5, 8, 12, 16, 22, 24, 32, 40, 48, 64, 96] {
-        let parameters = ScheduleParameters { host_count, ..parameters };
-        for host_strides in [None, Schedule::new(parameters)?.select_host_strides()] {
-            print!("{host_count} hosts, {host_strides:?}:");
-            let schedule = Schedule::new(ScheduleParameters { host_strides, ..parameters })?;
-            print_host_load(&schedule, &cells);
-        }
     }
     print_costs(&Schedule::new(parameters)?, &cells);
     Ok(())
@@ -72,39 +58,6 @@ fn print_handoffs(schedule: &Schedule, cells: &[(CellId, f64)]) {
         f64::from(plane_change_count) * 100.0 / delays_ms.len() as f64
     );
     print_percentiles("old to new owner, ms", delays_ms);
-}
-
-fn print_load(schedule: &Schedule, cells: &[(CellId, f64)]) {
-    let total_population: f64 = cells.iter().map(|(_, population)| population).sum();
-    let (mut owner_counts, mut peak_sessions, mut peak_cells) =
-        (Vec::new(), Vec::new(), Vec::new());
-    for time in (0..END.0).step_by(120_000_000).skip(1).map(Timestamp) {
-        let mut loads = BTreeMap::<SatelliteId, (f64, f64)>::new();
-        for (cell, population) in cells {
-            let load = loads.entry(schedule.get_tenure(*cell, time).owner).or_default();
-            *load = (load.0 + population / total_population * SESSION_COUNT, load.1 + 1.0);
-        }
-        owner_counts.push(loads.len() as f64);
-        peak_sessions.push(loads.values().map(|load| load.0).fold(0.0, f64::max));
-        peak_cells.push(loads.values().map(|load| load.1).fold(0.0, f64::max));
-    }
-    print_percentiles("owning satellites", owner_counts);
-    print_percentiles("sessions of the busiest satellite", peak_sessions);
-    print_percentiles("cells of the busiest satellite", peak_cells);
-}
-
-fn print_host_load(schedule: &Schedule, cells: &[(CellId, f64)]) {
-    let total_population: f64 = cells.iter().map(|(_, population)| population).sum();
-    let get_peak_percent = |time| {
-        let mut loads = BTreeMap::<usize, f64>::new();
-        for (cell, population) in cells {
-            let host = schedule.get_host(schedule.get_tenure(*cell, Timestamp(time)).owner);
-            *loads.entry(host).or_default() += population / total_population * 100.0;
-        }
-        loads.into_values().fold(0.0, f64::max)
-    };
-    let times = (1..=200).map(|index| index * 431_000_000);
-    print_percentiles("% of users on the busiest host", times.map(get_peak_percent).collect());
 }
 
 fn print_host_conflicts(schedule: &Schedule, host_count: usize) {

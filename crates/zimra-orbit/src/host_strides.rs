@@ -1,125 +1,119 @@
-//! [`HostStrides`]: an assignment of satellites to hosts, and the search for the best one.
+//! [`HostStrides`]: an assignment of satellites to hosts, and its validation.
 //!
-//! The assignment is a lattice over planes and slots, so it looks the same from the ground at any
-//! time. A lattice that separates the satellites over the largest populations once therefore
-//! separates them nearly always. The search runs only when a cluster is created, and may change.
+//! The assignment is periodic over planes and slots, so it looks nearly the same from the ground at
+//! any time. Its offsets vary the step from a satellite's host to its successor's host, so that the
+//! satellites of a lost host fail over to several others.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, SatelliteId};
+use zimra_protocol::SatelliteId;
 
-use crate::hosts::{LOAD_PENALTY, list_conflicts};
-use crate::{Constellation, Schedule};
+use crate::hosts::{LOAD_PENALTY, assign_hosts, list_conflicts};
+use crate::{Constellation, ParameterError, Schedule};
 
-/// The most populous cell of each of the largest regions, with the region's population.
-const REGIONS: &str = include_str!("../data/regions.csv");
-const MAX_PLANE_STRIDE: u16 = 72;
-const MAX_SLOT_STRIDE: u16 = 8;
-/// The samples span a day, and their interval is no multiple of a tenure.
-const SAMPLE_COUNT: u32 = 48;
-const SAMPLE_INTERVAL_S: u32 = 1801;
-/// The shares of a cell's work that its owner and its next two owners do.
-const VOTER_WEIGHTS: [u64; 3] = [7, 2, 1];
-
-/// A satellite's host index is `plane` times its plane plus `slot` times its slot, modulo the
-/// number of hosts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A satellite's host index is `plane` times its plane, plus `slot` times its slot, plus the entry
+/// of `offsets` for its slot, modulo the number of hosts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostStrides {
     /// The step of the host index from one plane to the next.
     pub plane: u16,
     /// The step of the host index from one slot to the next.
     pub slot: u16,
+    /// The further term of each slot, repeated along the plane.
+    #[serde(default)]
+    pub offsets: [u16; 6],
 }
 
 impl HostStrides {
-    /// Returns the host index of each satellite. Changing the result breaks existing clusters.
+    /// Returns the host index of `satellite`. Changing the result breaks existing clusters.
+    pub(crate) fn get_host(
+        &self,
+        constellation: &Constellation,
+        host_count: u16,
+        satellite: SatelliteId,
+    ) -> u16 {
+        let slot = constellation.get_slot(satellite);
+        let sum = u64::from(self.plane) * u64::from(constellation.get_plane(satellite))
+            + u64::from(self.slot) * u64::from(slot)
+            + u64::from(self.offsets[usize::from(slot) % self.offsets.len()]);
+        (sum % u64::from(host_count)) as u16
+    }
+
+    /// Returns the host index of each satellite.
     pub(crate) fn assign_hosts(self, constellation: &Constellation, host_count: u16) -> Vec<u16> {
-        let get_host = |satellite| {
-            let sum = u64::from(self.plane) * u64::from(constellation.get_plane(satellite))
-                + u64::from(self.slot) * u64::from(constellation.get_slot(satellite));
-            (sum % u64::from(host_count)) as u16
-        };
+        let get_host = |satellite| self.get_host(constellation, host_count, satellite);
         constellation.list_satellites().map(get_host).collect()
     }
 }
 
+/// Existing clusters have recorded this text without `offsets`, and compare it at every start.
 impl fmt::Display for HostStrides {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{{ plane = {}, slot = {} }}", self.plane, self.slot)
+        write!(formatter, "{{ plane = {}, slot = {}", self.plane, self.slot)?;
+        if self.offsets != Self::default().offsets {
+            write!(formatter, ", offsets = {:?}", self.offsets)?;
+        }
+        write!(formatter, " }}")
     }
 }
 
 impl Schedule {
-    /// Returns the strides that load the busiest host least, or `None` if no strides both separate
-    /// the voters of every cell and improve on the current assignment.
-    pub fn select_host_strides(&self) -> Option<HostStrides> {
-        let host_count = self.parameters.host_count as u16;
-        let planes = 0..host_count.min(MAX_PLANE_STRIDE + 1);
-        let slots = 1..host_count.min(MAX_SLOT_STRIDE + 1);
-        let candidates = planes
-            .flat_map(|plane| slots.clone().map(move |slot| HostStrides { plane, slot }))
-            .map(|it| (Some(it), it.assign_hosts(self.get_constellation(), host_count)))
-            .filter(|(_, hosts)| self.is_balanced(hosts) && self.separates_voters(hosts));
-        let samples = self.sample_loads();
-        let assignments = [(None, self.hosts.to_vec())].into_iter().chain(candidates);
-        assignments.min_by_key(|(_, hosts)| self.sum_peak_loads(hosts, &samples))?.0
+    /// Fails if `host_strides` loads the hosts unevenly, or puts two voters of a cell on one host
+    /// more often than its absence would. Call it only for a new cluster: an existing one cannot
+    /// change the key, and must still open.
+    pub fn validate_host_strides(&self) -> Result<(), ParameterError> {
+        let Some(strides) = self.parameters.host_strides else { return Ok(()) };
+        let host_count = self.parameters.host_count;
+        let create_error = |problem: String| {
+            Err(ParameterError(format!(
+                "with {host_count} hosts, `host_strides = {strides}` {problem}: remove the key to \
+                 have it selected"
+            )))
+        };
+        if let Some((host, count)) = self.find_unbalanced_host(&self.hosts) {
+            let total = self.hosts.len();
+            return create_error(format!("gives host index {host} {count} of {total} satellites"));
+        }
+        let pairs = self.list_voter_pairs();
+        let list_shared_pairs = |hosts: &[u16]| -> Vec<_> {
+            let shares_host = |[first, second]: &[SatelliteId; 2]| {
+                hosts[usize::from(first.0)] == hosts[usize::from(second.0)]
+            };
+            pairs.iter().filter(|(pair, _)| shares_host(pair)).collect()
+        };
+        let rotation = assign_hosts(self.get_constellation(), &self.succession, host_count as u16);
+        let shared_pairs = [&*self.hosts, &rotation].map(list_shared_pairs);
+        let [penalty, rotation_penalty] =
+            shared_pairs.each_ref().map(|it| it.iter().map(|(_, penalty)| penalty).sum::<u32>());
+        match shared_pairs[0].first() {
+            Some(([first, second], _)) if penalty > rotation_penalty => create_error(format!(
+                "puts satellites {first} and {second} on one host, although they replicate the \
+                 same cells"
+            )),
+            _ => Ok(()),
+        }
     }
 
-    fn is_balanced(&self, hosts: &[u16]) -> bool {
+    /// Returns a host whose number of satellites is zero or far from the mean, with that number.
+    pub(crate) fn find_unbalanced_host(&self, hosts: &[u16]) -> Option<(usize, usize)> {
         let mut satellite_counts = vec![0_usize; self.parameters.host_count];
         hosts.iter().for_each(|host| satellite_counts[usize::from(*host)] += 1);
         let mean = hosts.len() / satellite_counts.len();
-        satellite_counts.iter().all(|&count| count > 0 && count.abs_diff(mean) <= 1 + mean / 20)
+        let mut counts = satellite_counts.into_iter().enumerate();
+        counts.find(|(_, count)| *count == 0 || count.abs_diff(mean) > 1 + mean / 20)
     }
 
-    fn separates_voters(&self, hosts: &[u16]) -> bool {
-        self.get_constellation().list_satellites().zip(hosts).all(|(satellite, host)| {
-            let mut conflicts = list_conflicts(&self.succession, satellite).into_iter().flatten();
-            conflicts.all(|(other, penalty)| {
-                penalty == LOAD_PENALTY || hosts[usize::from(other.0)] != *host
-            })
-        })
-    }
-
-    /// Returns the loaded satellites at each sampled time, with their loads.
-    fn sample_loads(&self) -> Vec<Vec<(SatelliteId, u64)>> {
-        let sample_at = |index| {
-            let time = self.get_wall_time(
-                self.parameters.start_offset_s + f64::from(index * SAMPLE_INTERVAL_S),
-            );
-            let mut loads = BTreeMap::new();
-            for (cell, population) in list_regions() {
-                let voters = self.select_voters(cell, time, |_| true);
-                for (voter, weight) in voters.into_iter().zip(VOTER_WEIGHTS) {
-                    *loads.entry(voter).or_default() += weight * population;
-                }
-            }
-            loads.into_iter().collect()
+    /// Returns the satellites that are voters of one cell together, with the penalty of one host.
+    pub(crate) fn list_voter_pairs(&self) -> Vec<([SatelliteId; 2], u32)> {
+        let list_pairs = |satellite| {
+            (list_conflicts(&self.succession, satellite).into_iter())
+                .map(move |[(later, penalty), _]| ([satellite, later], penalty))
+                .filter(|(_, penalty)| *penalty != LOAD_PENALTY)
         };
-        (1..=SAMPLE_COUNT).map(sample_at).collect()
+        self.get_constellation().list_satellites().flat_map(list_pairs).collect()
     }
-
-    fn sum_peak_loads(&self, hosts: &[u16], samples: &[Vec<(SatelliteId, u64)>]) -> u64 {
-        let find_peak_load = |sample: &Vec<(SatelliteId, u64)>| {
-            let mut loads = vec![0; self.parameters.host_count];
-            for (satellite, load) in sample {
-                loads[usize::from(hosts[usize::from(satellite.0)])] += load;
-            }
-            loads.into_iter().max()
-        };
-        samples.iter().filter_map(find_peak_load).sum()
-    }
-}
-
-fn list_regions() -> impl Iterator<Item = (CellId, u64)> {
-    let parse_line = |line: &str| {
-        let (cell, population) = line.split_once(',')?;
-        Some((CellId::from_h3(u64::from_str_radix(cell, 16).ok()?), population.parse().ok()?))
-    };
-    REGIONS.lines().skip(1).map(move |line| parse_line(line).expect("regions.csv is valid"))
 }
 
 #[cfg(test)]
@@ -127,24 +121,38 @@ mod tests {
     use super::*;
     use crate::ScheduleParameters;
 
-    fn build_schedule(host_strides: Option<HostStrides>) -> Schedule {
-        Schedule::new(ScheduleParameters { host_count: 24, host_strides, ..Default::default() })
+    fn build_schedule(host_count: usize, host_strides: Option<HostStrides>) -> Schedule {
+        Schedule::new(ScheduleParameters { host_count, host_strides, ..Default::default() })
             .unwrap()
     }
 
-    #[test]
-    fn selected_strides_lower_the_load_of_the_busiest_host() {
-        let rotation = build_schedule(None);
-        let (lattice, samples) =
-            (build_schedule(rotation.select_host_strides()), rotation.sample_loads());
-        let [before, after] = [rotation, lattice].map(|it| it.sum_peak_loads(&it.hosts, &samples));
-        assert!(after < before * 9 / 10);
+    fn build_lattice(plane: u16, slot: u16) -> Option<HostStrides> {
+        Some(HostStrides { plane, slot, ..Default::default() })
     }
 
     #[test]
     fn assignments_of_existing_clusters_do_not_change() {
-        let hashes = [None, Some(HostStrides { plane: 12, slot: 1 })]
-            .map(|strides| u64::from_le_bytes(build_schedule(strides).hash_host_assignment()));
+        let hashes = [None, build_lattice(12, 1)]
+            .map(|strides| u64::from_le_bytes(build_schedule(24, strides).hash_host_assignment()));
         assert_eq!(hashes, [4_977_354_534_088_057_143, 7_881_560_761_106_059_993]);
+        assert_eq!(build_lattice(12, 1).unwrap().to_string(), "{ plane = 12, slot = 1 }");
+    }
+
+    #[test]
+    fn strides_that_idle_a_host_or_join_voters_are_refused() {
+        for (host_count, plane, slot, expected) in [
+            (16, 0, 0, "gives host index 0 1584 of 1584 satellites"),
+            (16, 4, 2, "gives host index 0 198 of 1584 satellites"),
+            (11, 1, 0, "puts satellites 0 and 71 on one host"),
+            (11, 3, 1, "on one host"),
+            (2, 1, 0, "on one host"),
+        ] {
+            let schedule = build_schedule(host_count, build_lattice(plane, slot));
+            let message = schedule.validate_host_strides().unwrap_err().0;
+            assert!(message.contains(expected), "{message}");
+        }
+        for (host_count, plane, slot) in [(1, 0, 0), (11, 1, 1), (16, 8, 1), (24, 12, 1)] {
+            build_schedule(host_count, build_lattice(plane, slot)).validate_host_strides().unwrap();
+        }
     }
 }

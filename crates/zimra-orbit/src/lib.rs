@@ -9,6 +9,7 @@ mod constellation;
 mod ephemeris;
 mod ground;
 mod heading;
+mod host_search;
 mod host_strides;
 mod hosts;
 mod location;

@@ -119,3 +119,13 @@ fn r20_empty_or_malformed_cursor_is_invalid() {
         assert_eq!(problem, "400 invalid_cursor Last-Event-ID");
     }
 }
+
+#[test]
+fn new_cluster_refuses_host_strides_that_leave_a_host_without_satellites() {
+    let environment = Environment::new();
+    environment.extend_profile("host_strides = { plane = 3, slot = 3 }");
+    environment.expect_error(
+        "init --profile profile.toml --hosts 127.0.0.1,127.0.0.2,127.0.0.3 --output zimra-data",
+        "`host_strides = { plane = 3, slot = 3 }` gives host index 0 32 of 32 satellites",
+    );
+}

@@ -1,0 +1,40 @@
+//! Prints the busiest host's share of the work over a day, with all hosts up and with any one lost.
+//!
+//! `cargo run --release -p zimra-orbit --example host_figures -- HOST_COUNT [PLANE SLOT]`
+
+mod host_loads;
+#[path = "../population/mod.rs"]
+mod population;
+
+use std::error::Error;
+
+use zimra_orbit::{HostStrides, Schedule, ScheduleParameters};
+use zimra_protocol::Timestamp;
+
+const SAMPLE_COUNT: u64 = 200;
+const SAMPLE_INTERVAL_US: u64 = 431_000_000;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<u16> =
+        std::env::args().skip(1).map(|text| text.parse()).collect::<Result<_, _>>()?;
+    let host_count = usize::from(*arguments.first().ok_or("expected HOST_COUNT [PLANE SLOT]")?);
+    let parameters = ScheduleParameters { host_count, ..Default::default() };
+    let host_strides = match arguments[1..] {
+        [plane, slot] => Some(HostStrides { plane, slot, ..Default::default() }),
+        _ => Schedule::new(parameters)?.select_host_strides(),
+    };
+    let schedule = Schedule::new(ScheduleParameters { host_strides, ..parameters })?;
+    let cells = population::list_cells();
+    let samples: Vec<_> = (1..=SAMPLE_COUNT)
+        .map(|index| {
+            host_loads::compute_host_peaks(&schedule, &cells, Timestamp(index * SAMPLE_INTERVAL_US))
+        })
+        .collect();
+    println!("{host_count} hosts, {host_strides:?}");
+    for (index, label) in ["all hosts up", "the worst host lost"].into_iter().enumerate() {
+        let shares = samples.iter().map(|sample| sample[index]);
+        let mean = shares.clone().sum::<f64>() / samples.len() as f64;
+        println!("  {label}: mean {mean:.1}%, maximum {:.1}%", shares.fold(0.0, f64::max));
+    }
+    Ok(())
+}
