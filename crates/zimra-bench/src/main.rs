@@ -7,6 +7,7 @@
 
 mod allocator;
 mod clock;
+mod clock_offsets;
 mod cluster;
 mod compare;
 mod distributed_check;

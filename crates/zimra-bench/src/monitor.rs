@@ -17,6 +17,7 @@ use zimra_protocol::admin::{
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use crate::clock;
+use crate::clock_offsets::ClockOffsets;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// Waking all satellites of a machine at once would delay the measured requests.
@@ -41,7 +42,8 @@ pub(crate) struct Footprint {
 /// What one satellite reported, over all of its processes.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SatelliteLog {
-    /// On the clock of the satellite's host.
+    /// On the clock of the satellite's host, until [`Monitor::into_logs`] converts them to this
+    /// machine's.
     pub(crate) lease_events: Vec<(Timestamp, LeaseEvent)>,
     /// The same events, each with a time on this machine's clock by which it had happened.
     #[serde(skip)]
@@ -63,11 +65,17 @@ pub(crate) struct Monitor {
     /// Whether the satellites run on this machine.
     has_shared_clock: bool,
     logs: RefCell<SatelliteLogs>,
+    clock_offsets: RefCell<ClockOffsets>,
 }
 
 impl Monitor {
     pub(crate) fn new(admin: &AdminClient, has_shared_clock: bool) -> Self {
-        Self { admin: admin.clone(), has_shared_clock, logs: RefCell::default() }
+        Self {
+            admin: admin.clone(),
+            has_shared_clock,
+            logs: RefCell::default(),
+            clock_offsets: RefCell::default(),
+        }
     }
 
     /// Polls at both ends of `measurement`, and regularly in between.
@@ -110,6 +118,14 @@ impl Monitor {
             log.add_status(received_at, status);
         }
         if let (Ok(AdminResponse::LeaseEvents(mut events)), received_at) = events {
+            if let Some(event) = events.last().filter(|_| !self.has_shared_clock) {
+                let host = self.admin.get_cluster().schedule.get_host(satellite);
+                self.clock_offsets.borrow_mut().add_reply(
+                    host,
+                    event.time + event.age,
+                    received_at,
+                );
+            }
             // A concurrent poll may have stored some of them.
             events.retain(|it| it.time > log.get_last_event_time());
             for TimedLeaseEvent { time, age, event } in events {
@@ -122,7 +138,14 @@ impl Monitor {
     }
 
     pub(crate) fn into_logs(self) -> SatelliteLogs {
-        self.logs.into_inner()
+        let (mut logs, clock_offsets) = (self.logs.into_inner(), self.clock_offsets.into_inner());
+        for (satellite, log) in &mut logs {
+            let host = self.admin.get_cluster().schedule.get_host(*satellite);
+            for (time, _) in &mut log.lease_events {
+                *time = clock_offsets.convert_time(host, *time);
+            }
+        }
+        logs
     }
 }
 
