@@ -30,7 +30,7 @@ const LAST_TEMPERATURE: f64 = 0.1;
 const EXCESS_SESSION_COST: f64 = 4.0;
 /// These two keep an area northbound if no constraint needs it.
 const SOUTHBOUND_AREA_COST: f64 = 2.0;
-const SOUTHBOUND_SESSION_COST: f64 = 0.002;
+const SOUTHBOUND_SESSION_COST: f64 = 0.15;
 /// Keeps an empty area with its neighbours.
 const BORDER_COST: f64 = 10.0;
 
@@ -205,6 +205,12 @@ impl Search {
                 for index in changed {
                     self.flip_heading(index);
                 }
+            }
+        }
+        // A disc can leave a southbound area behind that is no candidate.
+        for index in 0..self.areas.len() {
+            if self.flip_heading(index) > 0.0 {
+                self.flip_heading(index);
             }
         }
     }

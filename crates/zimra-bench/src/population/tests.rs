@@ -89,3 +89,40 @@ fn region_can_follow_mostly_outside_accounts_that_it_outnumbers() {
         assert!(expected_percents.contains(&percent), "{percent}% at share {share}");
     }
 }
+
+fn load_scenario(name: &str) -> (Schedule, Population) {
+    let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let scenario = Scenario::load(path.as_ref(), &[]).unwrap();
+    let schedule = scenario.build_cluster_config().unwrap().build_schedule().unwrap();
+    let population = Population::new(&scenario, &schedule).unwrap();
+    (schedule, population)
+}
+
+/// A region that straddled two headings would load twice as many satellites half as much.
+#[test]
+fn regions_of_shipped_scenarios_have_northbound_owners() {
+    for name in ["busy_failover", "handoff_sweep", "busiest_satellite", "overload", "deep_history"]
+    {
+        let (schedule, population) = load_scenario(name);
+        for cell in population.cells.iter().filter(|cell| cell.region.is_some()) {
+            assert_eq!(schedule.get_heading(cell.id), zimra_orbit::Heading::Northbound, "{name}");
+        }
+    }
+}
+
+#[test]
+fn median_route_of_the_far_fan_out_takes_80_to_150_ms() {
+    let (schedule, population) = load_scenario("far_fanout");
+    let celebrity = &population.dedicated.celebrities[0];
+    for time in (3..20).map(|index| zimra_protocol::Timestamp(index * 30_000_000)) {
+        let get_owner = |cell| schedule.get_tenure(cell, time).owner;
+        let routes =
+            schedule.compute_routes(get_owner(celebrity.author.cell), time, &Default::default());
+        let mut delays_ms: Vec<_> = (celebrity.followers.iter())
+            .map(|block| routes.get_delay(get_owner(block.cell)).unwrap().as_millis())
+            .collect();
+        delays_ms.sort_unstable();
+        println!("X {:?}", [0, 75, 150, 225, 299].map(|it| delays_ms[it]));
+        assert!((80..=150).contains(&delays_ms[delays_ms.len() / 2]), "{delays_ms:?}");
+    }
+}

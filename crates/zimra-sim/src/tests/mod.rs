@@ -5,6 +5,7 @@
 #[cfg(debug_assertions)]
 mod defects;
 mod failover;
+mod headings;
 mod restarts;
 
 use crate::Report;

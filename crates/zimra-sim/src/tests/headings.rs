@@ -1,0 +1,27 @@
+//! Cells with southbound owners beside cells with northbound ones, alone and in zones.
+
+use std::sync::Arc;
+
+use zimra_orbit::{Heading, Location};
+
+use super::assert_seeds_pass;
+
+/// Mumbai, a cell next to it, Lahore and Delhi.
+const COORDINATES: [(f64, f64); 4] =
+    [(19.07, 72.88), (19.22, 72.98), (31.55, 74.34), (28.61, 77.21)];
+
+#[test]
+fn promises_hold_between_headings_and_within_zones() {
+    let locations = COORDINATES.map(|(latitude, longitude)| Location::new(latitude, longitude));
+    for zone_resolution in [5, 3] {
+        assert_seeds_pass(6, |parameters| {
+            let config = Arc::make_mut(&mut parameters.config);
+            (config.phase_offsets, config.zone_resolution) = (true, zone_resolution);
+            parameters.locations = locations.iter().flatten().copied().collect();
+            let schedule = config.build_schedule().unwrap();
+            let headings =
+                [0, 3].map(|it| schedule.get_heading(parameters.locations[it].to_cell()));
+            assert_eq!(headings, [Heading::Southbound, Heading::Northbound]);
+        });
+    }
+}
