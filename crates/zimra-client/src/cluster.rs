@@ -93,7 +93,7 @@ impl Cluster {
         satellite: SatelliteId,
         location: Location,
     ) -> Result<TerminalConnection, TransportError> {
-        let worker = location.to_cell().select_worker(self.config.worker_count);
+        let worker = location.to_cell().select_worker(self.config.get_worker_layout());
         let address = WorkerAddress { satellite, worker };
         let result = self.connector.connect_terminal(address, location).await;
         let connection = result.inspect_err(|error| self.log_failure(satellite, error))?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zimra_orbit::{Constellation, HostStrides, ParameterError, Schedule, ScheduleParameters};
-use zimra_protocol::{SatelliteId, Timestamp};
+use zimra_protocol::{SatelliteId, Timestamp, WorkerLayout};
 
 use crate::{ConfigError, EmulationConfig, LimitsConfig, PasswordHashConfig};
 
@@ -44,7 +44,7 @@ pub struct ClusterConfig {
     /// Whether the cells of a region are spread over the satellites in view: their handoffs over
     /// time, and the most populous regions over northbound and southbound satellites.
     pub phase_offsets: bool,
-    /// Cells with one ancestor at this H3 resolution have the same owners, so that one terminal
+    /// Cells with one ancestor at this H3 resolution have the same owners and worker, so that one terminal
     /// serves them all without forwarding. The default, 5, groups no cells, because a zone's
     /// cells hand off at once. Use 3 with city gateways; see journal/city-gateways.md.
     pub zone_resolution: u8,
@@ -90,6 +90,11 @@ impl ClusterConfig {
             archive_shard_count: self.archive_shard_count,
             hop_delay: Duration::from_secs_f64(self.emulation.hop_delay_ms / 1e3),
         })?)
+    }
+
+    /// Returns the settings that divide cells among workers.
+    pub fn get_worker_layout(&self) -> WorkerLayout {
+        WorkerLayout { worker_count: self.worker_count, zone_resolution: self.zone_resolution }
     }
 
     /// Returns the emulation settings, or `None` in a real deployment.

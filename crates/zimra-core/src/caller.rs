@@ -38,9 +38,14 @@ impl CallSender {
     ) -> Self {
         let Worker { address, cluster, schedule, random, .. } = &*worker;
         let first_id = random.borrow_mut().random_range(0..1 << 55);
-        let calls =
-            Calls::new(*address, cluster.worker_count, schedule.clone(), first_id, work_scale)
-                .into();
+        let calls = Calls::new(
+            *address,
+            cluster.get_worker_layout(),
+            schedule.clone(),
+            first_id,
+            work_scale,
+        )
+        .into();
         Self { worker, groups, scheduler, handlers, calls }
     }
 

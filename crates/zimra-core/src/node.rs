@@ -422,7 +422,7 @@ fn list_directory_groups(
         .map(|shard| (GroupId::Directory(shard), schedule.get_directory_satellites(shard)))
         .filter(move |(group, satellites)| {
             satellites.contains(&address.satellite)
-                && group.select_worker(cluster.worker_count) == address.worker
+                && group.select_worker(cluster.get_worker_layout()) == address.worker
         })
 }
 

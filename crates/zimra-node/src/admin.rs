@@ -107,12 +107,12 @@ impl Admin {
     }
 
     fn forward_request(&mut self, requester: Requester, request: CoreRequest) {
-        let worker_count = self.satellite.cluster.worker_count;
+        let layout = self.satellite.cluster.get_worker_layout();
         let index = match &request {
             CoreRequest::Import { cell, .. } | CoreRequest::Archive { cell } => {
-                cell.select_worker(worker_count)
+                cell.select_worker(layout)
             }
-            CoreRequest::ForceRecovery { group } => group.select_worker(worker_count),
+            CoreRequest::ForceRecovery { group } => group.select_worker(layout),
             CoreRequest::Suspend { .. } => 0,
         };
         let id = self.add_pending(requester, 1, AdminResponse::Done);

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_core::{Input, NodeCore, SharedState, has_log_entries};
 use zimra_orbit::Schedule;
-use zimra_protocol::{IdCipher, LogRecord, SatelliteId, WorkerAddress};
+use zimra_protocol::{IdCipher, LogRecord, SatelliteId, WorkerAddress, WorkerLayout};
 use zimra_storage::{ArchiveStore, SatelliteDirectory, Wal, WalConfig, WalEvent};
 use zimra_transport::{Credential, Network, Role};
 
@@ -82,11 +82,12 @@ impl Satellite {
 
         let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyComponent::new()).collect();
         let is_disk_full = Arc::<AtomicBool>::default();
+        let layout = cluster.get_worker_layout();
         let wal_config = WalConfig { deleted_text_retention, may_erase_text: has_log_entries };
         let (wal, replay) = Wal::open(&directory, wal_config, {
             let (workers, is_disk_full, threads) =
                 (workers.clone(), is_disk_full.clone(), threads.clone());
-            move |event| dispatch_wal_event(event, &workers, &is_disk_full, &threads)
+            move |event| dispatch_wal_event(event, layout, &workers, &is_disk_full, &threads)
         })?;
         tracing::info!(satellite = %id, record_count = replay.records.len(), "replayed the log");
 
@@ -119,7 +120,7 @@ impl Satellite {
     pub(crate) fn start_initial_workers(self: &Arc<Self>, records: Vec<LogRecord>) {
         let mut records_by_worker = vec![Vec::new(); self.workers.len()];
         for record in records {
-            let index = record.group.select_worker(self.cluster.worker_count);
+            let index = record.group.select_worker(self.cluster.get_worker_layout());
             records_by_worker[usize::from(index)].push(record);
         }
         // A worker that starts must not find another one unstarted, or that would lose its records.
@@ -206,6 +207,7 @@ impl Satellite {
 
 fn dispatch_wal_event(
     event: WalEvent,
+    layout: WorkerLayout,
     workers: &[LazyComponent<worker::Message>],
     is_disk_full: &AtomicBool,
     threads: &Threads,
@@ -218,7 +220,7 @@ fn dispatch_wal_event(
             send_input(worker, Input::LogSynced { batch_number })
         }
         WalEvent::CheckpointRequested(group) => {
-            send_input(group.select_worker(workers.len() as u8), Input::CheckpointRequested(group));
+            send_input(group.select_worker(layout), Input::CheckpointRequested(group));
         }
         WalEvent::DiskFull(is_full) => {
             if is_full {

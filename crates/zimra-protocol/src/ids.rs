@@ -26,6 +26,15 @@ pub struct WorkerAddress {
     pub worker: u8,
 }
 
+/// The settings that divide cells among a satellite's workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WorkerLayout {
+    /// The number of workers.
+    pub worker_count: u8,
+    /// Cells with one ancestor at this H3 resolution have one worker.
+    pub zone_resolution: u8,
+}
+
 /// An H3 cell of resolution 5, reduced to its 22 significant bits: the base cell and five digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CellId(pub u32);
@@ -54,8 +63,9 @@ impl CellId {
     }
 
     /// Returns the index of the worker that carries this cell, which is the same on every satellite.
-    pub const fn select_worker(self, worker_count: u8) -> u8 {
-        crate::hash::select_bucket(self.0 as u64, worker_count as u16) as u8
+    pub const fn select_worker(self, layout: WorkerLayout) -> u8 {
+        let zone = self.get_centre_cell(layout.zone_resolution);
+        crate::hash::select_bucket(zone.0 as u64, layout.worker_count as u16) as u8
     }
 }
 
@@ -88,9 +98,9 @@ pub enum GroupId {
 impl GroupId {
     /// Returns the index of the worker that carries this group. Directory shards use worker 0, so
     /// that a satellite without cells runs one worker.
-    pub const fn select_worker(self, worker_count: u8) -> u8 {
+    pub const fn select_worker(self, layout: WorkerLayout) -> u8 {
         match self {
-            Self::Cell { cell, .. } => cell.select_worker(worker_count),
+            Self::Cell { cell, .. } => cell.select_worker(layout),
             Self::Directory(_) => 0,
         }
     }

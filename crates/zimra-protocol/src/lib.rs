@@ -31,7 +31,7 @@ pub use cipher::{CursorKind, IdCipher};
 pub use error::{Error, ErrorCode};
 pub use fair_queue::FairQueue;
 pub use idempotency_key::IdempotencyKey;
-pub use ids::{CellId, GroupId, LeaseNumber, SatelliteId, WorkerAddress};
+pub use ids::{CellId, GroupId, LeaseNumber, SatelliteId, WorkerAddress, WorkerLayout};
 pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};

@@ -61,6 +61,7 @@ pub(crate) enum Origin {
         id: SatelliteId,
         restore_generation: u64,
         worker_count: u8,
+        zone_resolution: u8,
         host_assignment_hash: [u8; 8],
     },
     Terminal(Location),
@@ -98,4 +99,7 @@ pub enum Refusal {
         "it assigns satellites to other hosts; use the same `hosts` and `host_strides` on every host"
     )]
     OtherHostAssignment,
+    /// The satellite has this `zone_resolution`, so it assigns cells to other workers and owners.
+    #[error("its `zone_resolution` is {0}; use the same cluster.toml on every host")]
+    OtherZoneResolution(u8),
 }

@@ -32,9 +32,9 @@ impl TerminalPools {
             let is_isolated = isolated_regions.iter().any(|it| Some(it.as_str()) == region);
             let pool_index = usize::from(is_isolated);
             terminal_counts[pool_index] += 1;
-            if let Workload::Ordinary { session_count } = workload {
+            if let Workload::Ordinary { homes } = workload {
                 let multiplier = if is_isolated { load.get_peak_multiplier(region) } else { 1.0 };
-                session_counts[pool_index] += (f64::from(session_count) * multiplier) as usize;
+                session_counts[pool_index] += (homes.len() as f64 * multiplier) as usize;
             }
             pool_indexes.push(pool_index);
         }

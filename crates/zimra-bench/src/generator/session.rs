@@ -12,7 +12,7 @@ use futures::StreamExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use zimra_history::{Call, CheckOptions, Reply};
-use zimra_protocol::{AccountKey, ConversationKey, Cursor, Timestamp};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Cursor, Timestamp};
 
 use super::actions::{Action, ActionRates};
 use super::device::{Device, Label};
@@ -52,6 +52,7 @@ pub(super) struct Session {
 pub(super) async fn run_ordinary_sessions(
     terminal: Rc<Terminal>,
     session_index: u32,
+    home: CellId,
     mut start: Timestamp,
 ) {
     let Generator { plan, population, measurement, last_account, .. } = &*terminal.generator;
@@ -61,7 +62,7 @@ pub(super) async fn run_ordinary_sessions(
     clock::sleep_until(start).await;
     while start < measurement.end {
         let is_roaming = load.roaming_share.sample(&mut random);
-        let home = population.find_cell(terminal.cell).filter(|_| !is_roaming);
+        let home = population.find_cell(home).filter(|_| !is_roaming);
         let new_account = population.sample_writer(home, required_weight, &mut random);
         if load.constant_write_rate {
             required_weight.get_or_insert(population.get_write_weight(new_account));

@@ -86,12 +86,13 @@ impl Terminal {
         let start = starts[0];
         clock::sleep_until(start).await;
         match self.workload {
-            Workload::Ordinary { session_count } => {
-                for session_index in 0..session_count {
+            Workload::Ordinary { ref homes } => {
+                for (session_index, &home) in (0..).zip(homes) {
                     let start = starts[(session_index / SESSIONS_PER_START) as usize];
                     tasks.spawn_local(session::run_ordinary_sessions(
                         self.clone(),
                         session_index,
+                        home,
                         start,
                     ));
                 }

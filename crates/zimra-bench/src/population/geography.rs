@@ -21,6 +21,8 @@ const MAX_SEARCH_RING: u32 = 250;
 /// An inhabited cell.
 pub(crate) struct Cell {
     pub(crate) id: CellId,
+    /// The cells of one zone have the same owners, and share terminals.
+    pub(crate) zone: CellId,
     pub(crate) region: Option<String>,
     pub(crate) session_count: u32,
     /// The global indexes of the cell's ordinary accounts.
@@ -61,7 +63,7 @@ pub(super) fn build_cells(scenario: &Scenario, schedule: &Schedule) -> Result<Ve
         "`scale`, `population.account_count` and the regions must give 2 to 2^30 accounts, but \
          give {account_count}"
     );
-    Ok(number_accounts(allocations))
+    Ok(number_accounts(allocations, schedule))
 }
 
 fn allocate_scaled_accounts(
@@ -109,13 +111,14 @@ fn compute_weights(
     Ok(weights)
 }
 
-fn number_accounts(allocations: BTreeMap<CellId, Allocation>) -> Vec<Cell> {
+fn number_accounts(allocations: BTreeMap<CellId, Allocation>, schedule: &Schedule) -> Vec<Cell> {
     let (mut next_index, mut rounding) = (0, CumulativeRounding::default());
     let create_cell = |(id, allocation): (CellId, Allocation)| {
         let accounts = next_index..next_index + allocation.account_count as u32;
         next_index = accounts.end;
         Cell {
             id,
+            zone: schedule.get_zone(id),
             region: allocation.region,
             session_count: rounding.round_next(allocation.session_count) as u32,
             city_accounts: accounts.clone(),

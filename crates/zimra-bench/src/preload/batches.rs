@@ -69,7 +69,7 @@ impl ImportClient {
     async fn send_attempt(&self, cell: CellId, request: &Request) -> Result<(), Error> {
         let cluster = self.admin.get_cluster();
         let find_owner = || cluster.schedule.get_tenure(cell, clock::get_time()).owner;
-        let worker = cell.select_worker(cluster.config.worker_count);
+        let worker = cell.select_worker(cluster.config.get_worker_layout());
         let permits = &self.byte_permits[usize::from(find_owner().0)][usize::from(worker)];
         let size_bytes = request.as_bytes().len().min(MAX_WORKER_BYTES);
         let _permit = permits.acquire_many(size_bytes as u32).await;

@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 use zimra_orbit::Schedule;
 use zimra_protocol::{
     Error, ErrorCode, LeaseNumber, MonotonicTime, Now, Priority, SatelliteId, WorkClass,
-    WorkerAddress,
+    WorkerAddress, WorkerLayout,
 };
 
 use self::budget::ResendBudget;
@@ -100,7 +100,7 @@ pub(crate) struct Statistics {
 /// `T` identifies whoever waits for a call's result.
 pub(crate) struct Calls<T> {
     address: WorkerAddress,
-    worker_count: u8,
+    worker_layout: WorkerLayout,
     schedule: Arc<Schedule>,
     pub(crate) router: Router,
     budget: ResendBudget,
@@ -117,14 +117,14 @@ impl<T> Calls<T> {
     /// `first_id` must be random, so that a reply to an earlier process matches no call of this one.
     pub(crate) fn new(
         address: WorkerAddress,
-        worker_count: u8,
+        worker_layout: WorkerLayout,
         schedule: Arc<Schedule>,
         first_id: u64,
         work_scale: usize,
     ) -> Self {
         Self {
             address,
-            worker_count,
+            worker_layout,
             router: Router::new(schedule.clone()),
             schedule,
             budget: ResendBudget::new(work_scale),
@@ -410,7 +410,7 @@ impl<T> Calls<T> {
             class: traits.request_class.unwrap_or(WorkClass::Admitted),
             attempts: Attempts::from_number(call.attempt_count),
         };
-        let worker = target.to_group(0).select_worker(self.worker_count);
+        let worker = target.to_group(0).select_worker(self.worker_layout);
         let to = WorkerAddress { satellite: holder.satellite, worker };
         context.send_message(to, priority, &PeerMessage::HolderCall(caller, route, body));
 

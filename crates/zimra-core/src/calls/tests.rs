@@ -76,7 +76,8 @@ impl Fixture {
             queue_delay: Cell::default(),
             attempts: RefCell::default(),
         };
-        let calls = Calls::new(WorkerAddress { satellite, worker: 0 }, 1, schedule, 0, 1);
+        let layout = WorkerLayout { worker_count: 1, zone_resolution: 5 };
+        let calls = Calls::new(WorkerAddress { satellite, worker: 0 }, layout, schedule, 0, 1);
         Self { calls, context, target: Target::Cell(cell), voters }
     }
 

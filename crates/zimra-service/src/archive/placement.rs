@@ -34,7 +34,7 @@ impl PartitionId {
     /// Returns the three holders. Each serves the partition on the worker of its cell.
     pub(super) fn list_holders(self, service: &Service) -> [WorkerAddress; 3] {
         let shard = self.select_shard(service.cluster.archive_shard_count);
-        let worker = self.cell.select_worker(service.cluster.worker_count);
+        let worker = self.cell.select_worker(service.cluster.get_worker_layout());
         service
             .schedule
             .get_archive_satellites(shard)

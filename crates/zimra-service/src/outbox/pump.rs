@@ -169,7 +169,9 @@ impl Pump {
         let batches = Batches::new(envelopes, service.address.satellite, |cell| WorkerAddress {
             satellite: service.host.locate_cell(cell),
             worker: match self.class {
-                DeliveryClass::Interactive => cell.select_worker(service.cluster.worker_count),
+                DeliveryClass::Interactive => {
+                    cell.select_worker(service.cluster.get_worker_layout())
+                }
                 // The connection ends at this worker index, so arrival wakes only one thread.
                 DeliveryClass::Bulk => service.address.worker,
             },

@@ -189,7 +189,10 @@ fn group_by_worker(service: &Service, envelopes: &[Envelope]) -> Batches {
 
 /// Returns the worker of `cell` on this satellite.
 fn locate_worker(service: &Service, cell: CellId) -> WorkerAddress {
-    WorkerAddress { worker: cell.select_worker(service.cluster.worker_count), ..service.address }
+    WorkerAddress {
+        worker: cell.select_worker(service.cluster.get_worker_layout()),
+        ..service.address
+    }
 }
 
 /// Commits each notice in its destinations, and follows those that have left this worker.

@@ -180,7 +180,7 @@ impl World {
         if self.cells.borrow().contains_key(&cell) {
             return;
         }
-        let worker = cell.select_worker(self.config.worker_count);
+        let worker = cell.select_worker(self.config.get_worker_layout());
         let holder = WorkerAddress { satellite: self.select_satellite(), worker };
         let state = CellState::from_cell(cell);
         let entry = TestCell { state, holder, proposals: RefCell::default(), lease_number: 1 };

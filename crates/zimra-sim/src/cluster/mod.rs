@@ -203,7 +203,7 @@ impl Cluster {
             }
         }
         for (satellite, group) in requests {
-            let worker = group.select_worker(self.config.worker_count);
+            let worker = group.select_worker(self.config.get_worker_layout());
             self.push_input(WorkerAddress { satellite, worker }, Input::CheckpointRequested(group));
         }
     }

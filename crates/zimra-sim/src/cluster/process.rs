@@ -119,10 +119,10 @@ impl Cluster {
         satellite.process = Some(Process { clock, workers: BTreeMap::new(), shared });
         let groups = satellite.log.replay_records();
         tracing::info!(time = self.queue.now.0, satellite = id.0, groups = ?groups.keys(), "start");
-        let worker_count = self.config.worker_count;
-        for worker in 0..worker_count {
+        let layout = self.config.get_worker_layout();
+        for worker in 0..layout.worker_count {
             let address = WorkerAddress { satellite: id, worker };
-            let is_own = |record: &&LogRecord| record.group.select_worker(worker_count) == worker;
+            let is_own = |record: &&LogRecord| record.group.select_worker(layout) == worker;
             let records: Vec<_> = groups.values().flatten().filter(is_own).cloned().collect();
             if !records.is_empty()
                 || NodeCore::is_needed_at_start(&self.config, &self.schedule, address)

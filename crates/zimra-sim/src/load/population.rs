@@ -187,7 +187,7 @@ async fn send_until_done(
 ) -> Result<(), String> {
     loop {
         let satellite = simulation.schedule.get_tenure(cell, simulation.get_time()).owner;
-        let worker = cell.select_worker(simulation.parameters.config.worker_count);
+        let worker = cell.select_worker(simulation.parameters.config.get_worker_layout());
         let address = WorkerAddress { satellite, worker };
         let reply = simulation.cluster.borrow_mut().send_admin_request(address, request.clone());
         match reply.await.expect("no satellite stops during the import") {

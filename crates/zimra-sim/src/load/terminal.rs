@@ -69,7 +69,7 @@ impl Sockets {
 
 impl Network for Sockets {
     fn open_connection(&mut self, satellite: SatelliteId) {
-        let worker = self.cell.select_worker(self.simulation.parameters.config.worker_count);
+        let worker = self.cell.select_worker(self.simulation.parameters.config.get_worker_layout());
         let address = WorkerAddress { satellite, worker };
         let GroundQuality { delay, loss_probability, .. } = self.quality;
         let (connection, frames) =

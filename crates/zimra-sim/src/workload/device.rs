@@ -113,7 +113,7 @@ impl Device {
             return address;
         }
         let (cell, now) = (self.cell.get(), self.simulation.get_time());
-        let worker_count = parameters.config.worker_count;
+        let layout = parameters.config.get_worker_layout();
         let satellite_count = schedule.get_constellation().get_satellite_count() as u16;
         let satellite = match random.draw_number(0..20) {
             0 => SatelliteId(random.draw_number(0..satellite_count)),
@@ -122,9 +122,9 @@ impl Device {
             _ => schedule.get_tenure(cell, now).owner,
         };
         let worker = if random.draw_bool(0.1) {
-            random.draw_number(0..worker_count)
+            random.draw_number(0..layout.worker_count)
         } else {
-            cell.select_worker(worker_count)
+            cell.select_worker(layout)
         };
         let address = WorkerAddress { satellite, worker };
         self.address.set(Some(address));

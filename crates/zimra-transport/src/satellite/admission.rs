@@ -41,6 +41,11 @@ pub(super) fn check_hello(
         {
             return Err(Refusal::OtherWorkerCount(network.cluster.worker_count));
         }
+        (Role::Host, Origin::Satellite { zone_resolution, .. }, _)
+            if zone_resolution != network.cluster.zone_resolution =>
+        {
+            return Err(Refusal::OtherZoneResolution(network.cluster.zone_resolution));
+        }
         (Role::Host, Origin::Satellite { host_assignment_hash, .. }, _)
             if host_assignment_hash != network.schedule.hash_host_assignment() =>
         {

@@ -142,6 +142,11 @@ fn satellite_with_another_worker_count_is_refused() {
 }
 
 #[test]
+fn satellite_with_another_zone_resolution_is_refused() {
+    assert_peer_is_refused(|config| config.zone_resolution = 4);
+}
+
+#[test]
 fn satellite_with_another_host_assignment_is_refused() {
     assert_peer_is_refused(|config| config.hosts.push("localhost".into()));
 }

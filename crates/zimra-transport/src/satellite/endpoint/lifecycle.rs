@@ -66,6 +66,7 @@ impl Endpoint {
             id: self.network.satellite,
             restore_generation: self.network.cluster.restore_generation,
             worker_count: self.network.cluster.worker_count,
+            zone_resolution: self.network.cluster.zone_resolution,
             host_assignment_hash: self.network.schedule.hash_host_assignment(),
         };
         let hello = Hello { satellite, service: self.service, origin };
