@@ -20,7 +20,7 @@ const SAMPLE_INTERVAL_S: u32 = 217;
 const VOTER_WEIGHTS: [u64; 3] = [7, 2, 1];
 /// Strides with offsets are too many to list, so the search draws some, and rates the first valid.
 const DRAW_COUNT: u64 = 200_000;
-const MAX_CANDIDATE_COUNT: usize = 6000;
+const MAX_CANDIDATE_COUNT: usize = 30_000;
 
 impl Schedule {
     /// Returns the strides that load the busiest host least, or `None` if no strides both separate
