@@ -5,14 +5,16 @@
 //! phase, so its partitions share connections and the fleet's work is spread evenly.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime};
+use zimra_protocol::{CellId, Error, ErrorCode, WorkClass};
 use zimra_social::streams::{EvictReplyLists, Manifest, Partition, SealBatch, TrimBatch};
 
 use super::PartitionId;
@@ -25,10 +27,6 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INSPECTION_INTERVAL_TICKS: u64 = 15;
 const INSPECTIONS_PER_AUDIT: u64 = 40;
 const MAX_RUNNERS: usize = 8;
-/// The partitions of a shard are due together, and inspecting one takes about 1 µs per account.
-/// So inspections start some time apart, and the worker serves requests in between.
-const SPACING_PER_ACCOUNT: Duration = Duration::from_micros(20);
-const MAX_SPACING: Duration = Duration::from_millis(25);
 const AUTHORS_PER_EVICTION: usize = 16;
 /// A batch is due once old records add this much to each account's share of a handoff.
 const BATCH_BYTES_PER_ACCOUNT: usize = 256;
@@ -38,17 +36,15 @@ const MAX_DUE_BYTES: usize = 512 * 1024;
 const MAX_TAIL_BYTES: usize = 8 * 1024 * 1024;
 /// How long trimming waits for the third holder after the second has synced.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(300);
-const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Archiver {
     held_cells: RefCell<BTreeSet<CellId>>,
     is_ticking: Cell<bool>,
     queue: RefCell<VecDeque<Inspection>>,
-    /// The partitions whose inspection is queued or running.
-    busy_partitions: RefCell<BTreeSet<PartitionId>>,
+    /// The partitions whose inspection is queued or running. Its end drops the waiters' senders.
+    busy_partitions: RefCell<BTreeMap<PartitionId, Vec<oneshot::Sender<()>>>>,
     runner_count: Cell<usize>,
-    next_inspection_at: Cell<MonotonicTime>,
 }
 
 #[derive(Clone, Copy)]
@@ -86,8 +82,8 @@ pub(crate) async fn archive_due_records(service: &Service, cell: CellId) -> Resu
     }
     start_runner(service);
     for partition in partitions {
-        while service.archive.archiver.busy_partitions.borrow().contains(&partition) {
-            service.sleep_for(COMPLETION_POLL_INTERVAL).await;
+        while let Some(completion) = watch_inspection(service, partition) {
+            let _ = completion.await;
         }
         if get_partition(service, partition)?.sealed_batch.is_some() {
             let detail = format!("the archive holders of cell {cell} did not store a batch");
@@ -95,6 +91,13 @@ pub(crate) async fn archive_due_records(service: &Service, cell: CellId) -> Resu
         }
     }
     Ok(())
+}
+
+/// Returns a future that resolves when the current inspection of `partition` ends, if there is one.
+fn watch_inspection(service: &Service, partition: PartitionId) -> Option<oneshot::Receiver<()>> {
+    let (sender, receiver) = oneshot::channel();
+    service.archive.archiver.busy_partitions.borrow_mut().get_mut(&partition)?.push(sender);
+    Some(receiver)
 }
 
 pub(super) fn count_under_replicated(service: &Service) -> u64 {
@@ -140,8 +143,9 @@ async fn run_ticks(service: &Service) {
 
 fn queue_inspection(service: &Service, inspection: Inspection) {
     let archiver = &service.archive.archiver;
-    if !archiver.busy_partitions.borrow_mut().insert(inspection.partition) {
-        return;
+    match archiver.busy_partitions.borrow_mut().entry(inspection.partition) {
+        Entry::Occupied(_) => return,
+        Entry::Vacant(entry) => _ = entry.insert(Vec::new()),
     }
     archiver.queue.borrow_mut().push_back(inspection);
     if archiver.runner_count.get() < MAX_RUNNERS {
@@ -158,11 +162,6 @@ async fn run_inspections(service: &Service) {
     let archiver = &service.archive.archiver;
     let pop_inspection = || archiver.queue.borrow_mut().pop_front();
     while let Some(inspection) = pop_inspection() {
-        if !inspection.is_continuation {
-            let start = archiver.next_inspection_at.get().max(service.host.get_time().monotonic);
-            archiver.next_inspection_at.set(start + get_spacing(service, inspection.partition));
-            service.host.sleep_until(start).await;
-        }
         // After a failure the partition's next inspection, on any holder, continues from its state.
         let has_more = inspect_partition(service, inspection).await.unwrap_or(false);
         archiver.busy_partitions.borrow_mut().remove(&inspection.partition);
@@ -171,12 +170,6 @@ async fn run_inspections(service: &Service) {
         }
     }
     archiver.runner_count.update(|count| count - 1);
-}
-
-/// Returns the time to leave after an inspection of `id`, in proportion to the streams that it scans.
-fn get_spacing(service: &Service, id: PartitionId) -> Duration {
-    let account_count = service.host.peek_cell(id.cell).map_or(0, |it| it.get_account_count());
-    (SPACING_PER_ACCOUNT * account_count).min(MAX_SPACING)
 }
 
 /// Archives at most one batch, and returns whether another is due at once.
@@ -236,7 +229,12 @@ async fn plan_due_batch(
     let recent = now - age..now + age;
     let read_cell = || service.host.read_cell(id.cell);
     let mut plan = read_cell()?.streams.start_plan(id.number, now);
-    while read_cell()?.streams.extend_plan(&mut plan, &recent) {
+    // The partitions of a shard are due together, so each step waits until the worker has time.
+    loop {
+        service.host.admit_work(WorkClass::Background, id.cell).await?;
+        if !read_cell()?.streams.extend_plan(&mut plan, &recent) {
+            break;
+        }
         service.sleep_for(Duration::ZERO).await;
     }
     let account_bytes = read_cell()?.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;

@@ -27,8 +27,6 @@ use crate::{CallOptions, Service, WorkerCall, WorkerReply};
 /// A push costs two calls and a second read. The estimate exceeds this for 3% of the far reads in the
 /// `full` profile; see journal/first-load.md.
 const MAX_SERIAL_DELAY: Duration = Duration::from_millis(350);
-/// A worker with a longer queue delay adds no load to shorten a route.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
 
 /// Asks a holder to send those records of `ids` that it has to the worker `to`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +63,10 @@ pub(crate) fn prefetch_ranges(
     }
     for ((partition, [holder, to]), ids) in pushes {
         let ids = ids.into_iter().take(MAX_RECORDS_PER_CALL).collect();
-        spawn_call(service, holder, PushRecords { partition, ids, to });
+        // A push repeats a read, so it is a hedge.
+        if service.host.take_hedge_token() {
+            spawn_call(service, holder, PushRecords { partition, ids, to });
+        }
     }
 }
 
@@ -76,7 +77,7 @@ fn select_route(service: &Service, partition: PartitionId) -> Option<[WorkerAddr
     let (holders, direct_delay) = (partition.list_holders(service), estimate_delay(reader, owner));
     let query_delay = holders.iter().map(|it| estimate_delay(owner, it.satellite)).min()?;
     let serial_delay = 2 * (direct_delay + query_delay);
-    if serial_delay <= MAX_SERIAL_DELAY || service.host.get_queue_delay() > MAX_QUEUE_DELAY {
+    if serial_delay <= MAX_SERIAL_DELAY {
         return None;
     }
     let measure_path = |via| estimate_delay(reader, via) + estimate_delay(via, owner);

@@ -24,8 +24,6 @@ pub(super) const MAX_RECORDS_PER_CALL: usize = 256;
 const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 /// The second holder is asked early enough to reply within this time, the target for a history page.
 const HEDGED_READ_DURATION: Duration = Duration::from_millis(400);
-/// This multiple of the local queue delay is added, because the next holder's reply would have it too.
-const QUEUE_DELAY_FACTOR: u32 = 4;
 /// Even the third holder's call ends before the request does, so the user learns the cause.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
 /// Exceeds the longest round trip, which is what the repair of a few batches takes.
@@ -180,7 +178,7 @@ async fn read_chunk(service: &Service, call: ReadRecords) -> Result<(u64, Vec<Re
 }
 
 /// Returns the replies of `reply_count` holders. For one reply, it asks the nearest holder first,
-/// and one more after each refusal or late reply.
+/// and one more after each refusal, or after a late reply if the worker may hedge.
 async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     service: &Service,
     partition: PartitionId,
@@ -195,7 +193,7 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     let [first_round_trip, second_round_trip, _] = holders.map(|it| 2 * estimate_delay(&it));
     let mut hedge_delay = (first_round_trip + HEDGE_MARGIN)
         .min(HEDGED_READ_DURATION.saturating_sub(second_round_trip))
-        + QUEUE_DELAY_FACTOR * service.host.get_queue_delay();
+        + service.host.get_queue_delay();
     let options = CallOptions { timeout: QUERY_TIMEOUT, ..CallOptions::default() };
     let mut unsent_calls = holders.into_iter().map(async |holder| {
         let retry_at = service.host.get_time().monotonic + SHORT_REPAIR_DURATION;
@@ -217,10 +215,11 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     while replies.len() < reply_count {
         match select(open_calls.next(), service.sleep_for(hedge_delay)).await {
             Either::Left((Some(Ok(reply)), _)) => replies.push(reply),
-            Either::Left((Some(Err(_)), _)) | Either::Right(_) => {
+            Either::Left((Some(Err(_)), _)) => open_calls.extend(unsent_calls.next()),
+            Either::Right(_) if unsent_calls.len() > 0 && service.host.take_hedge_token() => {
                 open_calls.extend(unsent_calls.next());
-                hedge_delay = second_round_trip + HEDGE_MARGIN;
             }
+            Either::Right(_) => {}
             Either::Left((None, _)) => {
                 return Err(Error::new(
                     ErrorCode::Unavailable,
@@ -228,6 +227,7 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
                 ));
             }
         }
+        hedge_delay = second_round_trip + HEDGE_MARGIN;
     }
     Ok(replies)
 }

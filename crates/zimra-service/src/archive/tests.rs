@@ -494,3 +494,22 @@ fn push_shortens_a_far_read_unless_its_holder_is_stale() {
     assert_eq!(chat.read_history().unwrap(), "- two");
     assert!(cluster.get_holder(chat.user.key.cell).archive.push_waiters.borrow().is_empty());
 }
+
+#[test]
+fn read_passes_a_silent_holder_early_only_within_the_hedge_budget() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let measure_slowest_read = || {
+        let durations = [[0, 1], [0, 2], [1, 2]].map(|indexes| {
+            chat.set_reachable_holders(&indexes);
+            let start = cluster.get_time().monotonic;
+            assert_eq!(chat.read_history().unwrap(), "first");
+            cluster.get_time().monotonic - start
+        });
+        durations.into_iter().max().unwrap()
+    };
+    assert!(measure_slowest_read() < Duration::from_millis(600));
+    cluster.empty_hedge_budget();
+    assert!(measure_slowest_read() >= Duration::from_secs(1));
+}

@@ -149,7 +149,7 @@ impl Host for TestHost {
     }
 
     fn take_hedge_token(&self) -> bool {
-        true
+        !self.world.is_hedge_budget_empty.get()
     }
 
     fn admit_work(&self, _: WorkClass, _: CellId) -> Pending<Permit> {

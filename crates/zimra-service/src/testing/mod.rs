@@ -159,6 +159,10 @@ impl TestCluster {
         self.world.background_delay.set(delay);
     }
 
+    pub(crate) fn empty_hedge_budget(&self) {
+        self.world.is_hedge_budget_empty.set(true);
+    }
+
     pub(crate) fn count_expedited_rounds(&self) -> u32 {
         self.world.expedited_round_count.get()
     }

@@ -73,6 +73,7 @@ pub(super) struct World {
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
     pub(super) background_delay: Cell<Duration>,
     pub(super) expedited_round_count: Cell<u32>,
+    pub(super) is_hedge_budget_empty: Cell<bool>,
     /// The probability with which a proposal is refused as `Overloaded`.
     pub(super) refusal_probability: Cell<f64>,
     /// The error of every wall clock.
@@ -96,6 +97,7 @@ impl World {
             faults: Cell::default(),
             background_delay: Cell::default(),
             expedited_round_count: Cell::default(),
+            is_hedge_budget_empty: Cell::new(false),
             refusal_probability: Cell::default(),
             wall_offset_us: Cell::default(),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),
