@@ -1,15 +1,27 @@
 //! [`Host`]: the cores and the network interface that a machine's satellites share.
 //!
 //! Runnable threads take turns on the cores, for one time slice each. Packets leave in order.
+//! As in TCP, a connection queues a bounded number of packets, and further writes share the last one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+use zimra_core::ConnectionId;
 use zimra_protocol::{JobPool, SatelliteId, Timestamp};
 
 use super::queue::{Event, EventQueue};
 
 const TIME_SLICE: Duration = Duration::from_millis(3);
+/// Linux's initial congestion window.
+const MAX_QUEUED_WRITE_COUNT: usize = 10;
+
+/// One direction of a TCP connection.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Flow {
+    Peer { from: SatelliteId, to: SatelliteId },
+    Ground(ConnectionId),
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ThreadKind {
@@ -44,6 +56,8 @@ pub(super) struct Host {
     run_queue: VecDeque<(ThreadId, Timestamp)>,
     threads: BTreeMap<ThreadId, Thread>,
     interface_idle_at: Timestamp,
+    /// When the queued writes of each flow leave, oldest first.
+    departures: FxHashMap<Flow, VecDeque<Timestamp>>,
 }
 
 impl Host {
@@ -53,6 +67,7 @@ impl Host {
             run_queue: VecDeque::new(),
             threads: BTreeMap::new(),
             interface_idle_at: Timestamp(0),
+            departures: FxHashMap::default(),
         }
     }
 
@@ -60,10 +75,24 @@ impl Host {
         self.threads.iter().map(|(id, thread)| (*id, thread.times))
     }
 
-    /// Occupies the network interface for `duration`, and returns when that ends.
-    pub(super) fn reserve_interface(&mut self, now: Timestamp, duration: Duration) -> Timestamp {
-        self.interface_idle_at = self.interface_idle_at.max(now) + duration;
-        self.interface_idle_at
+    /// Returns when a write leaves. It occupies the interface for `duration`, or for
+    /// `shared_duration` if it shares packets with the flow's previous write.
+    pub(super) fn queue_write(
+        &mut self,
+        now: Timestamp,
+        flow: Flow,
+        duration: Duration,
+        shared_duration: Duration,
+    ) -> Timestamp {
+        let departures = self.departures.entry(flow).or_default();
+        while departures.pop_front_if(|time| *time <= now).is_some() {}
+        let is_shared = departures.len() >= MAX_QUEUED_WRITE_COUNT;
+        self.interface_idle_at =
+            self.interface_idle_at.max(now) + if is_shared { shared_duration } else { duration };
+        if !is_shared {
+            departures.push_back(self.interface_idle_at);
+        }
+        *departures.back().expect("the flow has a write")
     }
 
     /// Has `event` happen when thread `id` has finished its earlier work and run for `cost`.

@@ -14,12 +14,12 @@ use zimra_protocol::{
 };
 
 use super::event_loop::{EventLoop, Reads};
-use super::host::{Host, ThreadId, ThreadKind};
+use super::host::{Flow, Host, ThreadId, ThreadKind};
 use super::queue::Event;
 use super::turn::TurnOutputs;
 use super::{Cluster, Condition, costs};
 
-const PACKET_BYTES: usize = 9000;
+const PACKET_BYTES: f64 = 9000.0;
 
 /// The size of every host.
 #[derive(Clone, Copy, Debug)]
@@ -176,16 +176,22 @@ impl Cluster {
     pub(super) fn reserve_packets(
         &mut self,
         from: SatelliteId,
+        flow: Flow,
         size_bytes: usize,
         frame_count: u32,
     ) -> Timestamp {
         let Some(Machines { size, hosts, is_charging: true, .. }) = &mut self.machines else {
             return self.queue.now;
         };
-        let full_count = size_bytes * size.cost_scale as usize / PACKET_BYTES;
-        let duration =
-            Duration::from_secs(1) * frame_count.max(full_count as u32) / size.packets_per_s;
-        hosts[self.schedule.get_host(from)].reserve_interface(self.queue.now, duration)
+        let full_count = (size_bytes * size.cost_scale as usize) as f64 / PACKET_BYTES;
+        let [duration, shared_duration] = [full_count.max(frame_count.into()), full_count]
+            .map(|count| Duration::from_secs_f64(count / f64::from(size.packets_per_s)));
+        hosts[self.schedule.get_host(from)].queue_write(
+            self.queue.now,
+            flow,
+            duration,
+            shared_duration,
+        )
     }
 
     /// Returns the number of real frames for which one between `from` and `to` stands.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use zimra_core::Input;
 use zimra_protocol::{Priority, SatelliteId, Timestamp, WorkerAddress};
 
+use super::host::Flow;
 use super::queue::Event;
 use super::{Cluster, Condition};
 
@@ -45,7 +46,8 @@ impl Cluster {
         }
         let Some(sent_at) = self.reserve_link(from, to.satellite, frame.len()) else { return };
         let frame_count = self.count_real_frames(from, to.satellite);
-        let sent_at = sent_at.max(self.reserve_packets(from, frame.len(), frame_count));
+        let flow = Flow::Peer { from, to: to.satellite };
+        let sent_at = sent_at.max(self.reserve_packets(from, flow, frame.len(), frame_count));
         let route_delay = self.schedule.estimate_delay(from, to.satellite);
         for _ in 0..=u8::from(self.random.draw_bool(quality.duplication_probability)) {
             let extra_delay = if self.random.draw_bool(quality.long_delay_probability) {

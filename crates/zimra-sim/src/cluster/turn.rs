@@ -10,7 +10,7 @@ use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Error, LogOperation, Priority, SatelliteId, Timestamp, WorkerAddress};
 
-use super::host::ThreadKind;
+use super::host::{Flow, ThreadKind};
 use super::log::{Submission, get_group};
 use super::machines::{count_log_bytes, list_ground_writes};
 use super::queue::Event;
@@ -96,11 +96,15 @@ impl Cluster {
         for (to, priority, frame) in outputs.peer_frames {
             self.send_peer_frame(satellite, to, priority, frame);
         }
-        let mut sent_at = self.queue.now;
-        for (_, size_bytes) in ground_writes.into_iter().flatten() {
-            sent_at = self.reserve_packets(satellite, size_bytes, scale);
-        }
+        let departures = ground_writes.into_iter().flatten().map(|(connection, size_bytes)| {
+            (
+                connection,
+                self.reserve_packets(satellite, Flow::Ground(connection), size_bytes, scale),
+            )
+        });
+        let departures = BTreeMap::from_iter(departures);
         for (connection, frame) in outputs.client_frames {
+            let sent_at = departures.get(&connection).copied().unwrap_or(self.queue.now);
             self.send_server_frame(satellite, connection, frame, sent_at);
         }
         for (batch_number, operations) in outputs.log_batches {
