@@ -176,7 +176,8 @@ impl Clients {
         let task = self.context.worker.spawn_cancellable_task(async move {
             let RequestContext { worker, scheduler, service, .. } = &*context;
             let deadline = worker.get_time().monotonic + REQUEST_TIMEOUT;
-            let error = match scheduler.admit_task(WorkClass::Stream, 0, deadline).await {
+            let flow = service.find_token_cell(&token).map_or(0, |cell| cell.0.into());
+            let error = match scheduler.admit_task(WorkClass::Stream, flow, deadline).await {
                 Ok(_permit) => service.stream_events(token, since, id, &window).await,
                 Err(error) => error,
             };

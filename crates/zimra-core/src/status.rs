@@ -69,12 +69,12 @@ impl Status<'_> {
     }
 
     pub(crate) fn list_metrics(&self) -> Vec<(&'static str, u64)> {
-        use WorkClass::{Admitted, CachedRead, Fill, Password, Stream, Write};
+        use WorkClass::{Admitted, CachedRead, Fill, Password, SessionStart, Stream, Write};
         let replicas = self.groups.replicas.borrow();
         let is_cell = |target: &&Target| matches!(target, Target::Cell(_));
         let admission = self.scheduler.admission.borrow();
         let count_started = |class| admission.count_started(class);
-        let request_classes = [Write, CachedRead, Fill, Password];
+        let request_classes = [Write, CachedRead, SessionStart, Fill, Password];
         let gauges = [
             ("cell_replicas", replicas.groups.keys().filter(is_cell).count()),
             ("cells_served", replicas.served.keys().filter(is_cell).count()),

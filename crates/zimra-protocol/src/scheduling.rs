@@ -33,9 +33,11 @@ pub enum WorkClass {
     Write,
     /// A feed load, for as long as it needs only the cache.
     CachedRead,
+    /// A conversation list, from which a session starts its event stream.
+    SessionStart,
     /// The start of an event stream.
     Stream,
-    /// A read that may need other cells or the archive: a session's first loads, and cache misses.
+    /// A read that may need other cells or the archive: history pages and cache misses.
     Fill,
     /// A request that hashes a password.
     Password,
@@ -47,10 +49,11 @@ pub enum WorkClass {
 
 impl WorkClass {
     /// Every class, most urgent first.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Admitted,
         Self::Write,
         Self::CachedRead,
+        Self::SessionStart,
         Self::Stream,
         Self::Fill,
         Self::Password,

@@ -3,11 +3,13 @@
 //! - **Turns stay short.** Each class starts a bounded batch in a turn. The batches shrink when turns
 //!   run late, and move apart when heartbeats queue on the network. So whichever resource is
 //!   exhausted, the excess waits here, where it costs nothing, and delays no heartbeat.
-//! - **No class or cell starves another.** The classes that have a backlog share a turn equally, and
-//!   within a class the flows take turns.
+//! - **No class or cell starves another.** Every class has its batch in every turn, and within a class
+//!   the flows take turns.
 //! - **A burst is served, and a standing queue is refused.** Once a class has waited too long for
 //!   `BURST_DURATION`, whatever waits too long is refused. No wait therefore exceeds the sum of both
 //!   durations, and the backlog of an overload ends with it.
+//! - **Writes are refused last.** Refusing feed loads may end their wait, so their queue is standing
+//!   only after that has been tried for `BURST_DURATION` too.
 
 #[cfg(test)]
 mod tests;
@@ -43,6 +45,8 @@ fn get_policy(class: WorkClass, work_scale: usize) -> Policy {
         WorkClass::Admitted | WorkClass::Stream => (1024, 512 * 1024, false),
         WorkClass::Write => (256, 32 * 1024, true),
         WorkClass::CachedRead => (1024, 64 * 1024, true),
+        // An application repeats it until it succeeds, so a refusal would only add work.
+        WorkClass::SessionStart => (256, 32 * 1024, false),
         WorkClass::Fill => (32, 1024, true),
         WorkClass::Password => (32, 64, true),
         WorkClass::Prefetch => (16, 128, true),
@@ -77,10 +81,6 @@ impl<T> Class<T> {
         self.permit.count_clones() < self.policy.window
     }
 
-    fn is_ready(&self) -> bool {
-        !self.queue.is_empty() && self.has_open_window()
-    }
-
     fn take_permit(&mut self) -> Option<Permit> {
         (self.quota >= 1.0 && self.has_open_window()).then(|| {
             self.quota -= 1.0;
@@ -88,20 +88,21 @@ impl<T> Class<T> {
         })
     }
 
-    fn refuse_overdue(
-        &mut self,
-        now: MonotonicTime,
-        is_network_congested: bool,
-        mut refuse: impl FnMut(T),
-    ) {
-        let congestion = self.congestion.as_ref();
-        let is_standing = congestion.is_some_and(|it| it.end - it.start >= BURST_DURATION);
-        let is_shedding = self.policy.is_shed && (is_standing || is_network_congested);
+    fn has_waited_for(&self, duration: Duration) -> bool {
+        self.congestion.as_ref().is_some_and(|it| it.end - it.start >= duration)
+    }
+
+    fn refuse_overdue(&mut self, now: MonotonicTime, is_standing: bool, mut refuse: impl FnMut(T)) {
+        let max_wait = match (self.policy.is_shed, is_standing) {
+            (false, _) => Duration::MAX,
+            (true, false) => MAX_STANDING_DELAY + BURST_DURATION,
+            (true, true) => MAX_STANDING_DELAY,
+        };
         let mut has_long_wait = false;
         let is_overdue = |(ticket, _): &(Ticket, T)| {
-            let is_long_wait = now - ticket.arrived_at > MAX_STANDING_DELAY;
-            has_long_wait |= is_long_wait;
-            (is_long_wait && is_shedding) || now >= ticket.deadline
+            let wait = now - ticket.arrived_at;
+            has_long_wait |= wait > MAX_STANDING_DELAY;
+            wait > max_wait || now >= ticket.deadline
         };
         self.queue.remove_oldest(is_overdue, |(_, work)| refuse(work));
         if has_long_wait {
@@ -119,6 +120,7 @@ pub(crate) struct Admission<T> {
     now: MonotonicTime,
     /// The moving average of how late the turns are.
     lag: Duration,
+    /// The part of the round trips' queueing that `lag` does not explain.
     network_delay: Duration,
     /// No work but admitted work starts before this time.
     next_batch_at: MonotonicTime,
@@ -143,21 +145,22 @@ impl<T> Admission<T> {
     }
 
     /// `lag` is the time by which this turn is late, and `network_delay` the time that queues add
-    /// to a round trip.
+    /// to a round trip, this worker's own included.
     pub(crate) fn begin_turn(
         &mut self,
         now: MonotonicTime,
         lag: Duration,
         network_delay: Duration,
     ) {
-        (self.now, self.network_delay) = (now, network_delay);
+        self.now = now;
         self.lag = (3 * self.lag + lag.min(BURST_DURATION)) / 4;
-        let pause = network_delay.saturating_sub(MAX_STANDING_DELAY);
+        // A heartbeat waits for the end of its turn, and its response for the start of another.
+        self.network_delay = network_delay.saturating_sub(2 * self.lag);
+        let pause = self.network_delay.saturating_sub(MAX_STANDING_DELAY);
         let is_paused = now < self.next_batch_at;
         if !is_paused {
             self.next_batch_at = now + pause;
         }
-        let ready_count = self.classes.iter().filter(|class| class.is_ready()).count().max(1);
         for (class, name) in self.classes.iter_mut().zip(WorkClass::ALL) {
             let compute_share = |interval| TARGET_LAG.div_duration_f32(TARGET_LAG.max(interval));
             let share = match name {
@@ -165,8 +168,7 @@ impl<T> Admission<T> {
                 _ if is_paused => 0.0,
                 _ => compute_share(self.lag.max(pause)),
             };
-            class.quota =
-                class.quota.fract() + class.policy.batch_size * share / ready_count as f32;
+            class.quota = class.quota.fract() + class.policy.batch_size * share;
         }
     }
 
@@ -192,8 +194,12 @@ impl<T> Admission<T> {
     pub(crate) fn refuse_overdue(&mut self, mut refuse: impl FnMut(T)) {
         // That queue is standing already, and only refusals make the clients send fewer packets.
         let is_network_congested = self.network_delay > MAX_STANDING_DELAY;
-        for class in &mut self.classes {
-            class.refuse_overdue(self.now, is_network_congested, &mut refuse);
+        let do_reads_wait = self.classes[WorkClass::CachedRead as usize].congestion.is_some();
+        for (class, name) in self.classes.iter_mut().zip(WorkClass::ALL) {
+            let burst_count = if name == WorkClass::Write && do_reads_wait { 2 } else { 1 };
+            let is_standing =
+                is_network_congested || class.has_waited_for(BURST_DURATION * burst_count);
+            class.refuse_overdue(self.now, is_standing, &mut refuse);
         }
     }
 
@@ -225,7 +231,7 @@ impl<T> Admission<T> {
 
     /// Returns the time that a shortage of CPU time or bandwidth currently adds to a round trip.
     pub(crate) fn get_queue_delay(&self) -> Duration {
-        self.lag.max(self.network_delay)
+        self.lag + self.network_delay
     }
 
     pub(crate) fn count_started(&self, class: WorkClass) -> usize {

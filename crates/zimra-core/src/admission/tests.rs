@@ -1,6 +1,6 @@
 //! A model worker whose turns take a fixed time for each piece of work that they start.
 
-use WorkClass::{Admitted, CachedRead, Fill, Stream, Write};
+use WorkClass::{Admitted, CachedRead, Fill, SessionStart, Stream, Write};
 
 use super::*;
 
@@ -21,6 +21,8 @@ struct Model {
     last_turn_duration: Duration,
     /// The factor by which a shortage of CPU time prolongs all work.
     slowdown: u32,
+    /// The duration of a turn that starts nothing.
+    fixed_cost: Duration,
     network_delay: Duration,
     outcomes: [Outcome; 2],
 }
@@ -32,6 +34,7 @@ impl Model {
             now: MonotonicTime(0),
             last_turn_duration: Duration::ZERO,
             slowdown: 1,
+            fixed_cost: Duration::from_millis(1),
             network_delay: Duration::ZERO,
             outcomes: Default::default(),
         }
@@ -54,7 +57,7 @@ impl Model {
             outcome.longest_wait = outcome.longest_wait.max(now - ticket.arrived_at);
         };
         self.admission.refuse_overdue(|work| record(work, false));
-        let mut duration = Duration::from_millis(1);
+        let mut duration = self.fixed_cost;
         self.admission.start_queued(|work, _| {
             duration += if work.0.class == CachedRead { WRITE_COST / 10 } else { WRITE_COST };
             record(work, true);
@@ -120,6 +123,27 @@ fn overload_of_writes_and_reads_keeps_their_mix() {
 }
 
 #[test]
+fn writes_are_refused_only_after_reads() {
+    let mut model = Model::new();
+    let loads = [(Write, 22_000), (CachedRead, 100_000)];
+    let [writes, reads] = model.run_load(2, loads);
+    assert!(writes.longest_wait > MAX_STANDING_DELAY && reads.refused_count > 0);
+    assert_eq!(writes.refused_count, 0);
+    assert!(model.run_load(1, loads)[0].refused_count > 0);
+}
+
+#[test]
+fn late_turns_are_no_network_congestion_and_a_backlog_takes_no_batch_from_another_class() {
+    let fixed_cost = Duration::from_millis(130);
+    let mut model = Model { fixed_cost, network_delay: 3 * fixed_cost / 2, ..Model::new() };
+    model.run_load(3, [(Write, 0), (CachedRead, 0)]);
+    model.offer_work(Write, 0, 200);
+    model.offer_work(CachedRead, 1, 800);
+    let [writes, reads] = model.run_load(1, [(Write, 0), (CachedRead, 0)]);
+    assert_eq!((writes.started_count, reads.started_count), (200, 800));
+}
+
+#[test]
 fn turns_on_a_starved_machine_stay_shorter_than_a_read_lease() {
     let mut model = Model { slowdown: 50, ..Model::new() };
     model.run_load(3, [(Write, 10_000), (Admitted, 0)]);
@@ -140,8 +164,8 @@ fn congested_network_slows_new_work_but_not_admitted_work() {
 }
 
 #[test]
-fn streams_and_admitted_calls_leave_the_queue_only_at_their_deadline() {
-    for class in [Admitted, Stream] {
+fn session_starts_and_admitted_calls_leave_the_queue_only_at_their_deadline() {
+    for class in [Admitted, SessionStart, Stream] {
         let mut model = Model::new();
         model.offer_work(class, 0, 40_000);
         assert_eq!(model.run_load(2, [(class, 0); 2])[0].refused_count, 0);

@@ -93,6 +93,9 @@ impl Operation {
     pub fn get_work_class(&self) -> WorkClass {
         match self {
             Self::Post(PostRequest::GetFeed { .. }) => WorkClass::CachedRead,
+            Self::Conversation(ConversationRequest::ListConversations { .. }) => {
+                WorkClass::SessionStart
+            }
             _ if self.hashes_password() => WorkClass::Password,
             _ if self.is_write() => WorkClass::Write,
             _ => WorkClass::Fill,
