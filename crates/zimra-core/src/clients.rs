@@ -124,7 +124,7 @@ impl Clients {
     /// Refuses the overdue work of this turn, and starts the admitted work.
     pub(crate) fn dispatch_work(&mut self, outputs: &mut impl Outputs) {
         let RequestContext { scheduler, service, .. } = &*self.context;
-        scheduler.refuse_overdue(|request| self.context.refuse_request(request));
+        scheduler.refuse_overdue(|request, delay| self.context.refuse_request(request, delay));
         scheduler.start_queued(&mut self.admitted);
         let mut admitted = self.admitted.drain(..);
         while let length @ 1.. = admitted.len().min(PREFETCH_BATCH_LENGTH) {
@@ -159,7 +159,7 @@ impl Clients {
         if let Err(Waiter::Request(request)) =
             admission.enqueue(ticket, flow, Waiter::Request(request))
         {
-            context.refuse_request(request);
+            context.refuse_request(request, MAX_STANDING_DELAY);
         }
     }
 
@@ -199,7 +199,11 @@ impl RequestContext {
     /// `Overloaded` tells a client that this satellite works, so that it stays. A satellite that is
     /// cut off has full queues too, so it takes a read lease to say that, or a network that is slow
     /// rather than silent. The delay makes the client batch its requests.
-    fn refuse_request(&self, ClientRequest { connection, id, request, .. }: ClientRequest) {
+    fn refuse_request(
+        &self,
+        ClientRequest { connection, id, request, .. }: ClientRequest,
+        retry_delay: Duration,
+    ) {
         self.worker.counters.overload_refusals.increment();
         let is_serving = match self.find_cell(&request) {
             Some(cell) => self.groups.read_cell(cell).is_some(),
@@ -208,7 +212,7 @@ impl RequestContext {
         let is_congested = self.groups.measure_network_delay() > MAX_STANDING_DELAY;
         let code =
             if is_serving || is_congested { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
-        let result = Err(Error::from(code).with_retry_after(MAX_STANDING_DELAY));
+        let result = Err(Error::from(code).with_retry_after(retry_delay));
         self.worker.send_to_client(connection, ServerFrame::Response { id, result });
     }
 

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use zimra_protocol::api::Request;
@@ -59,11 +60,11 @@ impl Scheduler {
         })
     }
 
-    /// Refuses the overdue tasks, and passes the overdue requests to `refuse`.
-    pub(crate) fn refuse_overdue(&self, mut refuse: impl FnMut(ClientRequest)) {
-        self.admission.borrow_mut().refuse_overdue(|waiter| {
+    /// Refuses the overdue tasks, and passes the overdue requests and their retry delays to `refuse`.
+    pub(crate) fn refuse_overdue(&self, mut refuse: impl FnMut(ClientRequest, Duration)) {
+        self.admission.borrow_mut().refuse_overdue(|waiter, retry_delay| {
             if let Waiter::Request(request) = waiter {
-                refuse(request);
+                refuse(request, retry_delay);
             }
         });
     }

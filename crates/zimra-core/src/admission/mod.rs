@@ -43,7 +43,7 @@ fn get_policy(class: WorkClass, work_scale: usize) -> Policy {
     let (batch_size, window, is_shed) = match class {
         // Each event stream of a client that is attached elsewhere is one waiting call.
         WorkClass::Admitted | WorkClass::Stream => (1024, 512 * 1024, false),
-        WorkClass::Write => (256, 32 * 1024, true),
+        WorkClass::Write => (230, 32 * 1024, true),
         WorkClass::CachedRead => (1024, 64 * 1024, true),
         // An application repeats it until it succeeds, so a refusal would only add work.
         WorkClass::SessionStart => (256, 32 * 1024, false),
@@ -88,8 +88,9 @@ impl<T> Class<T> {
         })
     }
 
-    fn has_waited_for(&self, duration: Duration) -> bool {
-        self.congestion.as_ref().is_some_and(|it| it.end - it.start >= duration)
+    /// Returns for how long waits have been too long beyond `burst_duration`, if they have.
+    fn get_standing_time(&self, burst_duration: Duration) -> Option<Duration> {
+        self.congestion.as_ref().and_then(|it| (it.end - it.start).checked_sub(burst_duration))
     }
 
     fn refuse_overdue(&mut self, now: MonotonicTime, is_standing: bool, mut refuse: impl FnMut(T)) {
@@ -190,16 +191,19 @@ impl<T> Admission<T> {
         Ok(())
     }
 
-    /// Passes to `refuse` the work that is past its deadline or in a standing queue.
-    pub(crate) fn refuse_overdue(&mut self, mut refuse: impl FnMut(T)) {
+    /// Passes to `refuse` the work that is past its deadline or in a standing queue, with its retry
+    /// delay. An overload is expected to last as long again, so a long one is not retried.
+    pub(crate) fn refuse_overdue(&mut self, mut refuse: impl FnMut(T, Duration)) {
         // That queue is standing already, and only refusals make the clients send fewer packets.
         let is_network_congested = self.network_delay > MAX_STANDING_DELAY;
         let do_reads_wait = self.classes[WorkClass::CachedRead as usize].congestion.is_some();
         for (class, name) in self.classes.iter_mut().zip(WorkClass::ALL) {
             let burst_count = if name == WorkClass::Write && do_reads_wait { 2 } else { 1 };
-            let is_standing =
-                is_network_congested || class.has_waited_for(BURST_DURATION * burst_count);
-            class.refuse_overdue(self.now, is_standing, &mut refuse);
+            let standing_time = class.get_standing_time(BURST_DURATION * burst_count);
+            let is_standing = is_network_congested || standing_time.is_some();
+            let delay =
+                standing_time.unwrap_or_default().clamp(MAX_STANDING_DELAY, 2 * BURST_DURATION);
+            class.refuse_overdue(self.now, is_standing, |work| refuse(work, delay));
         }
     }
 

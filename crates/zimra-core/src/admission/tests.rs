@@ -25,6 +25,8 @@ struct Model {
     fixed_cost: Duration,
     network_delay: Duration,
     outcomes: [Outcome; 2],
+    /// That of the latest refusal.
+    retry_delay: Duration,
 }
 
 impl Model {
@@ -37,6 +39,7 @@ impl Model {
             fixed_cost: Duration::from_millis(1),
             network_delay: Duration::ZERO,
             outcomes: Default::default(),
+            retry_delay: Duration::ZERO,
         }
     }
 
@@ -56,7 +59,10 @@ impl Model {
             outcome.refused_count += u32::from(!is_started);
             outcome.longest_wait = outcome.longest_wait.max(now - ticket.arrived_at);
         };
-        self.admission.refuse_overdue(|work| record(work, false));
+        self.admission.refuse_overdue(|work, delay| {
+            self.retry_delay = delay;
+            record(work, false)
+        });
         let mut duration = self.fixed_cost;
         self.admission.start_queued(|work, _| {
             duration += if work.0.class == CachedRead { WRITE_COST / 10 } else { WRITE_COST };
@@ -120,6 +126,16 @@ fn overload_of_writes_and_reads_keeps_their_mix() {
     model.run_load(2, loads);
     let [writes, reads] = model.run_load(2, loads);
     assert_eq!((f64::from(reads.started_count) / f64::from(writes.started_count)).round(), 4.0);
+}
+
+#[test]
+fn retry_delay_grows_with_the_overload() {
+    let mut model = Model::new();
+    let delays_ds = [2, 1, 3].map(|duration_s| {
+        model.run_load(duration_s, [(Write, 100_000), (Write, 0)]);
+        model.retry_delay.as_millis() / 100
+    });
+    assert_eq!(delays_ds, [8, 18, 20]);
 }
 
 #[test]
@@ -199,7 +215,7 @@ fn wait_in_a_socket_counts() {
         admission.begin_turn(now, Duration::ZERO, Duration::ZERO);
         assert!(admission.try_start(ticket).is_none());
         admission.enqueue(ticket, 0, ()).unwrap();
-        admission.refuse_overdue(|()| refusal_times_ms.push(time_ms));
+        admission.refuse_overdue(|(), _| refusal_times_ms.push(time_ms));
         admission.start_queued(|(), _| {});
     }
     assert_eq!(refusal_times_ms, [2050]);
