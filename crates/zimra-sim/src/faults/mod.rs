@@ -9,7 +9,7 @@ mod steps;
 use std::time::Duration;
 
 use strum::VariantArray;
-use zimra_protocol::{SatelliteId, Timestamp};
+use zimra_protocol::SatelliteId;
 
 pub use self::kinds::FaultKind;
 pub use self::steps::Step;
