@@ -54,6 +54,14 @@ how long the preload took, so the last two columns compare different failovers.
 |---|--:|--:|--:|--:|--:|---|--:|
 | 62807e7 | 15.1 | 3.74 | 30.3 ms | 64.6 ms | 216 | 314; 1,070 ms | 53 ms |
 | New | 11.7 | 3.79 | 15.2 ms | 48.3 ms | 0 | 427; 1,201 ms | 292 ms |
+| 3417af4, on a second machine | 14.7 | 3.62 | 36.4 ms | 99.0 ms | 801 | 411; 1,252 ms | 323 ms |
+| New, on that machine | 12.3 | 4.13 | 16.2 ms | 50.2 ms, in the busy region | 0 | 425; 1,206 ms | 268 ms |
+
+The first new run met every criterion. The second missed one, with a local handoff penalty of 18 ms. The old builds missed three and five.
+I first took the 292 ms for a regression, but the second pair, with failovers of equal size, shows none.
+
+Two runs gave nothing, because their host withheld 7 and 15 cores: the shortened `largest_cell.toml` on the new build, which timed
+out, and `peak.toml` without the aligned timers. So **one very large cell is unmeasured, and so is the alignment's own gain**.
 
 ## What is left
 
