@@ -81,3 +81,22 @@ KB for each account at the end of run A, with all copies.
 - LZ4 on every level made the tables 8% smaller, and a query 3-10% slower. The benchmark's text is random.
 
 With three copies of this history and these checkpoints, 8 KB is below the floor.
+
+## Padding: space or checkpoints
+
+The runs above counted padding as garbage, which caused [far too many checkpoints](failed-syncs.md#padding). Three builds then ran together for 90 s,
+with the same accounts in 9,218 cells. That makes 2,000 syncs a second of about 1 KB, twelve times the fleet's syncs for each account, so it is padding's worst case.
+
+| | 0.3.0 | Padding is garbage | Padding counts beyond eight times the limit (kept) |
+|---|--:|--:|--:|
+| Requests for a checkpoint | 6,763 | 59,543 | 12,801 |
+| Payload written, MB | 127 | 282 | 186 |
+| Written with padding and zeros, MB a second | 10.8 | 19.9 | 18.4 |
+| The log thread's CPU time, ms a second | 235 | 255 | 251 |
+| Log on disk at the end, MB | 383 | 878 | 1,177, and growing |
+| Archive on disk, MB | 405 | 192 | 195 |
+| Archive threads' CPU time for each query, batches included, us | 182 | 175 | 141 |
+| Promises | kept | two late writes | kept |
+
+So a cluster with small batches now takes more disk than 0.3.0 did, not less. I chose CPU time over space. The way to have both is to write the
+last, partial block to two positions in turn, which overwrites only a superseded copy. I did not build it.
