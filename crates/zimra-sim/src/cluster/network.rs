@@ -80,6 +80,11 @@ impl Cluster {
         }
     }
 
+    /// Returns when the link of `satellite` has transmitted the frames that are queued now.
+    pub(crate) fn get_link_idle_time(&mut self, satellite: SatelliteId) -> Timestamp {
+        self.get_satellite(satellite).link_idle_at
+    }
+
     fn is_connected(&self, from: SatelliteId, to: SatelliteId) -> bool {
         let is_open = |satellite, cutoff, peer| {
             self.satellites.get(&satellite).is_none_or(|state| {
