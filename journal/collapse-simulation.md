@@ -36,7 +36,7 @@ Seeds 0-7 of each scenario:
 | `cold-start` | 3 | Sessions that start within 5-12 s still cause errors 10-16 s later. Starts of 20-30 s passed. |
 | `pause` | 3 | At 38% of capacity, the median latency is 2 s, 5 s after the pause. |
 | `satellite-overload` | 8 | Goodput is 76-82% of capacity. |
-| `host-overload` | 7 | With few packets: 22% of capacity, 28 elections, 10,528 late writes, no recovery. |
+| `host-overload` | 7 | Short of CPU time: 81-83%. Short of packets: 22%, 28 elections and no recovery, but in a model [without TCP's window](admission.md#a-host-short-of-packets-the-model-was-wrong). |
 | `owner-power-loss` | 7 | Goodput is 0 for 8 s or more. One run was still overloaded 11 s after its load had ended. |
 | `successor-power-loss` | 0 | Not reproduced. In the real run the successor probably held part of the region already; here all cells move together. |
 
@@ -91,5 +91,5 @@ them and 99% without (2 seeds). Without the client's batching it was 68%.
 
 ## What it does not model
 
-Terminal threads, TLS between satellites, TCP's coalescing of queued writes, memory and disk bandwidth, phase offsets,
+Terminal threads, workers that share a thread, handshakes between satellites, memory and disk bandwidth, phase offsets,
 and sessions that end. The unit costs are estimates from one profile, so its capacities predict no real ones.
