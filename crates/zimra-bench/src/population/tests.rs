@@ -122,7 +122,6 @@ fn median_route_of_the_far_fan_out_takes_80_to_150_ms() {
             .map(|block| routes.get_delay(get_owner(block.cell)).unwrap().as_millis())
             .collect();
         delays_ms.sort_unstable();
-        println!("{time:?}: quartiles {:?} ms", [0, 75, 150, 225, 299].map(|it| delays_ms[it]));
         assert!((80..=150).contains(&delays_ms[delays_ms.len() / 2]), "{delays_ms:?}");
     }
 }
