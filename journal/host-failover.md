@@ -82,17 +82,20 @@ probably transfers to the lost host that the report pairs with a later lease. I 
 
 With `host = P * plane + S * slot`, the successor of every satellite of a host is on one other host. `host_strides` now adds
 one of six offsets by slot, so the successors are on up to six. `host_figures` computes the busiest host's share of the work at 200
-instants of a day, with the real `select_voters` and weights of 0.7, 0.2 and 0.1. All rows have the [new headings](load-spreading.md).
+instants of a day, with the real `select_voters` and weights of 0.7, 0.2 and 0.1. An upgrade brings the [new headings](load-spreading.md).
 
 | Hosts | Assignment | All up: mean; maximum | Worst single loss: mean; maximum | Ratio of maximums |
 |--:|---|--:|--:|--:|
-| 11 | `plane = 1, slot = 1` | 13.3%; 16.5% | 21.2%; 25.2% | 1.53 |
-| 11 | With offsets | H11A | H11B | H11C |
-| 16 | `plane = 8, slot = 1` | 8.9%; 10.7% | 13.8%; 16.3% | 1.52 |
-| 16 | With offsets | H16A | H16B | H16C |
+| 11 | Version 0.3.0: `plane = 1, slot = 2`, all northbound | 12.4%; 15.6% | 19.5%; 23.1% | 1.48 |
+| 11 | The same lattice, upgraded | 13.1%; 16.3% | 20.6%; 24.8% | 1.52 |
+| 11 | A new cluster, with offsets | 12.8%; 15.8% | 15.8%; **18.6%** | 1.18 |
+| 16 | Version 0.3.0: `plane = 8, slot = 1`, all northbound | 9.3%; 12.2% | 13.9%; 17.4% | 1.43 |
+| 16 | The same lattice, upgraded | 8.9%; 10.7% | 13.8%; 16.3% | 1.52 |
+| 16 | A new cluster, with offsets | 10.0%; 12.4% | 12.5%; **15.2%** | 1.23 |
 
-At 16 hosts, much of the better ratio comes from a worse balance with all hosts up: a lattice fits the population better.
-The capacity that a host needs for a loss falls by only 7% there, and by a quarter at 11 hosts. No cluster was run with a lost host.
+The capacity that a host needs for a loss falls by 19% at 11 hosts and by 13% at 16. It has a price: with all 16 hosts up, the
+busiest does 12% more than under the lattice, which fits the population better. An upgraded cluster of 11 hosts needs 7% more
+than before, because its lattice was fitted to the old schedule. These are computed loads; no cluster was run with a lost host.
 
 A throwaway model compared the forms, by the mean load after the worst loss, at 11 and 16 hosts. It had an earlier table of headings.
 

@@ -20,7 +20,7 @@ computed, not timed. A send to another cell adds one to its latency. "Local" has
 
 | | Before | Widest offsets | Greedy headings | Fitted headings (chosen) |
 |---|--:|--:|--:|--:|
-| Commit | | WIDE_COMMIT | GREEDY_COMMIT | |
+| Commit | 6935754 | 2356824 | ec56632 | aa1ea50 |
 | Busiest satellite: maximum; median | 280,579; 194,558 | 251,751; 196,783 | 141,797; 100,639 | **138,348**; 126,267 |
 | Owners, median | 159 | 164 | 178 | 186 |
 | Southbound sessions | 0 | 0 | 665,047 | 475,108 |
@@ -67,6 +67,11 @@ pass that removes those, so it does not reproduce the table.
   northbound owners is 77 ms apart on average, there and back.
 - The table is fitted to the limit exactly, and to this population. It makes single cities southbound where that is cheapest,
   Chennai and Onitsha among them. Another population needs another fit.
+
+## Scenarios
+
+Every scenario's regions keep their owners. The simulator's usual locations are all northbound too, so a directed test adds Mumbai and
+Lahore; it passed 150 seeds with zones and 150 without. In `far_fanout.toml` the median route takes 97 ms, and the longest 170 ms.
 
 ## Upgrade
 
