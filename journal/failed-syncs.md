@@ -46,7 +46,11 @@ ever. A probe now writes a block of zeros at the end and does not advance.
 
 I first counted padding as garbage, and that was wrong. A log of small batches then reached its space limit every 256 syncs, and checkpointed all its
 groups: one run of `busy_failover.toml` made 433,208 requests for a checkpoint, against 16,331 with 0.3.0. The limit now applies to unpadded bytes, as it did
-before, and padding counts only beyond eight times the limit. The figures in [disk-cost.md](disk-cost.md) are from before this change.
+before. The figures in [disk-cost.md](disk-cost.md) are from before this change.
+
+The second version let the padded log reach eight times the limit, and that was wrong too. In a fleet nearly every log has small batches, so
+every log grew toward 24 times its retained bytes: `peak.toml` at scale 0.02 filled a disk of 24 GB after five minutes. The frequent checkpoints had
+come from nearly empty logs, so the allowance is now a fixed 7 MiB, which is the same for those and small for the others.
 
 ## Leaving fjall, and keeping its tables
 

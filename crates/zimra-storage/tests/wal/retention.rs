@@ -56,18 +56,20 @@ fn group_that_pins_garbage_is_asked_to_checkpoint_and_then_frees_it() {
 }
 
 #[test]
-fn padding_causes_checkpoints_only_when_it_is_several_times_the_space_limit() {
-    let directory = tempdir().unwrap();
-    let mut log = TestLog::open(directory.path());
-    log.commit_batch(vec![create_append(IDLE, "old")]);
-    let mut batch_count = 0;
-    while log.checkpoint_requests.is_empty() && batch_count < 3000 {
-        log.commit_batch(vec![Mark(BUSY), create_append(BUSY, "state"), TruncateToMark(BUSY)]);
-        batch_count += 1;
+fn padding_causes_checkpoints_only_beyond_a_fixed_size() {
+    // Each batch takes 4 KiB, and the log may take three times the idle record plus 8 MiB.
+    for (idle_bytes, expected_counts) in [(1, 2000..3000), (1_000_000, 2500..3500)] {
+        let directory = tempdir().unwrap();
+        let mut log = TestLog::open(directory.path());
+        log.commit_batch(vec![create_append(IDLE, vec![1; idle_bytes])]);
+        let mut batch_count = 0;
+        while log.checkpoint_requests.is_empty() && batch_count < expected_counts.end {
+            log.commit_batch(vec![Mark(BUSY), create_append(BUSY, "state"), TruncateToMark(BUSY)]);
+            batch_count += 1;
+        }
+        assert!(
+            expected_counts.contains(&batch_count),
+            "the first request followed {batch_count} batches"
+        );
     }
-    // Each batch takes 4 KiB, and the limit for unpadded bytes is about 1 MiB.
-    assert!(
-        (2000..3000).contains(&batch_count),
-        "the first request followed {batch_count} batches"
-    );
 }
