@@ -86,7 +86,7 @@ pub struct GroupStatus {
 pub struct Outgoing {
     /// The destination.
     pub to: SatelliteId,
-    /// Whether the frame carries checkpoint chunks, and should yield to other traffic.
+    /// Whether the frame should yield to other traffic, because no commit waits for it.
     pub is_bulk: bool,
     /// The argument for the destination's `Engine::handle_message`.
     pub frame: Bytes,

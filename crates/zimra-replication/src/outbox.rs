@@ -41,6 +41,10 @@ impl Outbox {
 
     pub(crate) fn send(&mut self, to: SatelliteId, message: &Message) {
         let is_bulk = matches!(message, Message::Group(_, GroupMessage::Stream(_)));
+        self.send_with_priority(to, message, is_bulk);
+    }
+
+    pub(crate) fn send_with_priority(&mut self, to: SatelliteId, message: &Message, is_bulk: bool) {
         let full_bytes = if is_bulk { FULL_BULK_FRAME_BYTES } else { FULL_FRAME_BYTES };
         match self.frames.iter_mut().rfind(|frame| frame.to == to && frame.is_bulk == is_bulk) {
             Some(frame) if frame.buffer.len() < full_bytes => {

@@ -357,6 +357,8 @@ impl<M: StateMachine> Replica<M> {
                     .placement
                     .as_ref()
                     .is_some_and(|it| it.learners.contains(&progress.satellite));
+            progress.is_draining =
+                is_draining && !self.log.get_membership().contains_satellite(progress.satellite);
             if is_catch_up_due
                 || is_draining
                 || only_follower.is_none_or(|only| only == progress.satellite)

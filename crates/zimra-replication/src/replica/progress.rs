@@ -10,7 +10,9 @@ use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 use crate::context::Context;
 use crate::log::{Log, Position, Term};
 use crate::membership::{Member, ReplicaId};
-use crate::message::{Append, AppendResponse, Commit, Epoch, GroupMessage, Notice, Rejection};
+use crate::message::{
+    Append, AppendResponse, Commit, Epoch, GroupMessage, Message, Notice, Rejection,
+};
 use crate::peers::Peers;
 
 /// The size of the unacknowledged entries at which sending stops.
@@ -59,6 +61,9 @@ pub(super) struct Progress {
     epoch: Option<Epoch>,
     /// The end of the promise in the transfer, if `replica` was the previous leader.
     transfer_promise_expires_at: MonotonicTime,
+    /// Whether `replica` is the previous leader and no longer votes. No commit waits for it, so its
+    /// entries yield to all other traffic.
+    pub(super) is_draining: bool,
     /// The previous leader has proposals up to this index, and needs to learn their commit at once.
     awaited_commit_index: Option<u64>,
     /// The commit index of the last notice or acknowledged append.
@@ -87,6 +92,7 @@ impl Progress {
             round: 0,
             epoch: None,
             transfer_promise_expires_at: MonotonicTime(0),
+            is_draining: false,
             awaited_commit_index: None,
             announced_commit_index: 0,
             carried_commit: (0, 0),
@@ -366,7 +372,8 @@ impl Progress {
             entries,
             commit: source.commit.clone(),
         };
-        context.outbox.send_to_group(self.satellite, source.group, GroupMessage::Append(append));
+        let message = Message::Group(source.group, GroupMessage::Append(append));
+        context.outbox.send_with_priority(self.satellite, &message, self.is_draining);
     }
 
     /// Returns whether the replica has acknowledged all that was sent, under its current promise.

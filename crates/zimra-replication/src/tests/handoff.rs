@@ -44,6 +44,18 @@ fn predecessor_that_remains_a_learner_reports_new_commands_promptly() {
 }
 
 #[test]
+fn only_a_predecessor_that_no_longer_votes_gets_its_entries_in_bulk_frames() {
+    for (voters, learners) in [([1, 2, 3], &[0][..]), ([1, 2, 0], &[3])] {
+        let mut cluster = Cluster::start();
+        cluster.set_placement(build_placement(1, voters, learners));
+        cluster.run_for(from_ms(1000));
+        cluster.statistics.bulk_bytes = 0;
+        cluster.run_under_load(from_ms(40), from_ms(1), 0);
+        assert_eq!(cluster.statistics.bulk_bytes > 0, learners == [0]);
+    }
+}
+
+#[test]
 fn successor_reads_and_proposes_after_one_hop_without_a_sync() {
     let mut cluster = Cluster::start();
     cluster.nodes.iter_mut().for_each(|node| node.disk.latency = from_ms(40));
