@@ -69,3 +69,16 @@ Goodput oscillated between 150 and 4,000, with about 200 late writes. The simula
 seconds. TCP does not: once a window is full, further writes share packets. With at most 10 queued writes for each connection, the same
 product's goodput rose from 1,983 to 3,496 and no write was late (2 seeds). A real network's window may be larger, so
 only a real run can show whether the oscillation exists.
+
+## Result, and what remains
+
+Seeds 0-15 of each scenario: 103 of 112 pass. Version 0.3.0 passed 28 of 56, in the earlier model.
+
+| Scenario | Failed seeds | Cause | Tried |
+|---|---|---|---|
+| `satellite-overload`, `host-overload` | 6; 13 | Goodput is 83% and 81% of the capacity. | |
+| `owner-power-loss` | 1, 5, 12 | At 55-59% of the capacity, 10-31 writes fail. A first refusal after 1 s leaves no time in the client's retry period. | Counting that period from the first refusal: no failed write, and 2% less goodput in an overload. Shedding writes after 3 s: 12% less goodput. |
+| `pause` | 3, 5, 11 | Up to 81 writes are answered late. A neighbour wins a hedge, so the client suspects the holder and sends its whole backlog again through the neighbours. | If a won hedge suspects nobody, all three pass. A longer ping timeout cut late writes from 27 to 9. Answering probes without a read lease did nothing. |
+| `successor-power-loss` | 14 | Goodput is halved for 12 s. The third voter gets the leases, but the clients stay on other satellites, which forward everything. | |
+
+`steady` and `cold-start` pass all 16.
