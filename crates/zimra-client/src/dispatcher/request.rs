@@ -29,8 +29,8 @@ const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A retry with less time left would risk turning a refusal into an unknown outcome.
 const OVERLOADED_RESPONSE_TIME: Duration = Duration::from_secs(1);
-/// A refused request is retried only within this time of its start. Later retries would compete with
-/// new requests, and prolong an overload whose cause has ended.
+/// A refused request is retried only within this time of its start, or a write of its first refusal.
+/// Later retries would compete with new requests, and prolong an overload whose cause has ended.
 const OVERLOADED_RETRY_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -232,11 +232,13 @@ impl PendingRequest {
                 .batching
                 .record_refusal(now, Duration::from_millis(error.retry_after_ms.into()));
         }
+        // An election and its backlog can use up a write's whole period before its first refusal.
+        let retry_time = if self.is_write { elapsed - first_signal_time } else { elapsed };
         // Only a success resolves an unknown outcome, so such a write is retried until its deadline.
         let may_retry = !is_shed
             || self.may_be_saved_by_other_attempt()
             || (now + delay + OVERLOADED_RESPONSE_TIME < self.deadline
-                && elapsed + delay < OVERLOADED_RETRY_PERIOD
+                && retry_time + delay < OVERLOADED_RETRY_PERIOD
                 && context.retry_budget.take_retry(now, self.is_write));
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         match self.find_attempt(satellite) {
