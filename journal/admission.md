@@ -70,15 +70,23 @@ seconds. TCP does not: once a window is full, further writes share packets. With
 product's goodput rose from 1,983 to 3,496 and no write was late (2 seeds). A real network's window may be larger, so
 only a real run can show whether the oscillation exists.
 
+## A write's retry period
+
+Seeds 1, 5 and 12 of `owner-power-loss` still failed 10-31 writes. A write's first refusal came after a second or more, which left
+no time in the client's retry period. That period now starts at the first refusal. Failed writes fell from 5.5 to 0, and goodput at twice the
+capacity from 2,142 to 2,099 (2 seeds each). Shedding writes after 3 s instead left 2 failed writes, and cost 12% of that goodput.
+
 ## Result, and what remains
 
-Seeds 0-15 of each scenario: 103 of 112 pass. Version 0.3.0 passed 28 of 56, in the earlier model.
+Of seeds 0-15 of every scenario, 100 of 112 pass. Before the previous section's change 103 did: it moved seeds that were near a limit
+in both directions. Version 0.3.0 passed 28 of 56, in an earlier model.
 
 | Scenario | Failed seeds | Cause | Tried |
 |---|---|---|---|
-| `satellite-overload`, `host-overload` | 6; 13 | Goodput is 83% and 81% of the capacity. | |
-| `owner-power-loss` | 1, 5, 12 | At 55-59% of the capacity, 10-31 writes fail. A first refusal after 1 s leaves no time in the client's retry period. | Counting that period from the first refusal: no failed write, and 2% less goodput in an overload. Shedding writes after 3 s: 12% less goodput. |
-| `pause` | 3, 5, 11 | Up to 81 writes are answered late. A neighbour wins a hedge, so the client suspects the holder and sends its whole backlog again through the neighbours. | If a won hedge suspects nobody, all three pass. A longer ping timeout cut late writes from 27 to 9. Answering probes without a read lease did nothing. |
-| `successor-power-loss` | 14 | Goodput is halved for 12 s. The third voter gets the leases, but the clients stay on other satellites, which forward everything. | |
+| `satellite-overload` | 6, 7, 14 | Goodput is 82-85% of the capacity. The first 2-3 s are the worst, while writes are not yet shed and clients still retry. | |
+| `host-overload` | 2, 13 | Goodput is 82-84%. | |
+| `owner-power-loss` | 12 | 2 writes fail, at 59% of the capacity. | |
+| `pause` | 3, 4, 5, 10, 11 | 1-32 writes are answered late. A neighbour wins a hedge, so the client suspects the holder and sends its whole backlog again through the neighbours. | On seeds 3, 5 and 11: if a won hedge suspects nobody, all pass. A longer ping timeout cut late writes from 27 to 9. Answering probes without a read lease did nothing. |
+| `successor-power-loss` | 14 | Goodput is halved for 12 s, and 1,535 writes fail. The third voter gets the leases, but the clients stay on other satellites, which forward everything. | |
 
 `steady` and `cold-start` pass all 16.
