@@ -236,6 +236,11 @@ impl RequestContext {
         terminal: u64,
         deadline: MonotonicTime,
     ) -> Result<Response, Error> {
+        let timeout = deadline - self.worker.get_time().monotonic;
+        // A queue is not in the order of deadlines, so admission can start an expired request.
+        if timeout.is_zero() {
+            return Err(Error::from(ErrorCode::Overloaded).with_retry_after(MAX_STANDING_DELAY));
+        }
         let Some(cell) = self.service.find_home_cell(&request)? else {
             let handler = Box::pin(self.service.handle_request(&request, terminal));
             let result = self.worker.run_with_deadline(deadline, handler).await;
@@ -243,7 +248,6 @@ impl RequestContext {
                 .map_err(|error| convert_to_retry_signal(error, request.operation.is_write()));
         };
         let call = HolderCall::Client { request, terminal };
-        let timeout = deadline - self.worker.get_time().monotonic;
         let options = CallOptions { timeout, ..CallOptions::default() };
         match self.sender.call_holder(Target::Cell(cell), &call, options).await? {
             Reply::Client(response) => Ok(response),

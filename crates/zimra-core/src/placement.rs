@@ -179,13 +179,15 @@ impl Placer {
     }
 
     /// Returns the last instant of this satellite's tenure if that has ended, but the lease should
-    /// stay until the successor's cache is warm. It stays only while the clients can stay too.
+    /// stay until the successor is usable and its cache is warm. It stays only while the clients can
+    /// stay too. They may not yet see the satellite after the successor.
     fn postpone_handoff(&self, cell: CellId, time: Timestamp) -> Option<Timestamp> {
-        if !self.groups.is_accepting_replicas() || !self.service.is_warming_successor(cell) {
+        let current = self.worker.schedule.get_tenure(cell, time);
+        let is_ready = self.is_usable(current.owner) && !self.service.is_warming_successor(cell);
+        if is_ready || !self.groups.is_accepting_replicas() {
             return None;
         }
-        let last_instant =
-            self.worker.schedule.get_tenure(cell, time).start - Duration::from_micros(1);
+        let last_instant = current.start - Duration::from_micros(1);
         let tenure = self.worker.schedule.get_tenure(cell, last_instant);
         (tenure.owner == self.worker.address.satellite
             && time < self.worker.schedule.get_latest_handoff(Location::from_cell(cell)?, tenure))

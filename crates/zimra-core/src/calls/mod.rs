@@ -416,7 +416,7 @@ impl<T> Calls<T> {
 
         // A lost attempt on a distant satellite costs much of a request's time. So unless that
         // satellite has lately sent a frame, another voter gets a copy, and discards it if the
-        // satellite holds the lease. A copy is never answered, so it cannot confirm a refusal.
+        // satellite holds the lease. A discarded copy is never answered, so it would hide a refusal.
         if round_trip >= ATTEMPT_MARGIN / 2
             && priority < Priority::Bulk
             && !traits.may_write_after_refusal
