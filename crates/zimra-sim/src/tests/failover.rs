@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use zimra_config::ClusterConfig;
+use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, ClientFrame, Password, Request, ServerFrame};
 use zimra_protocol::{GroupId, SatelliteId, WorkerAddress};
 use zimra_replication::Role;
@@ -89,6 +90,37 @@ fn cpu_shortage_causes_no_election_and_postpones_one_in_proportion() {
         run_for(cluster, Duration::from_millis(600 + maximum_postponement_ms));
         assert!(find_directory_holder(cluster).is_some(), "delay_ms = {delay_ms}");
     }
+}
+
+#[test]
+fn lease_waits_for_a_successor_that_is_down_at_the_handoff() {
+    let cluster = &mut start_cluster();
+    let (latitude, longitude) = (6.5, 3.4);
+    let cell = Location::new(latitude, longitude).unwrap().to_cell();
+    let password = Password("password".into());
+    let sign_up =
+        AccountRequest::SignUp { handle: "lagos".into(), password, latitude, longitude, source: 0 };
+    let request = Request { token: None, idempotency_key: None, operation: sign_up.into() };
+    let satellite = cluster.schedule.get_tenure(cell, cluster.get_time()).owner;
+    let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
+    let _connection = cluster.open_connection(WorkerAddress { satellite, worker: 0 }, frame);
+    let first_end = cluster.schedule.get_tenure(cell, cluster.get_time()).end;
+    let tenure = cluster.schedule.get_tenure(cell, first_end);
+    let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
+    let find_holder = |cluster: &Cluster| {
+        cluster.list_cores().find_map(|(address, core)| {
+            let is_cell = |group: &GroupId| matches!(group, GroupId::Cell { .. });
+            let group = core.list_groups().into_iter().find(is_cell)?;
+            (core.get_group_status(group)?.role == Role::Holder).then_some(address.satellite)
+        })
+    };
+
+    run_for(cluster, tenure.end - cluster.get_time() - Duration::from_secs(1));
+    cluster.add_condition(successor, Condition::Stopped, Duration::from_secs(2));
+    run_for(cluster, Duration::from_millis(1900));
+    assert_eq!(find_holder(cluster), Some(tenure.owner));
+    run_for(cluster, Duration::from_secs(2));
+    assert_eq!(find_holder(cluster), Some(successor));
 }
 
 #[test]
