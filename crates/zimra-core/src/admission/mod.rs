@@ -201,8 +201,9 @@ impl<T> Admission<T> {
             let burst_count = if name == WorkClass::Write && do_reads_wait { 2 } else { 1 };
             let standing_time = class.get_standing_time(BURST_DURATION * burst_count);
             let is_standing = is_network_congested || standing_time.is_some();
-            let delay =
-                standing_time.unwrap_or_default().clamp(MAX_STANDING_DELAY, 2 * BURST_DURATION);
+            // Clients batch for this long too, which must outlast the queue and its measurement.
+            let delay = standing_time.unwrap_or_default().max(2 * self.network_delay);
+            let delay = delay.clamp(MAX_STANDING_DELAY, 2 * BURST_DURATION);
             class.refuse_overdue(self.now, is_standing, |work| refuse(work, delay));
         }
     }

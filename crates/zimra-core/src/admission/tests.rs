@@ -139,6 +139,13 @@ fn retry_delay_grows_with_the_overload() {
 }
 
 #[test]
+fn first_retry_delay_outlasts_the_queue_on_the_network() {
+    let mut model = Model { network_delay: Duration::from_millis(600), ..Model::new() };
+    model.run_load(1, [(Write, 1000), (Write, 0)]);
+    assert!(model.retry_delay > model.network_delay, "{:?}", model.retry_delay);
+}
+
+#[test]
 fn writes_are_refused_only_after_reads() {
     let mut model = Model::new();
     let loads = [(Write, 22_000), (CachedRead, 100_000)];
