@@ -133,7 +133,7 @@ impl Cluster {
             shared: SharedState::new(IdCipher::new([1; 16]), Arc::new(MemoryStore::default())),
             seed,
             replication: Default::default(),
-work_scale: 1,
+            work_scale: 1,
         };
         NodeCore::new(config, records, self.get_time())
     }
