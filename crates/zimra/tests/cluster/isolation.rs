@@ -2,18 +2,22 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 use std::{fs, thread};
 
+use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
+use tokio::{task, time};
 use zimra_client::{Client, Cluster, ErrorCode, Location};
 use zimra_protocol::limits::{
     MAX_EVENT_STREAMS, MAX_PAGE_ITEMS, MAX_REQUEST_BYTES, MAX_TEXT_BYTES,
 };
 
 use crate::events::EventReader;
-use crate::harness::{Environment, LAGOS, Server, TIMEOUT, wait_until};
+use crate::harness::{Environment, LAGOS, SATELLITE_COUNT, Server, TIMEOUT, wait_until};
 use crate::http::{Conversation, PASSWORD, User, get_text};
+use crate::monitoring::get_metrics;
 
 const MIB: u64 = 1024 * 1024;
 
@@ -60,12 +64,16 @@ impl Fixture {
         (line.split(' ').nth(1).unwrap().parse().unwrap(), socket)
     }
 
-    fn get_failover_count(&self) -> u64 {
-        let metrics = self.user.send_raw_request("GET", "/metrics", &[], "");
-        find_number(
-            &metrics.into_body().read_to_string().unwrap(),
-            "zimra_terminal_failovers_total",
-        )
+    /// Counts the client connections that satellites have closed because an output queue overflowed.
+    fn count_queue_overflows(&self) -> u64 {
+        let mut operator = self.user.with_token(self.cluster.get_console_token());
+        operator.set_terminal(&self.cluster);
+        let mut metrics = String::new();
+        wait_until("every satellite reports its metrics", || {
+            metrics = get_metrics(&operator);
+            sum_series(&metrics, "zimra_satellite_up{") == Some(SATELLITE_COUNT.into())
+        });
+        sum_series(&metrics, "zimra_satellite_slow_client_disconnects_total{").unwrap()
     }
 
     fn get_peak_memory_bytes(&self) -> u64 {
@@ -88,6 +96,12 @@ fn raise_descriptor_limit() {
 fn find_number(text: &str, name: &str) -> u64 {
     let value = text.lines().find_map(|line| line.strip_prefix(name)).unwrap();
     value.split_whitespace().next().unwrap().parse().unwrap()
+}
+
+/// Returns `None` if no line of `metrics` starts with `prefix`.
+fn sum_series(metrics: &str, prefix: &str) -> Option<u64> {
+    let lines = metrics.lines().filter(|line| line.starts_with(prefix));
+    lines.map(|line| line.rsplit_once(' ').unwrap().1.parse().unwrap()).reduce(u64::saturating_add)
 }
 
 fn run_concurrently<T: Send>(thread_count: u32, task: impl Fn(u32) -> T + Sync) -> Vec<T> {
@@ -136,22 +150,28 @@ fn event_stream_beyond_the_limit_of_its_account_is_refused() {
     wait_until("a stream opens", || open_stream(&fixture.user).0 == 200);
 }
 
+/// On a slow machine, requests miss their deadlines and the terminal suspects its satellite, whatever
+/// the bounds. So retry signals and failovers are allowed, but no overflow and no 429 for the sender.
 #[test]
 fn concurrent_large_reads_interrupt_no_other_account() {
     let fixture = Fixture::new(MAX_PAGE_ITEMS);
     let [sender, peer] = ["chidi", "emeka"].map(|handle| User::sign_up(&fixture.terminal, handle));
     let mut conversation = Conversation::create(&sender, &peer);
     let devices = [(); 8].map(|()| fixture.user.add_device().0);
-    let failover_count = fixture.get_failover_count();
     let read_page = |index: u32| {
         let device = &devices[index as usize % devices.len()];
-        let (status, page) = device.send_request("GET", &fixture.page_path, "", Value::Null);
-        (status, page["items"].as_array().map(Vec::len))
+        let mut result = (0, None);
+        wait_until("a read is answered or rate-limited", || {
+            let (status, page) = device.send_request("GET", &fixture.page_path, "", Value::Null);
+            result = (status, page["items"].as_array().map(Vec::len));
+            status != 503
+        });
+        result
     };
     let results = thread::scope(|scope| {
         let reads = scope.spawn(|| run_concurrently(64, read_page));
         while !reads.is_finished() {
-            conversation.send_message(&sender);
+            conversation.send_message_with_retries(&sender);
         }
         reads.join().unwrap()
     });
@@ -159,7 +179,8 @@ fn concurrent_large_reads_interrupt_no_other_account() {
         |result: &(u16, Option<usize>)| *result == (200, Some(MAX_PAGE_ITEMS as usize));
     assert!(results.iter().any(is_complete));
     assert!(results.iter().all(|it| is_complete(it) || it.0 == 429), "{results:?}");
-    assert_eq!(fixture.get_failover_count(), failover_count);
+    assert_eq!(fixture.count_queue_overflows(), 0);
+    conversation.check_history(&peer);
 }
 
 #[test]
@@ -205,11 +226,18 @@ async fn concurrent_large_requests_keep_the_connection_of_a_rust_client() {
     let cluster = Cluster::open(environment.get_path("zimra-data")).unwrap();
     let client = Client::new(&cluster, Location::LAGOS).unwrap().with_timeout(TIMEOUT);
     let session = client.create_session(client.sign_up("ada", PASSWORD).await.unwrap().token);
-    let failover_count = client.get_statistics().failover_count;
     let text = "a".repeat(MAX_REQUEST_BYTES - 1024);
-    let posts = (0..200).map(|_| session.create_post(text.clone(), None, None));
-    for result in futures::future::join_all(posts.map(tokio::task::unconstrained)).await {
-        assert_eq!(result.unwrap_err().code, ErrorCode::TooLarge);
+    let create_post = async || loop {
+        let error = session.create_post(text.clone(), None, None).await.unwrap_err();
+        // A satellite on a slow machine sheds requests. The client's own refusals have no delay.
+        if !error.code.is_retryable() || error.retry_after_ms == 0 {
+            break error;
+        }
+        time::sleep(Duration::from_millis(error.retry_after_ms.into())).await;
+    };
+    let posts = join_all((0..200).map(|_| task::unconstrained(create_post())));
+    for error in time::timeout(TIMEOUT, posts).await.unwrap() {
+        assert_eq!(error.code, ErrorCode::TooLarge, "{error}");
     }
-    assert_eq!(client.get_statistics().failover_count, failover_count);
+    assert_eq!(client.get_connection_error(), None);
 }

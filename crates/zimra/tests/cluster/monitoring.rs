@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::harness::{Environment, wait_until};
 use crate::http::{Conversation, User};
 
-fn get_metrics(operator: &User) -> String {
+pub(crate) fn get_metrics(operator: &User) -> String {
     let mut response = operator.send_raw_request("GET", "/admin/metrics", &[], "");
     response.body_mut().read_to_string().unwrap()
 }
