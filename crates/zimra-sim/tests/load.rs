@@ -36,6 +36,8 @@ fn successor_loses_power_and_no_write_fails() {
 #[test]
 fn pause_of_every_process_leaves_no_overload() {
     assert_seed_passes(LoadScenario::Pause, 6);
+    // Here a neighbour answers a hedge before the holder answers anything.
+    assert_seed_passes(LoadScenario::Pause, 3);
 }
 
 #[test]

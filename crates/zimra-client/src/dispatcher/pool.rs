@@ -54,6 +54,8 @@ struct Connection {
     responded_at: Option<MonotonicTime>,
     /// The last proof of service in any frame.
     succeeded_at: Option<MonotonicTime>,
+    /// The end of the handshake, plus the time for which it was stalled.
+    settled_at: MonotonicTime,
 }
 
 impl Connection {
@@ -128,6 +130,12 @@ impl<N: Network> Pool<N> {
         succeeded_at.map_or(Duration::MAX, |time| now - time)
     }
 
+    /// Returns whether `satellite` has been connected for as long as its handshake was stalled. Until
+    /// then, its answer is no evidence against another satellite: one pause may have held up both.
+    pub(super) fn is_settled(&self, satellite: SatelliteId, now: MonotonicTime) -> bool {
+        self.find_index(satellite).is_none_or(|index| now >= self.connections[index].settled_at)
+    }
+
     /// Returns false, and requests the connection, if it is not established.
     pub(super) fn try_send(
         &mut self,
@@ -155,7 +163,12 @@ impl<N: Network> Pool<N> {
     }
 
     pub(super) fn handle_connected(&mut self, satellite: SatelliteId, now: MonotonicTime) {
-        self.request_connection(satellite, now).state = State::Established { received_at: now };
+        let connection = self.request_connection(satellite, now);
+        if let State::Connecting { deadline } = connection.state {
+            let duration = CONNECT_TIMEOUT.saturating_sub(deadline - now);
+            connection.settled_at = now + duration.saturating_sub(STALL_THRESHOLD);
+        }
+        connection.state = State::Established { received_at: now };
         let mut status = self.status.lock();
         status.statistics.connection_count += 1;
         status.is_connected = true;
@@ -247,6 +260,7 @@ impl<N: Network> Pool<N> {
                 used_at: now,
                 responded_at: None,
                 succeeded_at: None,
+                settled_at: now,
             });
             self.connections.len() - 1
         });
