@@ -90,6 +90,24 @@ class CheckTest(unittest.TestCase):
         for check in SAFETY_CHECKS + TIMING_CHECKS:
             self.assertEqual(list(check(self.history)), [], check.__name__)
 
+    def test_removal_of_a_post_that_is_not_deleted(self) -> None:
+        self.feed.body["removed_post_ids"] = ["p2"]
+        self.assert_violation(feeds.check_removed_posts, "removes p2")
+
+    def test_own_message_that_counts_as_unread(self) -> None:
+        row = build_row(3, 0) | {"last_message": build_message(3), "unread_count": 3}
+        self.add_call("ada", "get_conversation", row)
+        self.assert_violation(conversations.check_rows, "inconsistent row")
+
+    def test_deleted_message_that_stays_unread(self) -> None:
+        self.add_call("ada", "delete_message", {}, "delete", sequence=2, **CHAT)
+        row = build_row(3, 0) | {"last_message": build_message(3), "unread_count": 3}
+        self.add_call("bo", "get_conversation", row)
+        self.assertEqual(list(conversations.check_unread_lag(self.history)), [])
+        self.time_s += 10
+        self.add_call("bo", "get_conversation", row)
+        self.assert_violation(conversations.check_unread_lag, "at most 2")
+
     def test_lost_message(self) -> None:
         del self.final_page.body["items"][1]
         self.assert_violation(writes.check_durability, "chat#2")

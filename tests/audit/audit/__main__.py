@@ -22,6 +22,7 @@ from .outage import OUTAGE_PROFILE, probe_outage
 from .recorder import Device
 from .refusals import probe_refusals
 from .upgrade import probe_upgrade
+from .visibility import probe_visibility
 from .workload import Workload
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[3] / "target/debug/zimra"
@@ -48,11 +49,12 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
         violations += probe_upgrade(cluster, workload, arguments.binary)
     cluster.start_idle_terminals()
     workload.stop_event.clear()
-    with ThreadPoolExecutor(1) as executor:
-        probe = executor.submit(probe_refusals, cluster.terminal_ports, workload.stop_event)
+    with ThreadPoolExecutor(2) as executor:
+        refusals = executor.submit(probe_refusals, cluster.terminal_ports, workload.stop_event)
+        visibility = executor.submit(probe_visibility, cluster, workload.stop_event)
         users, duration_s = workload.users, arguments.duration
         workload.run_users(lambda: inject_faults(cluster, history, users, duration_s))
-    violations += probe.result()
+    violations += refusals.result() + visibility.result()
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:
         raise RuntimeError("no read reached the archive; raise --duration")

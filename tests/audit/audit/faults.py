@@ -33,6 +33,8 @@ FAULTS = [
     "link-throttle --bytes-per-second=20000",
     "clock-offset --offset-ms=50",
     "clock-step --offset-ms=-2000",
+    "clock-step --offset-ms=172800000",
+    "clock-step --offset-ms=-3600000",
 ]
 HANDOFF_OFFSETS_MS = [-500, -100, -20, 0, 5, 20, 100]
 DURATIONS_MS = [300, 1000, 2500]

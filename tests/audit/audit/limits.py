@@ -3,15 +3,12 @@
 from collections.abc import Iterator
 
 from .history import Json
-from .probes import sign_up
+from .probes import Case, sign_up
 from .recorder import Device
 from .workload import PASSWORD
 
 TEXT_LIMIT_BYTES = 16 * 1024
 FAILED_LOGIN_BURST = 10
-
-Case = tuple[Device, str, Json, int]
-"""The device, operation, arguments and expected status."""
 
 
 def probe_limits(anonymous: Device) -> Iterator[str]:

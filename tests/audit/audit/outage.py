@@ -8,9 +8,16 @@ from collections.abc import Iterator
 
 from .cluster import Cluster, format_target
 from .history import History
-from .limits import Case
 from .outage_lists import OutageLists
-from .probes import Comparison, create_group, list_mismatches, send_message, sign_up
+from .probes import (
+    Case,
+    Comparison,
+    compare_statuses,
+    create_group,
+    list_mismatches,
+    send_message,
+    sign_up,
+)
 from .recorder import Device, EventStream, wait_until
 from .workload import PASSWORD
 
@@ -118,9 +125,7 @@ class Outage:
             (writer, "get_feed", {"since": self.lost_cursor}, 410),
             (self.anonymous, "sign_up", {"handle": "lost", "password": PASSWORD}, 409),
         ]
-        for device, operation, arguments, expected_status in cases:
-            call = device.complete_request(operation, **arguments)
-            yield f"status of {call}", call.status, expected_status
+        yield from compare_statuses(cases)
         expected_messages = [(self.near_id, 1), (self.far_id, 1), (self.far_id, sequence)]
         yield "events after the recovery", self.wait_for_messages(3), expected_messages
         expected_rows = [(self.far_id, "group", sequence, 2), (self.near_id, "group", 1, 0)]

@@ -3,9 +3,12 @@
 from collections.abc import Iterable, Iterator
 
 from .cluster import LOCATIONS
+from .history import Json
 from .recorder import Device
 from .workload import PASSWORD
 
+Case = tuple[Device, str, Json, int]
+"""The device, operation, arguments and expected status."""
 Comparison = tuple[str, object, object]
 """A description, the actual value and the expected value."""
 
@@ -14,6 +17,12 @@ def list_mismatches(comparisons: Iterable[Comparison]) -> Iterator[str]:
     for description, actual, expected in comparisons:
         if actual != expected:
             yield f"{description}: got {actual}, expected {expected}"
+
+
+def compare_statuses(cases: list[Case]) -> Iterator[Comparison]:
+    for device, operation, arguments, expected_status in cases:
+        call = device.complete_request(operation, **arguments)
+        yield f"status of {call}", call.status, expected_status
 
 
 def sign_up(anonymous: Device, handle: str, location_name: str) -> Device:

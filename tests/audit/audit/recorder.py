@@ -28,6 +28,7 @@ ROUTES = {
     "get_profile": "GET /accounts/{account_id}",
     "look_up_handle": "GET /accounts/lookup",
     "update_profile": "PATCH /accounts/me",
+    "delete_account": "DELETE /accounts/me",
     "change_password": "PUT /accounts/me/password",
     "follow": "PUT /following/{account_id}",
     "unfollow": "DELETE /following/{account_id}",

@@ -10,8 +10,11 @@ from http.client import HTTPConnection
 from pathlib import Path
 
 from .checks.feeds import FEED_LAG_LIMIT_S
+from .checks.observations import group_values
 from .cluster import HEALTH_TIMEOUT_S, Cluster, format_target
 from .history import Call, History, Json
+from .old_accounts import OldAccounts
+from .probes import list_mismatches
 from .recorder import SOCKET_TIMEOUT_S, Device, wait_until
 from .workload import User, Workload
 
@@ -21,6 +24,7 @@ SAVED_CURSOR_COUNT = 50
 def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Iterator[str]:
     """Yields violations. Sessions and the cursors of event streams stay as they are."""
     history, old_binary = workload.anonymous.history, cluster.binary
+    accounts = OldAccounts(cluster)
     time.sleep(FEED_LAG_LIMIT_S)
     # A first read can commit what it learns from another cell, which advances `since_cursor`.
     read_snapshot(workload)
@@ -35,10 +39,10 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     old_port = cluster.terminal_ports[0]
     wait_until(lambda: "wire version" in read_readiness(old_port), "a refusal of the old terminal")
     cluster.start_terminals()
-    for old, new in zip(old_reads, read_snapshot(workload), strict=True):
-        if not is_preserved(old, new):
-            yield f"{new} returned {new.body}, but before the upgrade {old.body}"
-    print(f"compared {len(old_reads)} reads across the upgrade", flush=True)
+    for user, reads in zip(workload.users, old_reads, strict=True):
+        yield from compare_account(reads, repeat_reads(user, reads))
+    print(f"compared {sum(map(len, old_reads))} reads across the upgrade", flush=True)
+    yield from list_mismatches(accounts.compare_upgraded_accounts())
     cluster.wait_until_healthy()
     yield from probe_old_satellite(cluster, old_binary, old_directory, owner_id)
     cluster.kill_satellites()
@@ -46,28 +50,53 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     cluster.wait_until_healthy()
 
 
-def is_preserved(old: Call, new: Call) -> bool:
-    """Compares two reads. Once it is read, an old deletion or group change no longer counts as
-    unread. That changes its row, which a list by `since` then returns."""
-    if not (old.is_success and new.is_success):
-        return old.body == new.body
-    if old.operation == "get_feed":
-        # The cursors' content has changed, and the saved ones test that old cursors still work.
-        return all(old.body[name] == new.body[name] for name in ("items", "has_more"))
-    if old.operation == "get_conversation":
-        return is_row_preserved(old.body, new.body)
-    if old.operation != "list_conversations":
-        return old.body == new.body
-    old_rows, new_rows = old.body["items"], new.body["items"]
-    if "since" in old.arguments:
-        old_ids = {row["conversation_id"] for row in old_rows}
-        new_rows = [row for row in new_rows if row["conversation_id"] in old_ids]
-    return len(old_rows) == len(new_rows) and all(map(is_row_preserved, old_rows, new_rows))
+def compare_account(old_reads: list[Call], new_reads: list[Call]) -> Iterator[str]:
+    """Compares one account's reads, which have the same arguments before and after the upgrade."""
+    unread_sequences = group_values(
+        (message["conversation_id"], message["sequence"])
+        for call in old_reads
+        if call.operation == "list_messages"
+        for message in call.body["items"]
+        if message["kind"] == "text" and message["sender_id"] != call.account_id
+    )
+    old_rows = {it.body["conversation_id"]: it.body for it in old_reads if "kind" in it.body}
+
+    def count_unread(row: Json) -> int:
+        return sum(it > row["read_sequence"] for it in unread_sequences[row["conversation_id"]])
+
+    def convert_row(row: Json) -> Json:
+        """Versions up to 0.3.0 also counted deletions and group changes as unread."""
+        return row | {"unread_count": count_unread(row)}
+
+    # Loading such a record changes its row, which a list by `since` then returns.
+    recounted_ids = {key for key, row in old_rows.items() if convert_row(row) != row}
+    for old, new in zip(old_reads, new_reads, strict=True):
+        expected, actual = old.body, new.body
+        if old.is_success and new.is_success:
+            if old.operation == "get_conversation":
+                expected = convert_row(expected)
+            elif old.operation == "list_conversations":
+                expected = expected | {"items": list(map(convert_row, expected["items"]))}
+                extra_ids = recounted_ids - {row["conversation_id"] for row in expected["items"]}
+                if "since" in old.arguments:
+                    rows = [it for it in actual["items"] if it["conversation_id"] not in extra_ids]
+                    actual = actual | {"items": rows}
+            if old.operation in ("get_feed", "list_conversations"):
+                expected, actual = remove_cursor_contents(expected), remove_cursor_contents(actual)
+        if actual != expected:
+            yield f"{new} returned {actual}, expected {expected}"
 
 
-def is_row_preserved(old: Json, new: Json) -> bool:
-    is_count_valid: bool = new["unread_count"] <= old["unread_count"]
-    return is_count_valid and new | {"unread_count": old["unread_count"]} == old
+def remove_cursor_contents(page: Json) -> Json:
+    """The cursors' encoding may change, and 0.3.0 has no `removed_post_ids`."""
+    cursors = {name: bool(page[name]) for name in ("next_cursor", "since_cursor")}
+    return page | cursors | {"removed_post_ids": None}
+
+
+def repeat_reads(user: User, old_reads: list[Call]) -> list[Call]:
+    """Repeats `old_reads` with their cursors. Reading the messages corrects unread counts."""
+    device = Device(History(), user.devices[0].ports, user.devices[0].credentials)
+    return [device.complete_request(call.operation, **call.arguments) for call in old_reads]
 
 
 def read_readiness(port: int) -> str:
@@ -76,15 +105,17 @@ def read_readiness(port: int) -> str:
         return connection.getresponse().read().decode()
 
 
-def read_snapshot(workload: Workload) -> list[Call]:
+def read_snapshot(workload: Workload) -> list[list[Call]]:
     with ThreadPoolExecutor(len(workload.users)) as executor:
-        return [call for calls in executor.map(read_account, workload.users) for call in calls]
+        return list(executor.map(read_account, workload.users))
 
 
 def read_account(user: User) -> list[Call]:
     """Reads every list of `user`, and repeats a sample of its earlier reads that had a cursor."""
     first_device, history = user.devices[0], History()
     device = Device(history, first_device.ports, first_device.credentials)
+    for conversation_id in sorted(set(user.conversation_ids)):
+        device.read_items("list_messages", conversation_id=conversation_id)
     for name in "sessions", "following", "blocks", "conversations":
         device.read_items(f"list_{name}")
     device.read_items("list_posts", account_id=user.account_id)
@@ -92,9 +123,10 @@ def read_account(user: User) -> list[Call]:
     reads += [("get_feed", {"limit": 200})]
     reads += [("list_replies", {"post_id": post_id}) for post_id in user.list_parent_ids()]
     for conversation_id in sorted(set(user.conversation_ids)):
-        device.read_items("list_messages", conversation_id=conversation_id)
         reads += [("get_conversation", {"conversation_id": conversation_id})]
     for operation in "get_feed", "list_conversations":
+        if next_cursor := device.require_result(operation, limit=2)["next_cursor"]:
+            reads += [(operation, {"cursor": next_cursor})]
         calls = first_device.history.list_successes(operation)
         cursors = [
             call.body["since_cursor"] for call in calls if call.account_id == user.account_id

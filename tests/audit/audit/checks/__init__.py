@@ -25,6 +25,7 @@ SAFETY_CHECKS: list[Check] = [
     feeds.check_feed_delivery,
     feeds.check_follow_deliveries,
     feeds.check_feed_pages,
+    feeds.check_removed_posts,
     feeds.check_monotonic_feeds,
     feeds.check_reply_lists,
     registers.check_profile_reads,
@@ -35,4 +36,8 @@ SAFETY_CHECKS: list[Check] = [
     replies.check_revocations,
     replies.check_secrets,
 ]
-TIMING_CHECKS: list[Check] = [replies.check_write_latency, feeds.check_feed_lag]
+TIMING_CHECKS: list[Check] = [
+    replies.check_write_latency,
+    feeds.check_feed_lag,
+    conversations.check_unread_lag,
+]

@@ -1,9 +1,11 @@
 """Checks of conversations, against each one's records as they were read back at the end."""
 
+import math
 from collections import Counter
 from collections.abc import Hashable, Iterator
 
 from ..history import Call, History, Json
+from .feeds import compute_feed_deadline
 from .observations import (
     RunningMaximum,
     get_deletion_times,
@@ -162,31 +164,72 @@ def check_monotonic_positions(history: History) -> Iterator[str]:
                 yield f"{call} omits {missing_id}"
 
 
-def bound_unread_count(
-    call: Call, row: Json, records: list[Json], deletion_times: dict[str, float]
-) -> range:
-    """Returns the permitted unread counts. Only a final read must reflect others' deletions."""
-    live_count = sum(
-        record["kind"] == "text"
-        or (record["kind"] == "deleted" and call.end_s < deletion_times[get_record_id(record)])
-        for record in records
-        if row["read_sequence"] < record["sequence"] <= row["last_sequence"]
-        and record["sender_id"] != call.account_id
-    )
-    highest_count = live_count if call.is_final else row["last_sequence"] - row["read_sequence"]
-    return range(live_count, highest_count + 1)
+class UnreadCounts:
+    def __init__(self, history: History):
+        self.visible_messages = get_visible_messages(history)
+        self.deletion_times = get_deletion_times(history)
+        self.upgrade_time_s = history.upgrade_time_s
+        messages = [it for it in list_observations(history) if "sequence" in it.record]
+        self.sequences = RunningMaximum(
+            (it.record["conversation_id"], it.end_s, it.record["sequence"]) for it in messages
+        )
+        times = [(get_record_id(it.record), it.end_s) for it in messages if not it.record["text"]]
+        deletions = history.list_successes("delete_message")
+        times += [(get_record_id(call.arguments), call.end_s) for call in deletions]
+        # From these times, a deletion or a change to a group must no longer count as unread.
+        self.deadlines = {
+            record_id: compute_feed_deadline(history, min(values))
+            for record_id, values in group_values(times).items()
+        }
+
+    def list_records(self, call: Call, row: Json) -> list[Json]:
+        """Lists others' records that the caller may read, and has not marked as read."""
+        return [
+            record
+            for record in self.visible_messages.get((call.account_id, row["conversation_id"]), [])
+            if row["read_sequence"] < record["sequence"] <= row["last_sequence"]
+            and record["sender_id"] != call.account_id
+        ]
+
+    def has_old_records(self, row: Json) -> bool:
+        """Versions up to 0.3.0 counted every record, and an upgrade keeps that until it is read."""
+        old_sequence = self.sequences.get_value_before(row["conversation_id"], self.upgrade_time_s)
+        return bool(row["read_sequence"] < old_sequence)
+
+    def bound_count(self, call: Call, row: Json) -> range:
+        """Only a final read must reflect others' deletions and changes to a group."""
+        records = self.list_records(call, row)
+        live_count = sum(
+            it["kind"] in ("text", "deleted")
+            and call.end_s < self.deletion_times[get_record_id(it)]
+            for it in records
+        )
+        if call.is_final:
+            return range(live_count, live_count + 1)
+        if self.has_old_records(row):
+            return range(live_count, row["last_sequence"] - row["read_sequence"] + 1)
+        return range(live_count, len(records) + 1)
 
 
 def check_rows(history: History) -> Iterator[str]:
     """A conversation's numbers agree with each other and, if it is available, its last message."""
-    visible_messages, deletion_times = get_visible_messages(history), get_deletion_times(history)
+    unread_counts = UnreadCounts(history)
     for call, row in list_resolved_rows(history):
         message_sequence = (row["last_message"] or {}).get("sequence", 0)
         expected = 0 if row["kind"] == "unavailable" else row["last_sequence"]
-        records = visible_messages.get((call.account_id, row["conversation_id"]), [])
-        unread_counts = bound_unread_count(call, row, records, deletion_times)
-        if message_sequence != expected or row["unread_count"] not in unread_counts:
-            yield f"{call} has the inconsistent row {row}"
+        counts = unread_counts.bound_count(call, row)
+        if message_sequence != expected or row["unread_count"] not in counts:
+            yield f"{call} has the inconsistent row {row}; permitted unread counts: {counts}"
+
+
+def check_unread_lag(history: History) -> Iterator[str]:
+    """A deletion or a change to a group counts as unread for at most 10 s."""
+    counts = UnreadCounts(history)
+    for call, row in list_resolved_rows(history):
+        record_ids = map(get_record_id, counts.list_records(call, row))
+        limit = sum(call.start_s < counts.deadlines.get(it, math.inf) for it in record_ids)
+        if row["unread_count"] > limit and not counts.has_old_records(row):
+            yield f"{call} has the row {row}, expected at most {limit} unread messages"
 
 
 def check_unresolved_rows(history: History) -> Iterator[str]:

@@ -150,6 +150,17 @@ def check_feed_pages(history: History) -> Iterator[str]:
         previous_pages[page.session_id, page.body["next_cursor"]] = page
 
 
+def check_removed_posts(history: History) -> Iterator[str]:
+    """`removed_post_ids` names a permanent author's post only if its deletion was requested."""
+    feeds = Feeds(history)
+    author_ids = {call.body["post_id"]: call.account_id for call in feeds.posts}
+    for page in feeds.pages:
+        for post_id in page.body.get("removed_post_ids", []):
+            is_permanent = page.account_id in feeds.reader_ids[author_ids.get(post_id, "")]
+            if is_permanent and page.end_s < feeds.deletion_times[post_id]:
+                yield f"{page} removes {post_id}, which is not deleted"
+
+
 def check_monotonic_feeds(history: History) -> Iterator[str]:
     """P3: the newest page has the account's own posts, and those that any of its devices saw."""
     feeds = Feeds(history)
