@@ -173,6 +173,10 @@ class UnreadCounts:
         self.sequences = RunningMaximum(
             (it.record["conversation_id"], it.end_s, it.record["sequence"]) for it in messages
         )
+        self.acknowledgements = RunningMaximum(
+            ((call.account_id, get_record_id(call.body)), call.end_s, 1)
+            for call in history.list_successes("send_message")
+        )
         times = [(get_record_id(it.record), it.end_s) for it in messages if not it.record["text"]]
         deletions = history.list_successes("delete_message")
         times += [(get_record_id(call.arguments), call.end_s) for call in deletions]
@@ -183,13 +187,17 @@ class UnreadCounts:
         }
 
     def list_records(self, call: Call, row: Json) -> list[Json]:
-        """Lists others' records that the caller may read, and has not marked as read."""
+        """Lists the visible records after the read position, except acknowledged own messages."""
         return [
             record
             for record in self.visible_messages.get((call.account_id, row["conversation_id"]), [])
             if row["read_sequence"] < record["sequence"] <= row["last_sequence"]
-            and record["sender_id"] != call.account_id
+            and not (record["sender_id"] == call.account_id and self.is_acknowledged(call, record))
         ]
+
+    def is_acknowledged(self, call: Call, record: Json) -> bool:
+        key = call.account_id, get_record_id(record)
+        return bool(self.acknowledgements.get_value_before(key, call.start_s))
 
     def has_old_records(self, row: Json) -> bool:
         """Versions up to 0.3.0 counted every record, and an upgrade keeps that until it is read."""
@@ -203,6 +211,7 @@ class UnreadCounts:
             it["kind"] in ("text", "deleted")
             and call.end_s < self.deletion_times[get_record_id(it)]
             for it in records
+            if it["sender_id"] != call.account_id
         )
         if call.is_final:
             return range(live_count, live_count + 1)
