@@ -84,3 +84,37 @@ round trips, and sends it in the heartbeat. The simulator's allowance of 4 s aft
 
 Answers that are later than the election timeout still do not reset it. Otherwise a holder behind a hopelessly slow link would
 keep a lease that it cannot read under.
+
+The first version ignored every gap between turns that was longer than a timer's. A worker whose turns were all 100 ms late then
+counted no time at all, and elected nobody until the shortage ended. Only a gap of over 350 ms is a pause now. With all turns that late,
+an election takes 2.2-2.45 s (40 start times). My first test allowed 1.5 s, a guess, and now allows 2.1 s after its first 0.5 s; version 0.3.0's allowed 4 s.
+
+## A loop without an end
+
+Two of 3,000 seeds hung. The repeat of a long poll waited twice its elapsed time less the handler's time, which can be zero, and
+the machine then handled the same timeout forever. A real worker would have spun too. Every wait is now at least the margin.
+My own tests had used only calls without a handler time.
+
+Seeds 1494 and 1531 were the simulator's mistake. Frames that a throttle has queued keep their slow departure times, so the
+link stayed congested for up to 2 s after the fault had "ended". I first suspected a stale round trip, and found none.
+
+## Loops that the load seeds found last
+
+| Seeds | Loop | Change | Its own gain |
+|---|---|---|---|
+| `pause` 3, 4, 5, 10, 11 | After a pause of everything, a neighbour wins a hedge, and the client sends its whole backlog again through it. | An answer is no evidence against the owner while the winner's own handshake has just been stalled. | 11 to 16 of 16 seeds |
+| `successor-power-loss` 14 | The lease went to the third voter, while the clients used satellites that forwarded everything. | The holder keeps the lease while the scheduled successor is down, as it does for a cold cache. | Failed writes: 1,454 to 24, measured together with the longer retry period for writes |
+| `host-overload`, short of packets | Goodput swung between 1,700 and 6,300 a second. Clients stopped batching before the queue had drained. | The retry delay is at least twice the network's queue. | Goodput over capacity, 8 seeds: 84-111% to 86-153%, median 97% to 110% |
+
+For the pause I first distrusted any satellite for the whole duration of its handshake. An ordinary hedge is answered sooner than that, so a lone client never left
+a dead owner, and two client tests failed. For the packets, halving the pause between batches gave 82-98%, and both changes together 89-106%.
+Goodput can exceed the capacity because that is measured without batching.
+
+## Not solved
+
+- **A throttled successor is worse than in 0.3.0.** See [handoff-latency.md](handoff-latency.md#the-throttled-successor-measured).
+- **A lost follower that routed the writes** still stalls them until the routers detour. I built nothing for it.
+- **Windows are per class, and no longer per cell.** By reading, requests that wait for one unreachable cell can hold most of a class's window
+  on a worker. The flows take turns, so the other cells slow down but do not stop.
+- **The constants are not halved.** Core, service, node, transport and client had 312 constants of all kinds, and have 273.
+  Most of the rest pace the outbox, fan-out and the archive, and could become work of the `Background` class if that counted bytes.

@@ -118,6 +118,23 @@ neither is built or confirmed:
 
 The first throttled sweep of each run had a lower peak. I do not know what distinguishes the two.
 
+### The throttled successor, measured
+
+I built both for 0.4.0, in effect: admission sheds only from 100 ms, and every cell drains its streams. Then I counted the bytes that each
+worker sends, by priority. With all 200 cells, the four workers send 600 KB a second to each of two followers. **Replication alone needs 4.8 of the link's 5 MB/s.**
+Conversation previews had raised the log of a send from 224 to 381 bytes; without them it would be about 3.5 MB/s. So my reading was wrong: the
+link is not briefly full, it is too slow for the load.
+
+| Build; one run each | Errors | Refusals | Slowest local send | Late feed entries |
+|---|--:|--:|--:|--:|
+| 0.3.0 | 0 | 1-38 | 264-387 ms | none |
+| Previews and the new admission | 673 | 22,376 | 2,220 ms | some |
+| Every cell drains, and the previous holder's entries go at bulk priority (not measured apart) | 0 | 229 | 442 ms | 107 |
+
+Post notices have bulk priority, so they starve for the last 7 s of the throttle. The link's queue and the outbox's backoff add about 4 s, and feeds
+miss their 10 s. Two changes could help, and neither is built: sending the standby follower's entries below the notices, since no commit waits
+for them, and keeping previews out of the log.
+
 ## Smaller changes
 
 | Change | Evidence |
