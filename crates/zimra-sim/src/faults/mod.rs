@@ -105,12 +105,10 @@ async fn inject_fault(simulation: &Simulation, step: Step) -> Option<()> {
         permit_retry_signals(simulation, kind, satellite, duration);
     }
     simulation.sleep_for(duration).await;
-    if kind == FaultKind::LinkThrottle {
+    if kind == FaultKind::LinkThrottle && simulation.parameters.fault_mode == FaultMode::Single {
         // The frames that it has queued still leave at the throttled rate.
         let idle_at = simulation.cluster.borrow_mut().get_link_idle_time(satellite);
-        if let Some(end) = simulation.checks.borrow_mut().fault_ends.get_mut(&satellite) {
-            *end = (idle_at + FAILOVER_TIMEOUT).max(*end);
-        }
+        permit_retry_signals(simulation, kind, satellite, idle_at - simulation.get_time());
     }
     Some(())
 }
