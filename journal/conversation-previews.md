@@ -18,6 +18,8 @@ last message is usually archived, so those cells asked the archive.
 
 - A preview of another cell's conversation is tagged with a sequence number and a deletion count, and is used only for a row
   with that number and no later deletion. The row is committed before anything is revealed, so reads never go backward.
+- A tombstone must wait for the row too. The record cache lacked that rule, so a stream could show the tombstone from a notice that had
+  arrived but was not yet committed, and a list then showed the text. Seed 5265 found it; the first 3,000 seeds did not.
 - The cell's own conversations get a preview only when their last record is trimmed, so a local send does no more work.
 - A payload of over 512 bytes has no preview. With the default scenario's lengths, a limit of 256 would leave 3.5% of the
   messages without one, and 512 leaves 0.4% (both computed from the distribution).

@@ -1,13 +1,15 @@
 //! The records that accompany notices, so that live delivery needs no call to their home cell.
 //!
 //! A copy is tagged with its conversation's deletion count at the time it was read. It is valid for
-//! an account whose inbox has no higher count, so a deletion needs no invalidation message.
+//! an account whose inbox has no higher count, so a deletion needs no invalidation message. A
+//! tombstone also waits until the inbox counts it, or a list could show the text afterwards.
 
 use std::mem;
 
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use zimra_protocol::{ConversationKey, codec};
+use zimra_social::messaging::is_copy_current;
 use zimra_social::streams::{Record, RecordRef};
 
 use crate::Service;
@@ -54,18 +56,18 @@ impl RecordCache {
         codec::encode_into(&(deletion_count, record), &mut self.current.bytes);
     }
 
-    /// Returns a copy that reflects at least `min_deletion_count` deletions.
+    /// Returns a copy for an account whose inbox counts `inbox_count` deletions.
     pub(super) fn get_record(
         &self,
         conversation: ConversationKey,
         sequence: u64,
-        min_deletion_count: u64,
+        inbox_count: u64,
     ) -> Option<RecordRef<'_>> {
         let mut encoding = [&self.current, &self.previous].into_iter().find_map(|generation| {
             Some(&generation.bytes[*generation.offsets.get(&(conversation, sequence))?..])
         })?;
         let (deletion_count, record): (u64, _) = codec::decode_next(&mut encoding).ok()?;
-        (deletion_count >= min_deletion_count).then_some(record)
+        is_copy_current(&record, deletion_count, inbox_count).then_some(record)
     }
 }
 

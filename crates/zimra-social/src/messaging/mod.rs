@@ -47,7 +47,7 @@ pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use peer_names::{Names, VersionedNames, build_names_notice, find_peer_names};
 pub(crate) use peer_names::{merge_names, publish_names};
-pub use previews::{Preview, Previews, Summary, find_record, find_summary};
+pub use previews::{Preview, Previews, Summary, find_record, find_summary, is_copy_current};
 pub use row::{Row, RowRange};
 pub(crate) use sends::prefetch_sends;
 pub use unread::ReadState;

@@ -203,19 +203,20 @@ pub fn find_record(
     let read_tail = || state.streams.get_tail_record(conversation.into(), progress.last_sequence);
     is_local.then(read_tail).flatten().or_else(|| {
         let fields = state.messaging.previews.previews.get(&conversation)?.decode_fields();
-        let is_valid = fields.progress.last_sequence == progress.last_sequence
-            && (is_local || fields.is_current(progress.deletion_count));
-        fields.record.filter(|_| is_valid)
+        let Progress { last_sequence, deletion_count } = fields.progress;
+        fields.record.filter(|record| {
+            last_sequence == progress.last_sequence
+                && (is_local || is_copy_current(record, deletion_count, progress.deletion_count))
+        })
     })
 }
 
-impl Fields<'_, RecordRef<'_>> {
-    /// An inbox must count a deletion before its account sees the tombstone.
-    fn is_current(&self, deletion_count: u64) -> bool {
-        match self.record.as_ref().and_then(Record::get_payload) {
-            Some(_) => self.progress.deletion_count >= deletion_count,
-            None => self.progress.deletion_count == deletion_count,
-        }
+/// Returns whether an account whose inbox counts `inbox_count` deletions may see `record`, a copy that
+/// reflects `copy_count`. An inbox must count a deletion before its account sees the tombstone.
+pub fn is_copy_current(record: &RecordRef<'_>, copy_count: u64, inbox_count: u64) -> bool {
+    match record.get_payload() {
+        Some(_) => copy_count >= inbox_count,
+        None => copy_count == inbox_count,
     }
 }
 

@@ -175,6 +175,21 @@ fn cached_text_is_not_replayed_after_its_deletion() {
 }
 
 #[test]
+fn cached_tombstone_waits_until_the_inbox_counts_its_deletion() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    far.send_text(conversation_id, "secret").unwrap();
+    far.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 1 }).unwrap();
+    let conversation = ConversationKey::Direct(near.key.min(far.key), near.key.max(far.key));
+    let remote = if conversation.get_home_cell() == near.key.cell { far } else { near };
+    cluster.advance_time(DELIVERY_TIME);
+    let holder = cluster.get_holder(remote.key.cell);
+    let cache = holder.messaging.record_cache.borrow();
+    let is_visible = |inbox_count| cache.get_record(conversation, 1, inbox_count).is_some();
+    assert_eq!([0, 1].map(is_visible), [false, true]);
+}
+
+#[test]
 fn stream_closes_with_a_retry_signal_when_its_home_cell_is_unreachable() {
     let cluster = create_cluster();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
