@@ -8,6 +8,7 @@ use zimra_protocol::limits::MAX_TEXT_BYTES;
 use zimra_social::messaging::SetPreview;
 
 use super::*;
+use crate::messaging::record_cache::cache_record;
 use crate::testing::user::LIMA;
 
 /// Long enough for every record to be archived.
@@ -186,4 +187,25 @@ fn list_hides_the_names_of_a_suspended_peer_until_it_is_reinstated() {
             matches!(kind, ConversationKind::Direct { peer } if peer.handle.is_empty() == is_suspended)
         );
     }
+}
+
+#[test]
+fn stream_reveals_no_deletion_that_the_list_lacks() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let since = far.list_conversations(SyncPosition::Newest, 1).since_cursor;
+    near.send_text(conversation_id, "hello").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    // The holder has received the notice of a deletion, but has not committed it yet.
+    let conversation = ConversationKey::from_pair(near.key, far.key);
+    let state = cluster.get_state(near.key.cell);
+    let mut tombstone = state.streams.get_tail_record(conversation.into(), 1).unwrap().into_owned();
+    drop(state);
+    tombstone.erase_payload();
+    cache_record(&cluster.get_holder(far.key.cell), conversation, 1, &tombstone, 1);
+
+    let stream = far.subscribe(Some(since));
+    cluster.advance_time(DELIVERY_TIME);
+    let row = far.list_conversations(SyncPosition::Newest, 1).items.remove(0);
+    assert_eq!(select_messages(&stream.take_events()), [row.last_message.unwrap()]);
 }
