@@ -391,6 +391,7 @@ bound that it replaces, which permitted any record for any time before the final
 | `check_rows` | **Weaker, and tightened;** see above. |
 | 7531b1d: the election under a CPU shortage of 100 ms may be 1,500 ms late, not 900 ms | **A raised limit,** in a commit about streams. Over 40 start times, the election took 2,200-2,450 ms, so the earlier limit of 2,000 ms in all fails each time. The test is stricter than 0.3.0's in its upper bound, and no longer has a lower one, but asserts that the shortage alone causes no election. |
 | bb5358e: a throttle ends when its queue has drained | Sound. Seed 1531 failed at the throttled satellite 2.03 s after a throttle to 5,000 bytes a second, whose queue holds up to 2 s. Requests to other satellites keep their limit. Other commits had already changed both seeds' faults, and its parent passes seeds 0-3999, so their passing proves nothing about it. |
+| 9e04f36: that extension applies to requests to every satellite | **Wider,** by the queue's drain time of at most 2 s, and only after a throttle. It matches the guarantees, under which a throttled holder's cells may give retry signals. I did not reproduce a seed that needs it. |
 | The simulator's allowance of 4 s after congestion is gone | Stricter. |
 | `pending_calls` tests became `calls` tests | As strict for outcomes, with more cases, but on the state machine instead of a whole core. **No replacement** for `unanswered_sign_ins_at_their_limit_are_refused_as_unavailable`. A late answer no longer prolongs the interval; a slow owner or local congestion does, and both are tested. |
 | The old admission and congestion tests | Replaced with their design, except `unreachable_cell_exhausts_only_its_own_permits_and_reads_first`; see above. |
@@ -404,3 +405,18 @@ bound that it replaces, which permitted any record for any time before the final
 | `errors.unexpected` fails every run; `all_faults` has four more kinds; `peak` has the default workers | Stricter, stricter, and the product's default. |
 | ad85cfe: two isolation tests follow retry signals and permit failovers | **Weaker,** after failures on a starved machine. One now asserts that no output queue overflowed, which was the original fault. A 503 that one account's reads cause for another would pass. I did not run them without the fix. |
 | The tests of moved connections, the handshaker, fetch pacing, the run queue and old wire versions | Removed with their code. |
+
+### Runs
+
+| Build | Options | Requests | Faults | Result |
+|---|---|--:|--:|---|
+| bb5358e | 30 s, from 0.3.0 | 25,704 | 12 | Passed |
+| bb5358e | 200 s | 76,026 | 39 | The unread change to a group |
+| 6d27b1f | 100 s, from 0.3.0 | 83,068 | 22 | Passed |
+| An interim debug build | 60 s | 31,328 | 17 | The unread own message |
+| d4e8b9d | 200 s | 77,480 | 35 | Passed |
+| 989c5ba, run once | 240 s | 91,543 | 38 | Passed |
+| 989c5ba, run once | 80 s, from 0.3.0 | 66,948 | 20 | Passed |
+
+CI's run of the audit on ad85cfe found a violation of P3 that the first five of these missed: a stream showed a message as
+deleted, and a list showed its text 13 ms later. 989c5ba fixes it. So a passing run is weak evidence against a race that rare.
