@@ -78,8 +78,9 @@ capacity from 2,142 to 2,099 (2 seeds each). Shedding writes after 3 s instead l
 
 ## Result, and what remains
 
-Of seeds 0-15 of every scenario, 100 of 112 pass. Before the previous section's change 103 did: it moved seeds that were near a limit
-in both directions. Version 0.3.0 passed 28 of 56, in an earlier model.
+Of seeds 0-15 of every scenario, 100 of 112 passed at this point. [Three later changes](calls-and-overload.md#loops-that-the-load-seeds-found-last)
+fixed all `pause` seeds and `host-overload` 2, and left 24 failed writes in `successor-power-loss` 14, so 106 pass. Before the previous section's change 103
+did: it moved seeds that were near a limit in both directions. Version 0.3.0 passed 28 of 56, in an earlier model.
 
 | Scenario | Failed seeds | Cause | Tried |
 |---|---|---|---|

@@ -112,6 +112,11 @@ Goodput can exceed the capacity because that is measured without batching.
 
 ## Not solved
 
+- **A machine without idle cores is worse than in 0.3.0.** `saturation.toml` on two cores had 2,793 late writes and a goodput of 19,500 a second; 0.3.0 had none and
+  25,600. I ran it last, which was a mistake: the simulator's hosts pass, and I trusted them. It is not diagnosed. The three late answers that I read
+  missed by 0.01-0.11 s. My guesses: a write may now wait 1.1 s and then start with no margin, where 0.3.0 kept 250 ms; a request's age omits the time for
+  which its process was not scheduled, which `schedstat` saw; and an operation costs more (6,600 against 9,100 a core-second, partly for lack of
+  link-time optimization in that build). Reproduce it in the simulator first, with many more processes than cores.
 - **A throttled successor is worse than in 0.3.0.** See [handoff-latency.md](handoff-latency.md#the-throttled-successor-measured).
 - **A lost follower that routed the writes** still stalls them until the routers detour. I built nothing for it.
 - **Windows are per class, and no longer per cell.** By reading, requests that wait for one unreachable cell can hold most of a class's window
