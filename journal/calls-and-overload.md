@@ -123,3 +123,5 @@ Goodput can exceed the capacity because that is measured without batching.
   on a worker. The flows take turns, so the other cells slow down but do not stop.
 - **The constants are not halved.** Core, service, node, transport and client had 312 constants of all kinds, and have 273.
   Most of the rest pace the outbox, fan-out and the archive, and could become work of the `Background` class if that counted bytes.
+- **The peak costs 40% more than in 0.3.0** (three alternating runs; docs/performance.md). Half is the scenario's change from one worker to four. The rest came from
+  changes that were each judged on their own scenario: previews, the always warm successor and southbound owners. `peak.toml` should have run after each. Next, switch each off alone.
