@@ -125,3 +125,8 @@ Goodput can exceed the capacity because that is measured without batching.
   Most of the rest pace the outbox, fan-out and the archive, and could become work of the `Background` class if that counted bytes.
 - **The peak costs 40% more than in 0.3.0** (three alternating runs; docs/performance.md). Half is the scenario's change from one worker to four. The rest came from
   changes that were each judged on their own scenario: previews, the always warm successor and southbound owners. `peak.toml` should have run after each. Next, switch each off alone.
+- **Three rules sit at the wrong depth** (by reading; changing them changes behaviour, and none has its own test):
+  - `execute_request` refuses a request that admission started after its deadline. `start_queued` should do that through `refuse_request`, which counts it and
+    says `unavailable` on a satellite that may be cut off.
+  - `refuse_request` judges congestion from the raw round trips, while admission subtracts its own lag from them.
+  - The client's `is_settled` guards the suspicion that a request causes, but not the one that a stream causes. It belongs in `suspect_if_stalled`.
