@@ -27,6 +27,7 @@ mod records;
 mod reply_lists;
 mod reply_window;
 mod service;
+mod steps;
 #[cfg(test)]
 mod testing;
 mod validation;

@@ -22,7 +22,7 @@ use crate::reachability::UnreachableCells;
 use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
 use crate::{accounts, archive, clock, messaging, outbox, publishing};
 
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
+pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
 
 /// The state that all workers of one satellite share.
 #[derive(Clone)]

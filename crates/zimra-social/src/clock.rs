@@ -20,6 +20,10 @@ pub struct CellClock {
 checkpoint_fields!(CellClock { time_us });
 
 impl CellClock {
+    /// Stands in frequent commands for a reading that a running clock ignores. It takes one byte,
+    /// and expires nothing.
+    pub const UNUSED_WALL_TIME: Timestamp = Timestamp(0);
+
     /// Returns the last committed time.
     pub fn get_time(self) -> Timestamp {
         Timestamp(self.time_us)

@@ -37,8 +37,8 @@ impl Topic {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the modules describe their notices")]
 pub enum Notice {
-    /// Only logs of versions up to 0.3.0 have it.
-    MessagingV1(messaging::Notice),
+    /// New records without their preview. In logs of versions up to 0.3.0, also any other change.
+    Records(messaging::Notice),
     Publishing(publishing::Notice),
     DeletionV2(Box<messaging::DeletionNoticeV2>),
     Conversation(messaging::ConversationNotice),
@@ -261,7 +261,7 @@ pub(crate) fn apply_command(
                         messaging::apply_conversation_notice(state, it, effects)
                     }
                     Notice::Names(account, names) => messaging::merge_names(state, account, names),
-                    Notice::MessagingV1(it) => messaging::apply_notice(state, &it, &[], effects),
+                    Notice::Records(it) => messaging::apply_notice(state, &it, &[], effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
                     Notice::DeletionV2(it) => messaging::apply_deletion_v2(state, *it, effects),
                 }

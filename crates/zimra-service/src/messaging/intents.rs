@@ -19,6 +19,7 @@ use futures::future::{join_all, try_join_all};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, MonotonicTime};
+use zimra_social::CellClock;
 use zimra_social::messaging::{
     Barrier, CloseIntent, IntentId, MergeView, OpenIntent, SendIntent, View, encode_text, get_view,
 };
@@ -105,8 +106,7 @@ fn build_close_command(
     id: IntentId,
     view: Option<View>,
 ) -> CloseIntent {
-    let Membership { service, conversation, .. } = membership;
-    let now = service.host.get_time().wall;
+    let (conversation, now) = (membership.conversation, CellClock::UNUSED_WALL_TIME);
     let merge =
         view.map(|view| MergeView { index: id.index, conversation, view, is_sender: true, now });
     CloseIntent { id, merge }

@@ -195,11 +195,17 @@ fn select_rows(
         let bits = PagePosition { boundary, since }.to_bits();
         service.shared.cipher.encrypt_cursor(CursorKind::InboxPage, caller, bits)
     });
+    let deferred = &service.messaging.deferred_previews;
     let items = items.into_iter().map(|(conversation, row)| ListedRow {
         conversation,
         row,
         read_state: inboxes.get_read_state(caller, &row),
-        summary: find_summary(&state, caller, &row),
+        summary: find_summary(
+            &state,
+            caller,
+            &row,
+            deferred.get_preview(caller.cell, conversation).as_ref(),
+        ),
         peer: conversation.find_peer(caller).and_then(|it| find_peer_summary(service, &state, it)),
     });
     let since_cursor = encrypt_cursor(service, caller, since);

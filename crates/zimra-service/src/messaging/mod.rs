@@ -7,6 +7,7 @@
 
 mod change_archive;
 mod conversations;
+mod deferred_previews;
 mod deletions;
 mod event_batch;
 mod events;
@@ -31,12 +32,12 @@ use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error}
 use zimra_social::define_requests;
 use zimra_social::messaging::{
     ChangeGroup, CloseIntent, Effect, GroupChange, MergePage, MergeView, ReadState, SetPreview,
-    View, create_not_found_error,
+    StorePreviews, View, create_not_found_error,
 };
 
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
-pub(crate) use notices::{Attachment, accept_attachment, accept_notice, build_envelopes};
+pub(crate) use notices::{Attachment, accept_attachment, build_envelopes, complete_notice};
 pub(crate) use sender_erasure::EraseSender;
 
 use crate::Service;
@@ -56,6 +57,7 @@ pub(crate) struct WorkerState {
     intents: intents::WorkerState,
     archiving_accounts: change_archive::ArchivingAccounts,
     record_cache: RefCell<record_cache::RecordCache>,
+    deferred_previews: deferred_previews::DeferredPreviews,
     new_conversations: RateLimiter<AccountKey>,
     send_count: Cell<u64>,
     intent_lookup_count: Cell<u64>,
@@ -70,6 +72,7 @@ define_requests! {
         StoreMessage -> StoredMessage,
         MergePage -> (),
         SetPreview -> (),
+        StorePreviews -> (),
         GetReadState -> ReadState,
         CloseIntent -> (),
         FindMessage -> Option<View>,
@@ -94,7 +97,13 @@ pub(crate) async fn handle_cell_call(
         CellCall::MergePage(command) => {
             service.propose_command(cell, command.clone()).await.map(CellReply::MergePage)
         }
+        CellCall::StorePreviews(call) => {
+            Box::pin(deferred_previews::store_previews(service, cell, call))
+                .await
+                .map(CellReply::StorePreviews)
+        }
         CellCall::SetPreview(command) => {
+            service.messaging.deferred_previews.remove_preview(cell, command.conversation);
             service.propose_command(cell, command.clone()).await.map(CellReply::SetPreview)
         }
         CellCall::GetReadState(call) => {

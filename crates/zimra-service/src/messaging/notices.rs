@@ -1,25 +1,25 @@
 //! Sends the notices of messaging topics, and caches the records that accompany them.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
-use zimra_protocol::ConversationKey;
+use zimra_protocol::{CellId, ConversationKey};
 use zimra_social::CellState;
 use zimra_social::messaging::{Preview, Topic, build_names_notice, build_notices};
 use zimra_social::outbox::{Notice, Versions};
 use zimra_social::streams::Record;
 
+use super::deferred_previews::add_or_defer_preview;
 use super::event_batch::MAX_BATCH_BYTES;
 use super::record_cache::cache_record;
 use crate::{Service, outbox};
 
-/// The newest records that a notice announces, except the one in its preview. They fill at most one
-/// batch of events.
+/// The newest records that a notice announces.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Attachment {
     conversation: ConversationKey,
+    preview: Preview,
     deletion_count: u64,
+    /// Those that are not in `preview`. They fill at most one batch of events.
     records: Vec<(u64, Record)>,
 }
 
@@ -28,7 +28,6 @@ fn estimate_size(record: &Record<impl AsRef<[u8]>>) -> usize {
 }
 
 pub(crate) fn build_envelopes(
-    service: &Service,
     state: &CellState,
     topic: Topic,
     versions: Versions,
@@ -40,14 +39,10 @@ pub(crate) fn build_envelopes(
     }
     let Some(conversation) = topic.get_conversation() else { return };
     let preview = Preview::from_state(state, conversation);
-    let end = preview.get_record().map_or(u64::MAX, |(progress, _)| progress.last_sequence);
-    let sequences = versions.first..=versions.last.min(end - 1);
-    let attachment = (!sequences.is_empty())
-        .then(|| outbox::Attachment::Messaging(build_attachment(state, conversation, sequences)));
-    let shared_attachment = attachment.as_ref().map(|_| outbox::Attachment::Shared);
-    let attachments = [attachment].into_iter().chain(std::iter::repeat(shared_attachment));
-    let notices = build_notices(state, topic, versions.last, preview, service.host.get_time().wall);
-    envelopes.extend(notices.zip(attachments).map(|((cell, notice), attachment)| {
+    let attachment = build_attachment(state, conversation, preview.clone(), versions);
+    let mut attachment = outbox::Attachment::Messaging(attachment);
+    envelopes.extend(build_notices(state, topic, versions.last, preview).map(|(cell, notice)| {
+        let attachment = Some(std::mem::replace(&mut attachment, outbox::Attachment::Shared));
         outbox::Envelope { notice, attachment, destinations: smallvec![cell] }
     }));
 }
@@ -55,9 +50,14 @@ pub(crate) fn build_envelopes(
 fn build_attachment(
     state: &CellState,
     conversation: ConversationKey,
-    sequences: RangeInclusive<u64>,
+    preview: Preview,
+    versions: Versions,
 ) -> Attachment {
-    let records = state.streams.list_tail_records(conversation.into(), sequences);
+    let end = preview.get_record().map_or(u64::MAX, |(progress, _)| progress.last_sequence);
+    let sequences = Some(versions.first..=versions.last.min(end - 1)).filter(|it| !it.is_empty());
+    let records = sequences
+        .into_iter()
+        .flat_map(|it| state.streams.list_tail_records(conversation.into(), it));
     let mut total_bytes = 0;
     let newest_records = records.rev().take_while(|(_, record)| {
         total_bytes += estimate_size(record);
@@ -65,30 +65,32 @@ fn build_attachment(
     });
     Attachment {
         conversation,
+        preview,
         deletion_count: state.messaging.conversations.get_deletion_count(conversation),
         records: newest_records.map(|(sequence, record)| (sequence, record.into_owned())).collect(),
     }
 }
 
+/// It also caches the record of the preview, which the next one may replace before a stream has read it.
 pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {
-    let Attachment { conversation, deletion_count, ref records } = *attachment;
+    let Attachment { conversation, ref preview, deletion_count, ref records } = *attachment;
     for (sequence, record) in records {
         cache_record(service, conversation, *sequence, record, deletion_count);
     }
+    if let Some((progress, record)) = preview.get_record() {
+        cache_record(service, conversation, progress.last_sequence, &record, deletion_count);
+    }
 }
 
-/// Caches the record of a preview, which the next one may replace before a stream has read it.
-pub(crate) fn accept_notice(service: &Service, notice: &Notice) {
-    if let Notice::Conversation(notice) = notice
-        && let (conversation, preview) = notice.get_preview()
-        && let Some((progress, record)) = preview.get_record()
-    {
-        cache_record(
-            service,
-            conversation,
-            progress.last_sequence,
-            &record,
-            progress.deletion_count,
-        );
+/// Returns what `cell` commits for a `notice` that arrived with `attachment`.
+pub(crate) fn complete_notice(
+    service: &Service,
+    cell: CellId,
+    notice: Notice,
+    attachment: &Attachment,
+) -> Notice {
+    match notice {
+        Notice::Records(notice) => add_or_defer_preview(service, cell, notice, &attachment.preview),
+        notice => notice,
     }
 }

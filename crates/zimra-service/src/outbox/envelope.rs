@@ -1,5 +1,7 @@
 //! What the modules give to the outbox, and what it gives back to them on arrival.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::CellId;
@@ -39,7 +41,7 @@ pub(super) fn build_envelopes(
 ) {
     match topic {
         Topic::Messaging(topic) => {
-            messaging::build_envelopes(service, state, topic, versions, envelopes);
+            messaging::build_envelopes(state, topic, versions, envelopes);
         }
         Topic::Publishing(topic) => {
             publishing::build_envelopes(service, state, topic, versions, envelopes);
@@ -47,16 +49,31 @@ pub(super) fn build_envelopes(
     }
 }
 
-pub(super) fn accept_attachment(
+/// Accepts the attachments of `envelopes`, and returns the notices that each destination commits.
+pub(super) fn open_envelopes(
     service: &Service,
-    attachment: &Attachment,
-    destinations: &[CellId],
-) {
-    match attachment {
-        Attachment::Messaging(attachment) => messaging::accept_attachment(service, attachment),
-        Attachment::Publishing(attachment) => {
-            publishing::accept_attachment(service, attachment, destinations)
+    envelopes: &[Envelope],
+) -> BTreeMap<CellId, Vec<Notice>> {
+    let (mut notices, mut records) = (BTreeMap::<_, Vec<_>>::new(), None);
+    for Envelope { notice, attachment, destinations } in envelopes {
+        records = match attachment {
+            Some(Attachment::Messaging(attachment)) => {
+                messaging::accept_attachment(service, attachment);
+                Some(attachment)
+            }
+            Some(Attachment::Publishing(attachment)) => {
+                publishing::accept_attachment(service, attachment, destinations);
+                None
+            }
+            Some(Attachment::Shared) => records,
+            None => None,
+        };
+        for &cell in destinations {
+            notices.entry(cell).or_default().push(match records {
+                Some(records) => messaging::complete_notice(service, cell, notice.clone(), records),
+                None => notice.clone(),
+            });
         }
-        Attachment::Shared => {}
     }
+    notices
 }

@@ -6,7 +6,6 @@
 //! So a cell commits the bulk notices of all senders together, once in each interval.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ use zimra_social::define_requests;
 use zimra_social::outbox::{ApplyNotices, Notice};
 
 use super::batches::{Batches, list_destinations};
-use super::envelope::{Envelope, accept_attachment};
+use super::envelope::{Envelope, open_envelopes};
 use super::ticker::{BULK_INTERVAL, Ticker};
 use crate::{CallOptions, Service};
 
@@ -197,16 +196,7 @@ fn locate_worker(service: &Service, cell: CellId) -> WorkerAddress {
 
 /// Commits each notice in its destinations, and follows those that have left this worker.
 async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSet<CellId> {
-    let mut notices_by_cell: BTreeMap<CellId, Vec<&Notice>> = BTreeMap::new();
-    for Envelope { notice, attachment, destinations } in envelopes {
-        if let Some(attachment) = attachment {
-            accept_attachment(service, attachment, destinations);
-        }
-        crate::messaging::accept_notice(service, notice);
-        for &cell in destinations {
-            notices_by_cell.entry(cell).or_default().push(notice);
-        }
-    }
+    let notices_by_cell = open_envelopes(service, envelopes);
     let commands = notices_by_cell.iter().flat_map(|(&cell, notices)| {
         notices.chunks(MAX_NOTICES_PER_COMMAND).map(move |notices| (cell, notices))
     });
@@ -224,13 +214,13 @@ async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSe
 async fn commit_notices(
     service: &Service,
     cell: CellId,
-    notices: &[&Notice],
+    notices: &[Notice],
     delay: Duration,
 ) -> Result<(), CellId> {
     if !delay.is_zero() {
         service.sleep_for(delay).await;
     }
-    let build_command = || ApplyNotices(notices.iter().copied().cloned().collect());
+    let build_command = || ApplyNotices(notices.to_vec());
     // A call costs more than its command, and is needed only if the lease has moved.
     match service.propose_in_background(cell, build_command()).await {
         Err(error) if error.code == ErrorCode::NotHolder => {}

@@ -167,6 +167,11 @@ impl TestCluster {
         self.world.expedited_round_count.get()
     }
 
+    /// Returns the size of all commands of all cells so far.
+    pub(crate) fn count_proposed_bytes(&self) -> usize {
+        self.world.proposed_bytes.get()
+    }
+
     pub(crate) fn set_seed(&self, seed: u64) {
         self.world.set_seed(seed);
     }

@@ -73,6 +73,7 @@ pub(super) struct World {
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
     pub(super) background_delay: Cell<Duration>,
     pub(super) expedited_round_count: Cell<u32>,
+    pub(super) proposed_bytes: Cell<usize>,
     pub(super) is_hedge_budget_empty: Cell<bool>,
     /// The probability with which a proposal is refused as `Overloaded`.
     pub(super) refusal_probability: Cell<f64>,
@@ -97,6 +98,7 @@ impl World {
             faults: Cell::default(),
             background_delay: Cell::default(),
             expedited_round_count: Cell::default(),
+            proposed_bytes: Cell::default(),
             is_hedge_budget_empty: Cell::new(false),
             refusal_probability: Cell::default(),
             wall_offset_us: Cell::default(),
@@ -198,6 +200,7 @@ impl World {
         proposer: Proposer,
     ) {
         let (world, number) = (self.clone(), self.event_count.get());
+        self.proposed_bytes.update(|bytes| bytes + command.len());
         let proposal = Proposal { command, proposer, number };
         self.cells.borrow()[&cell].proposals.borrow_mut().push_back(proposal);
         let delay = self.background_delay.get() * u32::from(priority == Priority::Bulk);

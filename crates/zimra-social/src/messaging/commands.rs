@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
-use super::{IntentId, Preview, SendIntent, View};
+use super::{IntentId, LatePreview, Preview, SendIntent, View};
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
 use crate::streams::{Append, AppendOutcome};
@@ -127,6 +127,10 @@ pub struct SetPreview {
     pub preview: Option<Preview>,
 }
 
+/// Stores those of the previews that are still current.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StorePreviews(pub Vec<LatePreview>);
+
 /// Raises an account's read position, in its home cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkRead {
@@ -188,5 +192,6 @@ define_requests! {
         RequireMessage -> (),
         MergePage -> (),
         SetPreview -> (),
+        StorePreviews -> (),
     }
 }

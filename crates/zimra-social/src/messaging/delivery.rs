@@ -17,7 +17,7 @@ use super::peer_names::handle_row_changes;
 use super::previews::Preview;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
-use crate::{CellState, Effects};
+use crate::{CellClock, CellState, Effects};
 
 /// A change that other cells must learn. Its outbox version is a sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -109,6 +109,24 @@ pub struct Notice {
     pub(super) recipients: SmallVec<[(u32, Spans); 1]>,
 }
 
+impl Notice {
+    /// Returns the conversation that changed.
+    pub fn get_conversation(&self) -> ConversationKey {
+        self.update.conversation
+    }
+
+    /// Returns the index of one recipient.
+    pub fn get_first_recipient(&self) -> Option<u32> {
+        self.recipients.first().map(|(index, _)| *index)
+    }
+
+    /// Returns a notice of new records that also stores `preview`.
+    pub fn add_preview(self, preview: Preview) -> outbox::Notice {
+        let kind = NoticeKind::Records;
+        outbox::Notice::Conversation(ConversationNotice { notice: self, kind, preview })
+    }
+}
+
 /// What one cell commits about a [`Topic`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConversationNotice {
@@ -166,15 +184,15 @@ pub(super) fn deliver_topic(
 }
 
 /// Returns the notice of a conversation's `topic` up to `sequence` for each other cell that has a recipient.
+/// Those of [`Topic::Records`] lack `preview`, which the caller sends once for all of them.
 pub fn build_notices(
     state: &CellState,
     topic: Topic,
     sequence: u64,
     preview: Preview,
-    now: Timestamp,
 ) -> impl Iterator<Item = (CellId, outbox::Notice)> {
     let conversations = &state.messaging.conversations;
-    let mut update = topic.build_update(conversations, sequence, now);
+    let mut update = topic.build_update(conversations, sequence, CellClock::UNUSED_WALL_TIME);
     // The sender's cell closes its intent without the message if the send's outcome is unknown.
     let record = match preview.get_record() {
         Some((progress, record)) if progress.last_sequence == sequence => Some(record),
@@ -199,6 +217,7 @@ pub fn build_notices(
                 let notice = DeletionNoticeV2 { notice, number, first_pending_number: 0 };
                 return (cell, outbox::Notice::DeletionV2(Box::new(notice)));
             }
+            Topic::Records(_) => return (cell, outbox::Notice::Records(notice)),
             Topic::GroupChange(..) => NoticeKind::GroupChange,
             Topic::Deletion(id, _) => NoticeKind::Deletion(Deletion::new(state, id, cell)),
             _ => NoticeKind::Records,

@@ -33,7 +33,7 @@ pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
     EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergePage, MergeView, OpenDirect,
-    OpenIntent, Outcome, RequireMessage, SetPreview,
+    OpenIntent, Outcome, RequireMessage, SetPreview, StorePreviews,
 };
 pub use content::{Content, decode_content, encode_text, is_live_message};
 pub use conversations::Conversations;
@@ -47,7 +47,9 @@ pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use peer_names::{Names, VersionedNames, build_names_notice, find_peer_names};
 pub(crate) use peer_names::{merge_names, publish_names};
-pub use previews::{Preview, Previews, Summary, find_record, find_summary, is_copy_current};
+pub use previews::{
+    LatePreview, Preview, Previews, Summary, find_record, find_summary, is_copy_current,
+};
 pub use row::{Row, RowRange};
 pub(crate) use sends::prefetch_sends;
 pub use unread::ReadState;
@@ -180,6 +182,16 @@ pub(crate) fn apply_command(
                 None => previews.remove_preview(conversation),
             }
             Ok(Outcome::SetPreview(()))
+        }
+        Command::StorePreviews(StorePreviews(previews)) => {
+            let account_count = state.get_account_count();
+            for late in previews {
+                if late.is_current(state) {
+                    let LatePreview { conversation, preview, .. } = late;
+                    state.messaging.previews.merge_preview(conversation, preview, account_count);
+                }
+            }
+            Ok(Outcome::StorePreviews(()))
         }
         Command::MarkRead(command) => {
             let owner = AccountKey { cell: state.cell, index: command.index };

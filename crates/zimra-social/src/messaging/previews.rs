@@ -1,7 +1,7 @@
 //! The last record and title of each conversation that a cell's accounts list, so that a list needs
 //! no other cell and no archive.
 //!
-//! The table is a replicated cache. A preview of another cell's conversation comes with each notice,
+//! The table is a replicated cache. A preview of another cell's conversation comes with a notice or after it,
 //! and is valid only for a row with its sequence number and no later deletion. One of the cell's own
 //! conversations is kept when its last record leaves the tail. A list fetches what has no preview.
 
@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use zimra_protocol::{AccountKey, ConversationKey, codec};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, codec};
 
 use super::row::Row;
 use super::view::{Progress, Span};
@@ -80,6 +80,22 @@ impl Preview {
         Self::new(Progress { last_sequence: 0, deletion_count }, None, None::<&Record>)
     }
 
+    /// Returns the preview without its idempotency key, unless the sender, who alone sees that, is in `cell`.
+    pub fn omit_foreign_key(&self, cell: CellId) -> Self {
+        let Fields { progress, record, title } = self.decode_fields();
+        match record.filter(|record| record.sender.cell != cell) {
+            Some(record) => {
+                Self::new(progress, title, Some(&Record { idempotency_key: None, ..record }))
+            }
+            None => self.clone(),
+        }
+    }
+
+    /// Returns whether this preview replaces `other`.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        other.get_version() < self.get_version()
+    }
+
     /// Returns the preview for the conversation's own cell, unless it lacks any of `deletion_count`
     /// deletions. That cell erases a deleted record itself, so its previews count none.
     pub(super) fn convert_to_local(&self, deletion_count: u64) -> Option<Self> {
@@ -125,6 +141,30 @@ impl<'de> Deserialize<'de> for Preview {
     }
 }
 
+/// A preview whose notice was committed without it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LatePreview {
+    /// One recipient of the notice.
+    pub index: u32,
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// The preview.
+    pub preview: Preview,
+}
+
+impl LatePreview {
+    /// Returns whether the recipient knows of no later record or deletion. Only then is the notice of
+    /// the record's deletion, which replaces the preview, certain to be still ahead.
+    pub fn is_current(&self, state: &CellState) -> bool {
+        let (deletion_count, last_sequence, _) = self.preview.get_version();
+        let recipient = AccountKey { cell: state.cell, index: self.index };
+        state.messaging.inboxes.get_row(recipient, self.conversation).is_some_and(|row| {
+            row.progress.last_sequence <= last_sequence
+                && row.progress.deletion_count <= deletion_count
+        })
+    }
+}
+
 /// The previews of one cell.
 #[derive(Default)]
 pub struct Previews {
@@ -139,7 +179,7 @@ checkpoint_fields!(Previews { previews, size_bytes, eviction_key });
 impl Previews {
     /// Returns whether `preview` would replace the stored one.
     pub fn is_newer(&self, conversation: ConversationKey, preview: &Preview) -> bool {
-        self.previews.get(&conversation).is_none_or(|it| it.get_version() < preview.get_version())
+        self.previews.get(&conversation).is_none_or(|it| preview.is_newer_than(it))
     }
 
     /// Stores `preview` if it is newer, in a cell of `account_count` accounts.
@@ -153,7 +193,7 @@ impl Previews {
             self.size_bytes += preview.measure_entry();
             preview.clone()
         });
-        if stored.get_version() < preview.get_version() {
+        if preview.is_newer_than(stored) {
             self.size_bytes = self.size_bytes + preview.measure_entry() - stored.measure_entry();
             *stored = preview;
         }
@@ -199,10 +239,20 @@ pub fn find_record(
     conversation: ConversationKey,
     progress: Progress,
 ) -> Option<RecordRef<'_>> {
+    let find_preview = || state.messaging.previews.previews.get(&conversation);
+    find_record_with(state, conversation, progress, find_preview)
+}
+
+fn find_record_with<'a>(
+    state: &'a CellState,
+    conversation: ConversationKey,
+    progress: Progress,
+    find_preview: impl FnOnce() -> Option<&'a Preview>,
+) -> Option<RecordRef<'a>> {
     let is_local = conversation.get_home_cell() == state.cell;
     let read_tail = || state.streams.get_tail_record(conversation.into(), progress.last_sequence);
     is_local.then(read_tail).flatten().or_else(|| {
-        let fields = state.messaging.previews.previews.get(&conversation)?.decode_fields();
+        let fields = find_preview()?.decode_fields();
         let Progress { last_sequence, deletion_count } = fields.progress;
         fields.record.filter(|record| {
             last_sequence == progress.last_sequence
@@ -228,29 +278,40 @@ pub struct Summary {
     pub last_record: Option<(u64, Record)>,
 }
 
-/// Returns the summary of `row`, if the cell of `state` has all of it.
-pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<Summary> {
+/// Returns the summary of `row`, if the cell of `state` or the holder's `deferred` preview has all of it.
+pub fn find_summary(
+    state: &CellState,
+    reader: AccountKey,
+    row: &Row,
+    deferred: Option<&Preview>,
+) -> Option<Summary> {
     let (conversation, sequence) = (row.key.to_conversation(reader), row.progress.last_sequence);
+    let previews = &state.messaging.previews;
+    let preview = (deferred.filter(|it| previews.is_newer(conversation, it)))
+        .or_else(|| previews.previews.get(&conversation));
     let title = match conversation {
         ConversationKey::Direct(..) => None,
         _ if conversation.get_home_cell() == state.cell => {
             Some(state.messaging.conversations.get_title(conversation, reader)?)
         }
         ConversationKey::Group { .. } => {
-            let fields = state.messaging.previews.previews.get(&conversation)?.decode_fields();
+            let fields = preview?.decode_fields();
             Some(fields.title.filter(|_| fields.progress.last_sequence == sequence)?.into())
         }
     };
     let last_record = match sequence {
         0 => None,
-        _ => Some((sequence, find_record(state, conversation, row.progress)?.into_owned())),
+        _ => Some((
+            sequence,
+            find_record_with(state, conversation, row.progress, || preview)?.into_owned(),
+        )),
     };
     Some(Summary { title, last_record })
 }
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::{CellId, Timestamp};
+    use zimra_protocol::Timestamp;
 
     use super::*;
     use crate::messaging::encode_text;

@@ -9,6 +9,7 @@ use zimra_social::messaging::SetPreview;
 
 use super::*;
 use crate::messaging::record_cache::cache_record;
+use crate::service::EXPIRY_INTERVAL;
 use crate::testing::user::LIMA;
 
 /// Long enough for every record to be archived.
@@ -17,6 +18,11 @@ const ARCHIVING_TIME: Duration = Duration::from_secs(900);
 /// Returns the list of `user` on a new holder, or `None` if that waits for any call.
 fn list_without_calls(user: TestUser) -> Option<Vec<Conversation>> {
     user.cluster.move_lease(user.key.cell);
+    list_on_holder(user)
+}
+
+/// Like [`list_without_calls`], on the current holder.
+fn list_on_holder(user: TestUser) -> Option<Vec<Conversation>> {
     let (position, limit) = (SyncPosition::Newest, 20);
     let list = ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
     let (holder, request) = (user.cluster.get_holder(user.key.cell), user.build_request(list));
@@ -208,4 +214,65 @@ fn stream_reveals_no_deletion_that_the_list_lacks() {
     cluster.advance_time(DELIVERY_TIME);
     let row = far.list_conversations(SyncPosition::Newest, 1).items.remove(0);
     assert_eq!(select_messages(&stream.take_events()), [row.last_message.unwrap()]);
+}
+
+/// Sends `count` copies of `text`, each with a notice of its own.
+fn send_separately(sender: TestUser, conversation_id: ConversationId, text: &str, count: usize) {
+    for _ in 0..count {
+        sender.send_text(conversation_id, text).unwrap();
+        sender.cluster.advance_time(DELIVERY_TIME);
+    }
+}
+
+#[test]
+fn active_conversation_logs_each_text_once_and_is_listed_without_calls() {
+    for is_handed_off in [false, true] {
+        let cluster = create_cluster();
+        let [admin, members @ ..] = [("admin", LAGOS), ("first", DHAKA), ("second", LIMA)]
+            .map(|(name, home)| TestUser::sign_up(&cluster, name, home));
+        let conversation_id = admin.create_conversation(&members, Some("Group")).unwrap();
+        let (text, initial_bytes) = ("x".repeat(500), cluster.count_proposed_bytes());
+        send_separately(admin, conversation_id, &text, 100);
+        for member in members {
+            let row = list_on_holder(member).expect("the list made a call").remove(0);
+            assert_eq!(row.last_message.unwrap().sequence, 100);
+            if is_handed_off {
+                cluster.move_lease(member.key.cell);
+            }
+        }
+        cluster.advance_time(2 * EXPIRY_INTERVAL);
+        members.into_iter().for_each(|member| check_list(member, 1));
+        let bytes_per_send = (cluster.count_proposed_bytes() - initial_bytes) / 100;
+        assert!(bytes_per_send < text.len() + 200, "{bytes_per_send}");
+    }
+}
+
+#[test]
+fn previous_holder_does_not_restore_a_deleted_text() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    send_separately(near, conversation_id, "hello", 5);
+    send_separately(near, conversation_id, "secret", 1);
+    let (cell, conversation) = (far.key.cell, ConversationKey::from_pair(near.key, far.key));
+    cluster.move_lease(cell);
+    near.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 6 }).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let eviction = SetPreview { conversation, preview: None };
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, eviction)).unwrap();
+    cluster.advance_time(2 * EXPIRY_INTERVAL);
+    let checkpoint = Vec::from_iter(cluster.get_state(cell).take_checkpoint()).concat();
+    assert!(!checkpoint.windows(6).any(|bytes| bytes == b"secret"));
+}
+
+#[test]
+fn deferred_preview_hides_no_deletion() {
+    let cluster = create_cluster();
+    let (_, far, conversation_id) = create_far_pair(&cluster);
+    send_separately(far, conversation_id, "secret", 5);
+    far.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 5 }).unwrap();
+    for delay in [Duration::ZERO, DELIVERY_TIME, 2 * EXPIRY_INTERVAL] {
+        cluster.advance_time(delay);
+        let row = far.list_conversations(SyncPosition::Newest, 1).items.remove(0);
+        assert_eq!(row.last_message.unwrap().content, MessageContent::Deleted);
+    }
 }

@@ -1,0 +1,41 @@
+//! Divides a long background job into steps, between which the worker serves requests.
+//!
+//! Fan-out, cache warming, archiving and the other jobs have no pacers of their own. A [`Pacer`]
+//! spreads a job over its time, which also spares the replicas that apply its commands, and the
+//! admission controller holds back the steps of all jobs while the worker is short of time.
+
+use std::time::Duration;
+
+use zimra_protocol::{CellId, Error, MonotonicTime, WorkClass};
+
+use crate::Service;
+
+/// The notices, readers or other items of one step, which then takes well under a millisecond.
+pub(crate) const STEP_ITEM_COUNT: usize = 128;
+/// Steps this far apart commit in different rounds.
+pub(crate) const STEP_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The start times of one job's steps.
+#[derive(Clone, Copy)]
+pub(crate) struct Pacer<'a> {
+    service: &'a Service,
+    start: MonotonicTime,
+    interval: Duration,
+}
+
+impl<'a> Pacer<'a> {
+    /// The steps are [`STEP_INTERVAL`] apart, or closer if they would exceed `max_duration`.
+    pub(crate) fn new(service: &'a Service, step_count: usize, max_duration: Duration) -> Self {
+        let interval = STEP_INTERVAL.min(max_duration / step_count.max(1) as u32);
+        Self { service, start: service.host.get_time().monotonic, interval }
+    }
+
+    /// Waits until the step `index`, which works on `cell`, may start.
+    pub(crate) async fn wait_for_step(self, index: usize, cell: CellId) -> Result<(), Error> {
+        let host = &self.service.host;
+        if index > 0 {
+            host.sleep_until(self.start + self.interval * index as u32).await;
+        }
+        host.admit_work(WorkClass::Background, cell).await.map(drop)
+    }
+}
