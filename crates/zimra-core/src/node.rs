@@ -13,9 +13,7 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::{CoreRequest, ReplicaFilter, ReplicaStatus};
 use zimra_protocol::codec::{self, DecodeError};
-use zimra_protocol::{
-    Error, GroupId, LogRecord, MonotonicTime, Now, Priority, SatelliteId, WorkerAddress,
-};
+use zimra_protocol::{Error, GroupId, LogRecord, MonotonicTime, Now, SatelliteId, WorkerAddress};
 use zimra_replication::{Engine, GroupStatus};
 use zimra_service::{Service, SharedState};
 use zimra_social::CellState;
@@ -383,10 +381,9 @@ impl NodeCore {
             outputs.write_log(batch_number, operations);
         }
         while let Some(message) = engine.poll_message() {
-            let priority = if message.is_bulk { Priority::Bulk } else { Priority::Control };
             worker.send_message(
                 worker.get_peer_address(message.to),
-                priority,
+                message.priority,
                 &PeerMessage::Replication(&message.frame),
             );
         }

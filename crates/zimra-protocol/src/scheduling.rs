@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 /// The class of a frame between satellites, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Priority {
-    /// Heartbeats, votes and log entries.
+    /// Heartbeats, votes, and the log entries that a commit waits for.
     Control,
-    /// Requests that a user is waiting for, and message delivery.
+    /// Requests that a user is waiting for, notices of messages and posts, and other log entries.
     Interactive,
-    /// Checkpoints, fan-out, cache warming and archiving.
+    /// Checkpoints, cache warming and archiving.
     Bulk,
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::{GroupId, LeaseNumber, SatelliteId, StateMachine};
+use zimra_protocol::{GroupId, LeaseNumber, Priority, SatelliteId, StateMachine};
 
 /// The satellites on which a group should be. The holder converges to it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -86,8 +86,8 @@ pub struct GroupStatus {
 pub struct Outgoing {
     /// The destination.
     pub to: SatelliteId,
-    /// Whether the frame should yield to other traffic, because no commit waits for it.
-    pub is_bulk: bool,
+    /// It is below `Control` if no commit, election or handoff waits for the frame.
+    pub priority: Priority,
     /// The argument for the destination's `Engine::handle_message`.
     pub frame: Bytes,
 }

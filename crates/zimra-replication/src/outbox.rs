@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use zimra_protocol::{GroupId, SatelliteId, codec};
+use zimra_protocol::{GroupId, Priority, SatelliteId, codec};
 
 use crate::Outgoing;
 use crate::message::{self, GroupMessage, Incarnation, Message};
@@ -10,14 +10,14 @@ use crate::message::{self, GroupMessage, Incarnation, Message};
 /// The size at which a frame accepts no further message.
 const FULL_FRAME_BYTES: usize = 512 << 10;
 
-/// The same for bulk frames, which are short so that other traffic can pass between them.
+/// The same for less urgent frames, which are short so that other traffic can pass between them.
 const FULL_BULK_FRAME_BYTES: usize = 48 << 10;
 
 const INITIAL_FRAME_CAPACITY_BYTES: usize = 512;
 
 struct Frame {
     to: SatelliteId,
-    is_bulk: bool,
+    priority: Priority,
     buffer: Vec<u8>,
 }
 
@@ -40,13 +40,22 @@ impl Outbox {
     }
 
     pub(crate) fn send(&mut self, to: SatelliteId, message: &Message) {
-        let is_bulk = matches!(message, Message::Group(_, GroupMessage::Stream(_)));
-        self.send_with_priority(to, message, is_bulk);
+        let priority = match message {
+            Message::Group(_, GroupMessage::Stream(_)) => Priority::Bulk,
+            _ => Priority::Control,
+        };
+        self.send_with_priority(to, message, priority);
     }
 
-    pub(crate) fn send_with_priority(&mut self, to: SatelliteId, message: &Message, is_bulk: bool) {
-        let full_bytes = if is_bulk { FULL_BULK_FRAME_BYTES } else { FULL_FRAME_BYTES };
-        match self.frames.iter_mut().rfind(|frame| frame.to == to && frame.is_bulk == is_bulk) {
+    pub(crate) fn send_with_priority(
+        &mut self,
+        to: SatelliteId,
+        message: &Message,
+        priority: Priority,
+    ) {
+        let full_bytes =
+            if priority > Priority::Control { FULL_BULK_FRAME_BYTES } else { FULL_FRAME_BYTES };
+        match self.frames.iter_mut().rfind(|frame| frame.to == to && frame.priority == priority) {
             Some(frame) if frame.buffer.len() < full_bytes => {
                 codec::encode_into(message, &mut frame.buffer);
             }
@@ -54,7 +63,7 @@ impl Outbox {
                 let mut buffer = Vec::with_capacity(INITIAL_FRAME_CAPACITY_BYTES);
                 message::begin_frame(self.incarnation, &mut buffer);
                 codec::encode_into(message, &mut buffer);
-                self.frames.push_back(Frame { to, is_bulk, buffer });
+                self.frames.push_back(Frame { to, priority, buffer });
             }
         }
     }
@@ -64,7 +73,7 @@ impl Outbox {
     }
 
     pub(crate) fn pop_frame(&mut self) -> Option<Outgoing> {
-        let Frame { to, is_bulk, buffer } = self.frames.pop_front()?;
-        Some(Outgoing { to, is_bulk, frame: buffer.into() })
+        let Frame { to, priority, buffer } = self.frames.pop_front()?;
+        Some(Outgoing { to, priority, frame: buffer.into() })
     }
 }

@@ -7,7 +7,7 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
+use zimra_protocol::{MonotonicTime, Priority, SatelliteId, StateMachine};
 
 use super::progress::{Progress, Source};
 use super::{PendingProposal, Replica, RoleState};
@@ -357,13 +357,17 @@ impl<M: StateMachine> Replica<M> {
                     .placement
                     .as_ref()
                     .is_some_and(|it| it.learners.contains(&progress.satellite));
-            progress.is_draining =
-                is_draining && !self.log.get_membership().contains_satellite(progress.satellite);
-            if is_catch_up_due
-                || is_draining
-                || only_follower.is_none_or(|only| only == progress.satellite)
-                || progress.has_full_batch(&self.log)
-            {
+            let is_voter = self.log.get_membership().contains_satellite(progress.satellite);
+            let is_awaited = only_follower.is_none_or(|only| only == progress.satellite);
+            let rank = (leader.placement.as_ref())
+                .and_then(|it| it.voters.iter().position(|&voter| voter == progress.satellite));
+            progress.priority = match rank {
+                _ if is_draining && !is_voter => Priority::Bulk,
+                Some(0 | 1) => Priority::Control,
+                _ if is_awaited && (is_voter || rank.is_some()) => Priority::Control,
+                _ => Priority::Interactive,
+            };
+            if is_catch_up_due || is_draining || is_awaited || progress.has_full_batch(&self.log) {
                 progress.send_entries(context, &source);
             }
             if is_catch_up_due || is_heartbeat_due {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
+use zimra_protocol::{GroupId, MonotonicTime, Priority, SatelliteId, StateMachine};
 
 use crate::context::Context;
 use crate::log::{Log, Position, Term};
@@ -61,9 +61,9 @@ pub(super) struct Progress {
     epoch: Option<Epoch>,
     /// The end of the promise in the transfer, if `replica` was the previous leader.
     transfer_promise_expires_at: MonotonicTime,
-    /// Whether `replica` is the previous leader and no longer votes. No commit waits for it, so its
-    /// entries yield to all other traffic.
-    pub(super) is_draining: bool,
+    /// The priority of its entries and probes. They yield to other traffic unless a commit or a
+    /// transfer may wait for them.
+    pub(super) priority: Priority,
     /// The previous leader has proposals up to this index, and needs to learn their commit at once.
     awaited_commit_index: Option<u64>,
     /// The commit index of the last notice or acknowledged append.
@@ -92,7 +92,7 @@ impl Progress {
             round: 0,
             epoch: None,
             transfer_promise_expires_at: MonotonicTime(0),
-            is_draining: false,
+            priority: Priority::Control,
             awaited_commit_index: None,
             announced_commit_index: 0,
             carried_commit: (0, 0),
@@ -373,7 +373,7 @@ impl Progress {
             commit: source.commit.clone(),
         };
         let message = Message::Group(source.group, GroupMessage::Append(append));
-        context.outbox.send_with_priority(self.satellite, &message, self.is_draining);
+        context.outbox.send_with_priority(self.satellite, &message, self.priority);
     }
 
     /// Returns whether the replica has acknowledged all that was sent, under its current promise.

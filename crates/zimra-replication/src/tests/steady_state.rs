@@ -40,6 +40,19 @@ fn third_voter_receives_entries_in_batches() {
 }
 
 #[test]
+fn entries_of_a_standby_and_a_learner_yield_to_other_traffic() {
+    const COMMAND_BYTES: usize = 10_000;
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.run_for(from_ms(1000));
+    cluster.statistics.control_bytes = 0;
+    cluster.write(0, COMMAND_BYTES);
+    cluster.run_for(from_ms(1000));
+    assert!([2, 3].iter().all(|&node| cluster.count_commands(node) == cluster.count_commands(0)));
+    assert_eq!(cluster.statistics.control_bytes / COMMAND_BYTES, 1);
+}
+
+#[test]
 fn stalled_disk_in_the_chosen_quorum_delays_one_write_by_the_hedge_delay() {
     for stalled_node in [0, 1] {
         let mut cluster = Cluster::start();

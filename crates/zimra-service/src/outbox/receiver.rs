@@ -40,7 +40,7 @@ const CELL_TIMEOUT: Duration = Duration::from_millis(1000);
 pub(super) const COMMIT_NOW_OPTIONS: CallOptions = build_options(1500, Priority::Interactive);
 const COMMIT_ON_TICK_OPTIONS: CallOptions = build_options(1800, Priority::Bulk);
 /// The options of [`RelayOnTick`].
-pub(super) const RELAY_OPTIONS: CallOptions = build_options(2600, Priority::Bulk);
+pub(super) const RELAY_OPTIONS: CallOptions = build_options(2600, Priority::Interactive);
 
 const fn build_options(timeout_ms: u64, priority: Priority) -> CallOptions {
     CallOptions {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use zimra_protocol::{MonotonicTime, SatelliteId};
+use zimra_protocol::{MonotonicTime, Priority, SatelliteId};
 
 use super::checker::Checker;
 use super::command_log::build_command;
@@ -48,6 +48,7 @@ pub(crate) struct Statistics {
     pub(crate) installation_count: usize,
     pub(crate) suspicion_change_count: usize,
     pub(crate) bulk_bytes: usize,
+    pub(crate) control_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -265,7 +266,11 @@ impl Cluster {
             self.nodes[node].disk.unsynced.push_back((self.now, batch_number, operations));
         }
         while let Some(outgoing) = engine.poll_message() {
-            self.statistics.bulk_bytes += if outgoing.is_bulk { outgoing.frame.len() } else { 0 };
+            match outgoing.priority {
+                Priority::Control => self.statistics.control_bytes += outgoing.frame.len(),
+                Priority::Interactive => {}
+                Priority::Bulk => self.statistics.bulk_bytes += outgoing.frame.len(),
+            }
             self.transmit(Frame { from: node, to: outgoing.to.0.into(), bytes: outgoing.frame });
         }
         if let Some(state) = engine.get_state(GROUP) {
