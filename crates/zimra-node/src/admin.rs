@@ -37,8 +37,7 @@ pub(crate) fn run_admin(
 ) -> Result<Infallible> {
     let mut event_loop = EventLoop::new(Duration::ZERO, Arc::default()).context(NO_EVENT_LOOP)?;
     mailbox.attach_thread(&event_loop.signal);
-    let endpoint =
-        Endpoint::new(satellite.network.clone(), Service::Admin).context(NO_EVENT_LOOP)?;
+    let endpoint = Endpoint::new(satellite.network.clone(), Service::Admin);
     let mut admin = Admin { satellite, endpoint, pending: FxHashMap::default(), last_id: 0 };
     let mut messages = Vec::new();
     loop {

@@ -1,6 +1,5 @@
 //! [`Links`]: the satellite's connections to other satellites, which all its workers share.
 
-use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -34,17 +33,14 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub(crate) fn new(
-        satellite: Arc<Satellite>,
-        mailbox: Arc<Mailbox<Message>>,
-    ) -> io::Result<Self> {
-        Ok(Self {
-            endpoint: Endpoint::new(satellite.network.clone(), Service::Peers)?,
+    pub(crate) fn new(satellite: Arc<Satellite>, mailbox: Arc<Mailbox<Message>>) -> Self {
+        Self {
+            endpoint: Endpoint::new(satellite.network.clone(), Service::Peers),
             messages: Vec::new(),
             frames_by_worker: (0..satellite.cluster.worker_count).map(|_| Vec::new()).collect(),
             satellite,
             mailbox,
-        })
+        }
     }
 
     /// Passes the received frames to their workers.

@@ -143,9 +143,7 @@ impl Worker {
 
     fn adopt_socket(&mut self, socket: AcceptedSocket) -> Option<Components> {
         let network = &self.satellite.network;
-        let terminals = (self.terminals.adopt_socket(socket, network, self.index, &self.mailbox))
-            .inspect_err(|error| tracing::warn!(%error, "cannot serve a connection"))
-            .ok()??;
+        let terminals = self.terminals.adopt_socket(socket, network, self.index, &self.mailbox)?;
         Some(Components { terminals: vec![terminals], ..Components::default() })
     }
 

@@ -32,7 +32,7 @@ fn start_satellite() -> (TempDir, Runner, Connector) {
     let satellite = Satellite::open(&directory, cluster, SATELLITE, Threads::new().0).unwrap().0;
 
     satellite.links.start.call_once(|| {});
-    let links = Links::new(satellite.clone(), satellite.links.mailbox.clone()).unwrap();
+    let links = Links::new(satellite.clone(), satellite.links.mailbox.clone());
     let mut runner = Runner::new(satellite.clone()).unwrap();
     runner.adopt_components(Components { links: Some(links), ..Components::default() });
 

@@ -1,6 +1,7 @@
 //! [`Inbox`]: the events that a share of the terminals has sent, until its worker takes them.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
 use zimra_core::BURST_DURATION;
@@ -9,7 +10,11 @@ use zimra_protocol::{ErrorCode, MonotonicTime};
 use zimra_transport::{ConnectionId, Event};
 
 #[derive(Default)]
-pub(super) struct Inbox(Mutex<State>);
+pub(super) struct Inbox {
+    state: Mutex<State>,
+    /// Changes only under the lock of `state`.
+    is_pending: AtomicBool,
+}
 
 #[derive(Default)]
 struct State {
@@ -21,12 +26,20 @@ struct State {
 
 impl Inbox {
     pub(super) fn push_events(&self, now: MonotonicTime, events: Vec<Event>) {
-        self.lock_state().batches.push_back((now, events));
+        let mut state = self.lock_state();
+        state.batches.push_back((now, events));
+        self.is_pending.store(true, Relaxed);
+    }
+
+    /// The lock of the worker's mailbox orders this call after the push that requested its turn.
+    pub(super) fn is_pending(&self) -> bool {
+        self.is_pending.load(Relaxed)
     }
 
     /// Appends all events to `events`, and adds their wait here to their queue delays.
     pub(super) fn take_events(&self, now: MonotonicTime, events: &mut Vec<Event>) {
         let State { control_events, batches } = &mut *self.lock_state();
+        self.is_pending.store(false, Relaxed);
         events.append(control_events);
         for (received_at, mut batch) in batches.drain(..) {
             for event in &mut batch {
@@ -77,7 +90,7 @@ impl Inbox {
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no thread panics while it holds the lock")
+        self.state.lock().expect("no thread panics while it holds the lock")
     }
 }
 

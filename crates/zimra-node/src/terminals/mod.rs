@@ -8,9 +8,9 @@
 
 mod inbox;
 
+use std::mem;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::{io, mem};
 
 use zimra_core::Input;
 use zimra_protocol::MonotonicTime;
@@ -125,14 +125,14 @@ impl TerminalShards {
         network: &Arc<Network>,
         worker_index: u8,
         worker_mailbox: &Arc<Mailbox<worker::Message>>,
-    ) -> io::Result<Option<Terminals>> {
+    ) -> Option<Terminals> {
         let (index, mut terminals) = (self.socket_count % SHARD_COUNT, None);
         if index == self.shards.len() {
             let (reply_sender, sent_replies) = mpsc::channel();
             let Terminals { mailbox, inbox, .. } = terminals.insert(Terminals {
                 worker_index,
                 mailbox: Arc::default(),
-                endpoint: Endpoint::new(network.clone(), Service::Worker(worker_index))?,
+                endpoint: Endpoint::new(network.clone(), Service::Worker(worker_index)),
                 worker_mailbox: worker_mailbox.clone(),
                 inbox: Arc::default(),
                 sent_replies: reply_sender,
@@ -143,12 +143,13 @@ impl TerminalShards {
         }
         self.socket_count += 1;
         self.shards[index].mailbox.offer_messages([Message::Socket(socket)]);
-        Ok(terminals)
+        terminals
     }
 
     /// Passes what the shards have received to `handle_input`.
     pub(crate) fn take_input(&mut self, mut handle_input: impl FnMut(Input)) {
-        for (index, shard) in self.shards.iter().enumerate() {
+        for (index, shard) in self.shards.iter().enumerate().filter(|(_, it)| it.inbox.is_pending())
+        {
             let to_core_id = |id: ConnectionId| {
                 zimra_core::ConnectionId(id.0 * SHARD_COUNT as u64 + index as u64)
             };

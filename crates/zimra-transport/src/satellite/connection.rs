@@ -13,6 +13,7 @@ use zimra_protocol::{CellId, MonotonicTime, SatelliteId, Timestamp, codec};
 use super::Network;
 use super::admission::check_hello;
 use super::fragment::{MAX_FRAGMENT_BYTES, PeerFrame, Reassembler};
+use super::poller::Registration;
 use super::stream::Stream;
 use crate::emulation::RemoteClock;
 use crate::frame::{append_frame, take_frame};
@@ -50,6 +51,7 @@ pub(super) enum Received {
 
 pub(super) struct Connection {
     pub(super) stream: Stream,
+    pub(super) registration: Registration,
     pub(super) state: State,
     /// Whether the remote end has shown the admin certificate.
     pub(super) is_admin: bool,
@@ -74,6 +76,7 @@ impl Connection {
     pub(super) fn new(stream: Stream, state: State) -> Self {
         Self {
             stream,
+            registration: Registration::default(),
             state,
             is_admin: false,
             deadline: None,

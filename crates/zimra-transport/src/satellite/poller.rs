@@ -1,51 +1,60 @@
-//! [`Poller`]: the readiness of one endpoint's sockets. It never blocks.
+//! [`Poller`]: the sockets that one thread waits for, and each socket's [`Registration`] there.
 
-use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::time::Duration;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
-use mio::event::Event;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Interest, Registry, Token};
 
 use super::ConnectionId;
 
-const MAX_EVENTS_PER_POLL: usize = 1024;
+/// Distinguishes the endpoints of one satellite.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct EndpointId(u16);
 
-pub(super) struct Poller {
-    poll: Poll,
-    events: Events,
+impl EndpointId {
+    pub(super) fn allocate() -> Self {
+        static NEXT_ID: AtomicU16 = AtomicU16::new(0);
+        Self(NEXT_ID.fetch_add(1, Relaxed))
+    }
 }
 
-impl Poller {
-    pub(super) fn new() -> io::Result<Self> {
-        Ok(Self { poll: Poll::new()?, events: Events::with_capacity(MAX_EVENTS_PER_POLL) })
-    }
+pub(super) fn encode_token(endpoint: EndpointId, connection: ConnectionId) -> Token {
+    Token((connection.0 as usize) << u16::BITS | usize::from(endpoint.0))
+}
 
-    pub(super) fn register_socket(&self, socket: &TcpStream, id: ConnectionId) -> io::Result<()> {
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(
-            &mut SourceFd(&socket.as_raw_fd()),
-            Token(id.0 as usize),
-            interest,
-        )
-    }
+pub(super) fn decode_token(Token(token): Token) -> (EndpointId, ConnectionId) {
+    (EndpointId(token as u16), ConnectionId((token >> u16::BITS) as u64))
+}
 
-    /// Returns a descriptor that is readable while [`Self::poll_events`] would find an event.
-    pub(super) fn get_descriptor(&self) -> BorrowedFd<'_> {
-        self.poll.registry().as_fd()
-    }
+#[derive(Clone)]
+pub(super) struct Poller(pub(super) Arc<Registry>);
 
-    pub(super) fn poll_events(&mut self) -> io::Result<()> {
-        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
-            _ => Ok(()),
+impl PartialEq for Poller {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+/// The poller that reports the events of one socket.
+#[derive(Default)]
+pub(super) struct Registration(Option<Poller>);
+
+impl Registration {
+    /// Moves `socket` to `poller`, which reports its current readiness, so that no event is lost.
+    pub(super) fn move_socket(
+        &mut self,
+        socket: &TcpStream,
+        token: Token,
+        poller: &Poller,
+    ) -> io::Result<()> {
+        let source = &mut SourceFd(&socket.as_raw_fd());
+        if let Some(previous) = self.0.replace(poller.clone()) {
+            previous.0.deregister(source)?;
         }
-    }
-
-    /// Returns the events of the last poll.
-    pub(super) fn list_events(&self) -> impl Iterator<Item = (ConnectionId, &Event)> {
-        self.events.iter().map(|event| (ConnectionId(event.token().0 as u64), event))
+        poller.0.register(source, token, Interest::READABLE | Interest::WRITABLE)
     }
 }

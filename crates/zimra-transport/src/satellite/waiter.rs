@@ -1,36 +1,44 @@
 //! [`Waiter`]: one thread's wait for any number of endpoints, for another thread, or for a tick.
 //!
-//! An endpoint is not registered with a waiter, so it can move between threads at no cost.
+//! The sockets of all its endpoints share one epoll instance, so a wait is one system call whose cost
+//! depends only on the sockets with events. An endpoint moves its sockets when its waiter changes.
 
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
-use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
-use rustix::io::Errno;
+use mio::event::Event;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
-use smallvec::SmallVec;
 use zimra_protocol::MonotonicTime;
 
-use super::Endpoint;
+use super::poller::{EndpointId, Poller, decode_token, encode_token};
+use super::{ConnectionId, Endpoint};
 use crate::clock::{read_monotonic_clock, round_up_to_tick};
+
+pub(super) const MAX_EVENTS_PER_POLL: usize = 1024;
 
 /// Ends the current or next wait of a [`Waiter`].
 #[derive(Clone)]
-pub struct Waker(Arc<OwnedFd>);
+pub struct Waker(Arc<mio::Waker>);
 
 impl Waker {
     /// Makes one system call.
     pub fn wake(&self) {
-        rustix::io::write(&self.0, &1_u64.to_ne_bytes()).expect("an open eventfd accepts a write");
+        self.0.wake().expect("an open eventfd accepts a write");
     }
 }
 
 /// Blocks a thread until one of its endpoints has work.
 pub struct Waiter {
+    poll: Poll,
+    poller: Poller,
+    events: Events,
     waker: Waker,
     /// An absolute timer expires on the tick, where a relative timeout would not, and stays armed
     /// across waits. Arming it again resets it, so it is never read.
@@ -39,11 +47,19 @@ pub struct Waiter {
 }
 
 impl Waiter {
-    /// Opens two file descriptors.
+    /// Opens four file descriptors.
     pub fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        // No endpoint has this token, so its events only end the wait.
+        let token = encode_token(EndpointId::allocate(), ConnectionId(0));
+        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
-            waker: Waker(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into()),
-            timer: timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?,
+            poller: Poller(poll.registry().try_clone()?.into()),
+            waker: Waker(mio::Waker::new(poll.registry(), token)?.into()),
+            poll,
+            events: Events::with_capacity(MAX_EVENTS_PER_POLL),
+            timer,
             timer_expiry: MonotonicTime(0),
         })
     }
@@ -61,6 +77,7 @@ impl Waiter {
         endpoints: &mut [&mut Endpoint],
         deadline: Option<MonotonicTime>,
     ) -> io::Result<bool> {
+        endpoints.iter_mut().for_each(|endpoint| endpoint.register_sockets(&self.poller));
         let deadline = endpoints.iter().filter_map(|it| it.poll_timeout()).chain(deadline).min();
         let now = read_monotonic_clock();
         let is_due = deadline.is_some_and(|deadline| deadline <= now);
@@ -71,29 +88,48 @@ impl Waiter {
             self.arm_timer(tick)?;
         }
 
-        let mut descriptors: SmallVec<[PollFd; 16]> = (endpoints.iter())
-            .map(|endpoint| endpoint.get_descriptor())
-            .chain([self.waker.0.as_fd()])
-            .chain(tick.map(|_| self.timer.as_fd()))
-            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN))
-            .collect();
-        match poll(&mut descriptors, is_due.then_some(&Timespec::default())) {
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let readiness: SmallVec<[bool; 16]> =
-            descriptors.into_iter().map(|it| !it.revents().is_empty()).collect();
-        if readiness[endpoints.len()] {
-            rustix::io::read(&self.waker.0, &mut [0; 8])?;
+        let mut timeout = is_due.then_some(Duration::ZERO);
+        while self.poll_sockets(endpoints, timeout)? == MAX_EVENTS_PER_POLL {
+            timeout = Some(Duration::ZERO);
         }
 
         let now = read_monotonic_clock();
-        for (endpoint, has_socket_events) in endpoints.iter_mut().zip(readiness) {
-            if has_socket_events || endpoint.poll_timeout().is_some_and(|timeout| timeout <= now) {
-                endpoint.receive_events(has_socket_events)?;
+        for endpoint in endpoints {
+            if endpoint.poll_timeout().is_some_and(|timeout| timeout <= now) {
+                endpoint.receive_events();
             }
         }
         Ok(!is_due)
+    }
+
+    /// Passes the sockets' events to their `endpoints`, and returns the number of events.
+    fn poll_sockets(
+        &mut self,
+        endpoints: &mut [&mut Endpoint],
+        timeout: Option<Duration>,
+    ) -> io::Result<usize> {
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(0),
+            result => result?,
+        }
+        let now = read_monotonic_clock();
+        self.visit_events(endpoints, |endpoint, id, _| endpoint.prefetch_connection(id));
+        self.visit_events(endpoints, |it, id, event| it.queue_ready_connection(id, event, now));
+        Ok(self.events.iter().count())
+    }
+
+    /// Skips the events of an endpoint that has left this thread.
+    fn visit_events(
+        &self,
+        endpoints: &mut [&mut Endpoint],
+        visit: impl Fn(&mut Endpoint, ConnectionId, &Event),
+    ) {
+        for event in &self.events {
+            let (endpoint_id, connection) = decode_token(event.token());
+            if let Some(endpoint) = endpoints.iter_mut().find(|it| it.id == endpoint_id) {
+                visit(endpoint, connection, event);
+            }
+        }
     }
 
     fn arm_timer(&mut self, expiry: MonotonicTime) -> io::Result<()> {

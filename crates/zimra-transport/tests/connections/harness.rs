@@ -89,7 +89,7 @@ impl TestCluster {
                 _ = sender.send(socket);
             }
         });
-        let endpoint = Endpoint::new(network.clone(), service).unwrap();
+        let endpoint = Endpoint::new(network.clone(), service);
         TestSatellite { network, endpoint, waiter: Waiter::new().unwrap(), sockets }
     }
 }

@@ -12,7 +12,9 @@ use crate::frame::append_frame;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES, Origin};
 use crate::satellite::connection::{Connection, State};
 use crate::satellite::peer::PeerState;
+use crate::satellite::poller::{Poller, encode_token};
 use crate::satellite::stream::Stream;
+use crate::satellite::waiter::MAX_EVENTS_PER_POLL;
 use crate::satellite::{AcceptedSocket, ConnectionId};
 use crate::{TransportError, read_clocks};
 
@@ -29,8 +31,23 @@ pub(super) enum Timer {
 impl Endpoint {
     /// Serves a socket that the listener accepted for this endpoint's service.
     pub fn adopt_socket(&mut self, AcceptedSocket { stream, remote_address }: AcceptedSocket) {
-        if let Err(error) = self.add_connection(*stream, State::Accepting(remote_address)) {
-            tracing::warn!(%remote_address, %error, "cannot serve a connection");
+        self.add_connection(*stream, State::Accepting(remote_address));
+    }
+
+    /// Registers new sockets with `poller`, or all if it has changed. A call takes a bounded time.
+    pub(in crate::satellite) fn register_sockets(&mut self, poller: &Poller) {
+        if self.poller.as_ref() != Some(poller) {
+            self.poller = Some(poller.clone());
+            self.unregistered = self.connections.keys().copied().collect();
+        }
+        for _ in 0..MAX_EVENTS_PER_POLL {
+            let Some(id) = self.unregistered.pop() else { break };
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            let (socket, token) = (&connection.stream.socket, encode_token(self.id, id));
+            if let Err(error) = connection.registration.move_socket(socket, token, poller) {
+                tracing::warn!(%error, "cannot serve a connection");
+                self.close_connection(id, &error.into());
+            }
         }
     }
 
@@ -71,23 +88,19 @@ impl Endpoint {
         };
         let hello = Hello { satellite, service: self.service, origin };
         append_frame(&mut stream.output, &hello, MAX_HELLO_BYTES)?;
-        self.add_connection(stream, State::Connecting(satellite))
+        Ok(self.add_connection(stream, State::Connecting(satellite)))
     }
 
-    fn add_connection(
-        &mut self,
-        stream: Stream,
-        state: State,
-    ) -> Result<ConnectionId, TransportError> {
+    fn add_connection(&mut self, stream: Stream, state: State) -> ConnectionId {
         self.metrics.opened_connection_count += 1;
         let id = ConnectionId(self.metrics.opened_connection_count);
         let mut connection = Box::new(Connection::new(stream, state));
-        self.poller.register_socket(&connection.stream.socket, id)?;
+        self.unregistered.push(id);
         connection.queue_for_write(id, &mut self.writable);
         self.now = read_clocks();
         self.connections.insert(id, connection);
         self.set_timeout(id, Some(HANDSHAKE_TIMEOUT));
-        Ok(id)
+        id
     }
 
     pub(super) fn handle_peer_connected(&mut self, id: ConnectionId, satellite: SatelliteId) {
@@ -104,6 +117,8 @@ impl Endpoint {
         }
         connection.deadline = timeout.map(|timeout| self.now.monotonic + timeout);
         self.timers.extend(connection.deadline.map(|deadline| (deadline, Timer::Connection(id))));
+        let deadline = connection.deadline;
+        self.limit_timeout(deadline);
     }
 
     pub(super) fn handle_timers(&mut self) {
@@ -179,6 +194,7 @@ impl Endpoint {
         let peer = self.peers.entry(satellite).or_default();
         let end = peer.handle_failure(self.now.monotonic, &mut self.metrics.dropped_frame_count);
         self.timers.insert((end, Timer::Backoff(satellite)));
+        self.limit_timeout(Some(end));
     }
 
     fn end_backoff(&mut self, satellite: SatelliteId) {

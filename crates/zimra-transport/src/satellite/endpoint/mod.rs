@@ -5,7 +5,6 @@ mod receive;
 mod send;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ use self::receive::ReadQueues;
 use self::send::ClientOutput;
 use super::connection::{Connection, Received, State};
 use super::peer::Peer;
-use super::poller::Poller;
+use super::poller::{EndpointId, Poller};
 use super::{ConnectionId, Network, PeerFrame};
 use crate::emulation::DelayQueue;
 use crate::{PRIORITY_COUNT, Service, read_clocks};
@@ -76,12 +75,18 @@ impl Metrics {
 pub struct Endpoint {
     network: Arc<Network>,
     service: Service,
-    poller: Poller,
+    pub(super) id: EndpointId,
+    /// Of the thread that last waited for this endpoint.
+    poller: Option<Poller>,
+    /// The connections whose sockets `poller` does not have yet.
+    unregistered: Vec<ConnectionId>,
     /// The machine's time when the current receive or flush began.
     now: Now,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     peers: FxHashMap<SatelliteId, Peer>,
     timers: BTreeSet<(MonotonicTime, Timer)>,
+    /// No timer expires, and no delayed frame arrives, before this time.
+    timeout: Option<MonotonicTime>,
     readable: ReadQueues,
     /// Connections with output that their socket may take.
     writable: VecDeque<ConnectionId>,
@@ -100,16 +105,19 @@ pub struct Endpoint {
 
 impl Endpoint {
     /// Creates the endpoint of `service`.
-    pub fn new(network: Arc<Network>, service: Service) -> io::Result<Self> {
-        Ok(Self {
+    pub fn new(network: Arc<Network>, service: Service) -> Self {
+        Self {
             delay_queue: DelayQueue::new(network.links.clone()),
             network,
             service,
-            poller: Poller::new()?,
+            id: EndpointId::allocate(),
+            poller: None,
+            unregistered: Vec::new(),
             now: read_clocks(),
             connections: FxHashMap::default(),
             peers: FxHashMap::default(),
             timers: BTreeSet::new(),
+            timeout: None,
             readable: ReadQueues::default(),
             writable: VecDeque::new(),
             new_frames: VecDeque::new(),
@@ -120,7 +128,7 @@ impl Endpoint {
             received: Vec::new(),
             events: Vec::new(),
             metrics: Metrics::default(),
-        })
+        }
     }
 
     /// Removes and returns the events that were received.

@@ -6,11 +6,10 @@
 //! Handshakes have a third budget. Otherwise the requests of a reconnecting city would wait behind
 //! them, where admission control cannot see the delay.
 
-use std::os::fd::BorrowedFd;
 use std::time::Duration;
 use std::{io, mem};
 
-use zimra_protocol::prefetch::prefetch_values;
+use zimra_protocol::prefetch::prefetch_value;
 use zimra_protocol::{CellId, FairQueue, MonotonicTime};
 
 use super::{Endpoint, Event};
@@ -70,25 +69,19 @@ impl ReadQueues {
 
 impl Endpoint {
     /// Reads, and queues the resulting events.
-    pub(in crate::satellite) fn receive_events(
-        &mut self,
-        has_socket_events: bool,
-    ) -> io::Result<()> {
-        if has_socket_events {
-            self.poller.poll_events()?;
-        }
+    pub(in crate::satellite) fn receive_events(&mut self) {
         self.now = read_clocks();
-        if has_socket_events {
-            self.queue_ready_connections();
-        }
         self.read_connections(|endpoint| &mut endpoint.readable.peers, PEER_BUDGET);
         self.read_connections(|endpoint| &mut endpoint.readable.handshakes, HANDSHAKE_BUDGET);
         self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
-        while let Some(frame) = self.delay_queue.pop_frame(self.now) {
-            self.deliver_frame(frame);
+        if self.timeout.is_some_and(|timeout| timeout <= self.now.monotonic) {
+            while let Some(frame) = self.delay_queue.pop_frame(self.now) {
+                self.deliver_frame(frame);
+            }
+            self.handle_timers();
+            let first_timer = self.timers.first().map(|(deadline, _)| *deadline);
+            self.timeout = first_timer.into_iter().chain(self.delay_queue.poll_timeout()).min();
         }
-        self.handle_timers();
-        Ok(())
     }
 
     /// Returns whether no input or output is left over from the last turn.
@@ -98,35 +91,37 @@ impl Endpoint {
             && self.readable.clients.is_empty()
             && self.writable.is_empty()
             && self.events.is_empty()
-    }
-
-    /// Returns a descriptor that is readable while a socket has an event.
-    pub(in crate::satellite) fn get_descriptor(&self) -> BorrowedFd<'_> {
-        self.poller.get_descriptor()
+            && self.unregistered.is_empty()
     }
 
     pub(in crate::satellite) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        if !self.is_idle() {
-            return Some(self.now.monotonic);
-        }
-        let first_timer = self.timers.first().map(|(deadline, _)| *deadline);
-        first_timer.into_iter().chain(self.delay_queue.poll_timeout()).min()
+        if self.is_idle() { self.timeout } else { Some(self.now.monotonic) }
     }
 
-    fn queue_ready_connections(&mut self) {
-        let events = self.poller.list_events().take(CLIENT_BUDGET.turn_bytes / READ_COST_BYTES);
-        let connections = events.filter_map(|(id, _)| Some(&**self.connections.get(&id)?));
-        prefetch_values(connections);
-        for (id, event) in self.poller.list_events() {
-            let Some(connection) = self.connections.get_mut(&id) else { continue };
-            connection.is_hung_up |= event.is_read_closed() || event.is_error();
-            if event.is_readable() || connection.is_hung_up {
-                self.readable.push_connection(id, connection, self.now.monotonic);
-            }
-            if event.is_writable() && mem::take(&mut connection.is_write_blocked) {
-                connection.queue_for_write(id, &mut self.writable);
-            }
+    pub(in crate::satellite) fn prefetch_connection(&self, id: ConnectionId) {
+        self.connections.get(&id).map(|connection| prefetch_value(&**connection));
+    }
+
+    /// Queues the connection `id` for the read or write that `event` allows.
+    pub(in crate::satellite) fn queue_ready_connection(
+        &mut self,
+        id: ConnectionId,
+        event: &mio::event::Event,
+        now: MonotonicTime,
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.is_hung_up |= event.is_read_closed() || event.is_error();
+        if event.is_readable() || connection.is_hung_up {
+            self.readable.push_connection(id, connection, now);
         }
+        if event.is_writable() && mem::take(&mut connection.is_write_blocked) {
+            connection.queue_for_write(id, &mut self.writable);
+        }
+    }
+
+    /// Makes [`Self::poll_timeout`] return at most `deadline`.
+    pub(super) fn limit_timeout(&mut self, deadline: Option<MonotonicTime>) {
+        self.timeout = self.timeout.into_iter().chain(deadline).min();
     }
 
     fn read_connections(&mut self, get_queue: fn(&mut Self) -> &mut ReadQueue, budget: ReadBudget) {
@@ -211,6 +206,7 @@ impl Endpoint {
             // The frame may have been sent after `self.now`.
             let arrival = connection.remote_clock.compute_arrival(read_monotonic_clock(), transit);
             self.delay_queue.push_frame(arrival, frame);
+            self.limit_timeout(self.delay_queue.poll_timeout());
         }
     }
 
