@@ -40,8 +40,8 @@ pub struct Waiter {
     poller: Poller,
     events: Events,
     waker: Waker,
-    /// An absolute timer expires on the tick, where a relative timeout would not, and stays armed
-    /// across waits. Arming it again resets it, so it is never read.
+    /// An absolute timer expires on the tick, where a relative timeout would not. It follows a later
+    /// deadline too: most are timeouts that get cancelled, and a wake-up costs more than arming.
     timer: OwnedFd,
     timer_expiry: MonotonicTime,
 }
@@ -81,10 +81,8 @@ impl Waiter {
         let deadline = endpoints.iter().filter_map(|it| it.poll_timeout()).chain(deadline).min();
         let now = read_monotonic_clock();
         let is_due = deadline.is_some_and(|deadline| deadline <= now);
-        let tick = deadline.filter(|_| !is_due).map(round_up_to_tick);
-        if let Some(tick) = tick
-            && (self.timer_expiry <= now || tick < self.timer_expiry)
-        {
+        let tick = deadline.map(round_up_to_tick).unwrap_or_default();
+        if !is_due && tick != self.timer_expiry {
             self.arm_timer(tick)?;
         }
 
@@ -132,6 +130,7 @@ impl Waiter {
         }
     }
 
+    /// An `expiry` of zero stops the timer.
     fn arm_timer(&mut self, expiry: MonotonicTime) -> io::Result<()> {
         let it_value = (expiry - MonotonicTime(0)).try_into().map_err(io::Error::other)?;
         let setting = Itimerspec { it_value, it_interval: Timespec::default() };
