@@ -209,6 +209,11 @@ impl NodeCore {
         self.timeout
     }
 
+    /// Returns whether an [`Input::LogSynced`] needs a turn at once. Otherwise it may wait for the next.
+    pub fn is_sync_awaited(&self) -> bool {
+        self.groups.engine.borrow().is_sync_awaited()
+    }
+
     /// Returns the commit round that this core starts at `now`, or would start to share the sync of
     /// another core's log batch. The least [`Round`] of a thread's cores is the one to join.
     pub fn find_round(&self, now: MonotonicTime, has_log_batch: bool) -> Option<Round> {

@@ -29,6 +29,7 @@ mod pacer;
 mod process;
 mod runner;
 mod satellite;
+mod sync_progress;
 mod terminals;
 mod threads;
 mod worker;

@@ -20,6 +20,7 @@ use crate::lease_events::LeaseEvents;
 use crate::links::{self, Links};
 use crate::mailbox::Mailbox;
 use crate::runner::{Components, Runner, RunnerMetrics};
+use crate::sync_progress::SyncProgress;
 use crate::threads::Threads;
 use crate::worker::{self, Worker};
 
@@ -48,6 +49,8 @@ pub(crate) struct Satellite {
     pub(crate) directory: SatelliteDirectory,
     pub(crate) launcher_directory: PathBuf,
     pub(crate) wal: Wal,
+    /// By worker.
+    pub(crate) sync_progress: Arc<[SyncProgress]>,
     pub(crate) archive: Arc<ArchiveStore>,
     pub(crate) clock: Clock,
     pub(crate) jobs: JobPools,
@@ -81,13 +84,17 @@ impl Satellite {
         let archive = Arc::new(ArchiveStore::open(&archive_path, deleted_text_retention)?);
 
         let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyComponent::new()).collect();
+        let sync_progress: Arc<[_]> = workers.iter().map(|_| SyncProgress::default()).collect();
         let is_disk_full = Arc::<AtomicBool>::default();
         let layout = cluster.get_worker_layout();
         let wal_config = WalConfig { deleted_text_retention, may_erase_text: has_log_entries };
         let (wal, replay) = Wal::open(&directory, wal_config, {
             let (workers, is_disk_full, threads) =
                 (workers.clone(), is_disk_full.clone(), threads.clone());
-            move |event| dispatch_wal_event(event, layout, &workers, &is_disk_full, &threads)
+            let progress = sync_progress.clone();
+            move |event| {
+                dispatch_wal_event(event, layout, &workers, &progress, &is_disk_full, &threads)
+            }
         })?;
         tracing::info!(satellite = %id, record_count = replay.records.len(), "replayed the log");
 
@@ -107,6 +114,7 @@ impl Satellite {
             schedule,
             directory,
             wal,
+            sync_progress,
             archive,
             threads,
             is_disk_full,
@@ -209,18 +217,19 @@ fn dispatch_wal_event(
     event: WalEvent,
     layout: WorkerLayout,
     workers: &[LazyComponent<worker::Message>],
+    sync_progress: &[SyncProgress],
     is_disk_full: &AtomicBool,
     threads: &Threads,
 ) {
-    let send_input = |index: u8, input| {
-        workers[usize::from(index)].mailbox.send_message(worker::Message::Input(input));
-    };
     match event {
         WalEvent::Synced { worker, batch_number } => {
-            send_input(worker, Input::LogSynced { batch_number })
+            if sync_progress[usize::from(worker)].record_sync(batch_number) {
+                workers[usize::from(worker)].mailbox.request_turn();
+            }
         }
         WalEvent::CheckpointRequested(group) => {
-            send_input(group.select_worker(layout), Input::CheckpointRequested(group));
+            let message = worker::Message::Input(Input::CheckpointRequested(group));
+            workers[usize::from(group.select_worker(layout))].mailbox.send_message(message);
         }
         WalEvent::DiskFull(is_full) => {
             if is_full {

@@ -48,6 +48,8 @@ pub(crate) struct Worker {
     terminals: TerminalShards,
     /// Whether the core must advance before its timeout.
     has_input: bool,
+    /// Of the last log batch that the core knows to be durable.
+    synced_number: u64,
     /// Both are empty between turns.
     messages: Vec<Message>,
     status_requests: Vec<(u64, ReplicaFilter)>,
@@ -81,6 +83,7 @@ impl Worker {
             mailbox,
             terminals: TerminalShards::default(),
             has_input: false,
+            synced_number: 0,
             messages: Vec::new(),
             status_requests: Vec::new(),
             is_draining: false,
@@ -93,6 +96,8 @@ impl Worker {
         if !self.mailbox.take_messages(&mut self.messages) {
             return;
         }
+        // It precedes the heartbeats, whose responses report the disk's health.
+        self.forward_sync();
         let mut messages = mem::take(&mut self.messages);
         for message in messages.drain(..) {
             match message {
@@ -127,10 +132,15 @@ impl Worker {
     }
 
     pub(crate) fn advance_core(&mut self, now: Now, output: &mut TurnOutput) {
+        self.forward_sync();
         let Self { satellite, index, mailbox, terminals, .. } = self;
         self.core
             .advance(now, &mut WorkerIo { satellite, index: *index, mailbox, terminals, output });
         self.has_input = false;
+        let progress = &satellite.sync_progress[usize::from(*index)];
+        if progress.set_awaited(self.core.is_sync_awaited(), self.synced_number) {
+            mailbox.request_turn();
+        }
     }
 
     /// Passes on the replies to terminals and operators.
@@ -145,6 +155,13 @@ impl Worker {
         let network = &self.satellite.network;
         let terminals = self.terminals.adopt_socket(socket, network, self.index, &self.mailbox)?;
         Some(Components { terminals: vec![terminals], ..Components::default() })
+    }
+
+    fn forward_sync(&mut self) {
+        let batch_number = self.satellite.sync_progress[usize::from(self.index)].get_batch_number();
+        if mem::replace(&mut self.synced_number, batch_number) < batch_number {
+            self.push_input(Input::LogSynced { batch_number });
+        }
     }
 
     fn forward_satellite_state(&mut self) {

@@ -40,6 +40,8 @@ pub(crate) struct Disk {
     synced_number: u64,
     completion_count: usize,
     last_opened_at: MonotonicTime,
+    /// The newest batch that was passed to `await_batch`.
+    awaited_number: u64,
 }
 
 impl Disk {
@@ -74,9 +76,21 @@ impl Disk {
 
     /// Attaches `completion` to a batch that is not synced yet.
     pub(crate) fn defer(&mut self, batch_number: u64, completion: Completion) {
+        if matches!(completion, Completion::Send { .. }) {
+            self.await_batch(batch_number);
+        }
         let offset = (batch_number - self.synced_number - 1) as usize;
         self.unsynced[offset].completions.push(completion);
         self.completion_count += 1;
+    }
+
+    /// Records that a message or a commit waits only for the sync of `batch_number`.
+    pub(crate) fn await_batch(&mut self, batch_number: u64) {
+        self.awaited_number = self.awaited_number.max(batch_number);
+    }
+
+    pub(crate) fn is_sync_awaited(&self) -> bool {
+        !self.is_synced(self.awaited_number)
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -30,6 +30,10 @@ impl CheckpointWriter {
         self.queue.push_back(group);
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+
     pub(crate) fn get_deadline(&self, disk: &Disk) -> Option<MonotonicTime> {
         (!self.queue.is_empty() && disk.is_synced(self.last_batch_number))
             .then(|| self.pacer.get_wake_time())

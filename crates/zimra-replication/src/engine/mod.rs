@@ -225,6 +225,12 @@ impl<M: StateMachine> Engine<M> {
         self.context.disk.has_open_batch()
     }
 
+    /// Returns whether a delay of [`Self::handle_synced`] would delay any output. A holder's own sync
+    /// usually ends first, and may then be reported together with the follower's acknowledgement.
+    pub fn is_sync_awaited(&self) -> bool {
+        self.context.disk.is_sync_awaited() || !self.context.checkpoint_writer.is_idle()
+    }
+
     /// Returns the next operations for the write-ahead log, with their batch number for
     /// [`Self::handle_synced`]. An empty batch probes the disk, and must be synced too.
     pub fn poll_log_batch(&mut self) -> Option<(u64, Vec<LogOperation>)> {

@@ -204,6 +204,9 @@ impl<M: StateMachine> Replica<M> {
             && let Some(progress) = leader.find_progress_mut(from)
         {
             progress.handle_response(context, self.group, &self.log, response);
+            if progress.match_index > leader.synced_index {
+                context.disk.await_batch(self.storage.last_batch_number);
+            }
             self.advance_commit(context);
         }
     }

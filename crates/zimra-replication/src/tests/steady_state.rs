@@ -30,6 +30,24 @@ fn write_takes_one_round_trip_and_one_sync() {
 }
 
 #[test]
+fn holder_awaits_its_sync_only_if_the_follower_has_acknowledged_first() {
+    for (holder_sync_ms, is_expected) in [(1, false), (14, true)] {
+        let mut cluster = Cluster::start();
+        cluster.nodes[0].disk.latency = from_ms(holder_sync_ms);
+        let (applied_count, mut was_awaited) = (cluster.statistics.applied_count, [false; 2]);
+        cluster.propose(0, 0).unwrap();
+        while cluster.statistics.applied_count == applied_count {
+            assert!(cluster.step(cluster.now + from_ms(100)));
+            for node in [0, 1] {
+                was_awaited[node] |= cluster.get_engine(node).is_sync_awaited();
+            }
+        }
+        assert_eq!(was_awaited, [is_expected, true]);
+        assert!(!cluster.get_engine(0).is_sync_awaited());
+    }
+}
+
+#[test]
 fn third_voter_receives_entries_in_batches() {
     let mut cluster = Cluster::start();
     let initial_counts = [1, 2].map(|node| cluster.count_operations(node));
