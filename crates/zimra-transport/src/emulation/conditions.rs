@@ -189,13 +189,8 @@ mod tests {
     fn compute_delay_ms(links: &Links, time_ms: u64, direction: Direction) -> Option<u128> {
         let now = Now { monotonic: MonotonicTime(time_ms * 1000), wall: Timestamp(time_ms * 1000) };
         let payload = vec![0; 1000].into();
-        let frame = PeerFrame {
-            peer: SatelliteId(2),
-            worker: 0,
-            transit: None,
-            priority: Priority::Bulk,
-            payload,
-        };
+        let frame =
+            PeerFrame { peer: SatelliteId(2), transit: None, priority: Priority::Bulk, payload };
         links.compute_delay(now, direction, &frame).map(|delay| delay.as_millis())
     }
 

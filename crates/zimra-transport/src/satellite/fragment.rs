@@ -2,7 +2,7 @@
 //!
 //! A frame travels as fragments of at most 32 KiB, so a frame of higher priority can pass one that
 //! is partly sent. Fragments of one priority stay in order. A fragment's header is its priority,
-//! its destination worker, whether it is the last of its frame, and any emulated delay.
+//! whether it is the last of its frame, and any emulated delay.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -12,19 +12,19 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FRAME_BYTES;
 use zimra_protocol::{Priority, SatelliteId, codec};
 
+use super::bundle::get_max_frame_bytes;
 use crate::emulation::Transit;
 use crate::frame::{append_raw_frame, check_length};
 use crate::{PRIORITY_COUNT, TransportError};
 
-const MAX_HEADER_BYTES: usize = 19;
-const MAX_DATA_BYTES: usize = 32 * 1024;
+const MAX_HEADER_BYTES: usize = 18;
+pub(super) const MAX_DATA_BYTES: usize = 32 * 1024;
 pub(super) const MAX_FRAGMENT_BYTES: usize = MAX_HEADER_BYTES + MAX_DATA_BYTES;
 const MAX_QUEUED_BYTES_PER_PRIORITY: usize = 4 * MAX_FRAME_BYTES;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
     priority: Priority,
-    worker: u8,
     is_last: bool,
     transit: Option<Transit>,
 }
@@ -33,8 +33,6 @@ struct Header {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct PeerFrame {
     pub(crate) peer: SatelliteId,
-    /// The index of the destination worker.
-    pub(crate) worker: u8,
     pub(crate) priority: Priority,
     /// `None` without emulation.
     pub(crate) transit: Option<Transit>,
@@ -86,14 +84,16 @@ impl SendQueues {
 
     /// Moves fragments to `output`, most urgent first, until it holds at least `target_bytes`.
     pub(super) fn pop_fragments(&mut self, output: &mut Vec<u8>, target_bytes: usize) {
+        let queued_bytes: usize = self.0.iter().map(|queue| queue.queued_bytes).sum();
+        output.reserve(queued_bytes.min(target_bytes.saturating_add(MAX_FRAGMENT_BYTES)));
         for queue in &mut self.0 {
             while let Some(frame) = queue.frames.front()
                 && output.len() < target_bytes
             {
                 let end = frame.payload.len().min(queue.sent_bytes + MAX_DATA_BYTES);
                 let is_last = end == frame.payload.len();
-                let PeerFrame { priority, worker, transit, .. } = *frame;
-                let header = Header { priority, worker, is_last, transit };
+                let PeerFrame { priority, transit, .. } = *frame;
+                let header = Header { priority, is_last, transit };
                 append_raw_frame(output, &header, &frame.payload[queue.sent_bytes..end]);
                 queue.sent_bytes = end;
                 if is_last {
@@ -117,12 +117,12 @@ impl Reassembler {
         peer: SatelliteId,
         mut fragment: &[u8],
     ) -> Result<Option<PeerFrame>, TransportError> {
-        let Header { priority, worker, is_last, transit } = codec::decode_next(&mut fragment)?;
+        let Header { priority, is_last, transit } = codec::decode_next(&mut fragment)?;
         let partial = &mut self.0[priority as usize];
-        check_length(partial.len() + fragment.len(), MAX_FRAME_BYTES)?;
+        check_length(partial.len() + fragment.len(), get_max_frame_bytes())?;
         partial.extend(fragment);
         let create_frame =
-            || PeerFrame { peer, worker, priority, transit, payload: mem::take(partial).into() };
+            || PeerFrame { peer, priority, transit, payload: mem::take(partial).into() };
         Ok(is_last.then(create_frame))
     }
 }
@@ -136,7 +136,7 @@ mod tests {
 
     fn create_frame(priority: Priority, length_bytes: usize) -> PeerFrame {
         let payload = (0..length_bytes).map(|index| (index % 251) as u8).collect();
-        PeerFrame { peer: PEER, worker: 1, priority, transit: None, payload }
+        PeerFrame { peer: PEER, priority, transit: None, payload }
     }
 
     fn reassemble_frames(mut input: &[u8]) -> Vec<PeerFrame> {
@@ -183,8 +183,8 @@ mod tests {
     fn malformed_and_endless_fragments_are_errors() {
         let mut reassembler = Reassembler::default();
         assert!(reassembler.add_fragment(PEER, &[0, 0]).is_err());
-        assert!(reassembler.add_fragment(PEER, &[3, 0, 1, 0]).is_err());
-        let fragment = vec![0; 4 + MAX_DATA_BYTES];
+        assert!(reassembler.add_fragment(PEER, &[3, 1, 0]).is_err());
+        let fragment = vec![0; 3 + MAX_DATA_BYTES];
         let accepted_count =
             (0..1000).take_while(|_| reassembler.add_fragment(PEER, &fragment).is_ok()).count();
         assert_eq!(accepted_count, MAX_FRAME_BYTES / MAX_DATA_BYTES);

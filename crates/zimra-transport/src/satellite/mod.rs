@@ -1,6 +1,7 @@
 //! A satellite's end of its connections: non-blocking sockets, driven by their threads' own loops.
 
 mod admission;
+mod bundle;
 mod connection;
 mod endpoint;
 mod fragment;

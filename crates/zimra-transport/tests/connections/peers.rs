@@ -43,6 +43,19 @@ fn one_connection_to_a_named_host_carries_both_directions_and_any_worker_index()
 }
 
 #[test]
+fn turn_sends_one_frame_for_all_workers_of_a_peer() {
+    let mut cluster = TestCluster::without_emulation();
+    let (mut first, mut second) = (cluster.start_links(FIRST), cluster.start_links(SECOND));
+    for worker in 0..4 {
+        let to = WorkerAddress { worker, ..SECOND };
+        first.endpoint.send_to_peer(to, Priority::Control, vec![worker].into());
+    }
+    let expected_events = [0, 1, 2, 3].map(|worker| create_event(FIRST, worker, vec![worker]));
+    assert_eq!(receive_events(&mut first, &mut second, 4), expected_events);
+    assert_eq!(first.get_metric("sent_control_frames_total"), 1);
+}
+
+#[test]
 fn control_frame_passes_bulk_frames_that_fill_the_socket() {
     let mut cluster = TestCluster::without_emulation();
     let (mut first, mut second) = (cluster.start_links(FIRST), cluster.start_links(SECOND));

@@ -17,10 +17,11 @@ use zimra_protocol::{MonotonicTime, Now, SatelliteId};
 use self::lifecycle::Timer;
 use self::receive::ReadQueues;
 use self::send::ClientOutput;
+use super::bundle::Bundles;
 use super::connection::{Connection, Received, State};
 use super::peer::Peer;
 use super::poller::{EndpointId, Poller};
-use super::{ConnectionId, Network, PeerFrame};
+use super::{ConnectionId, Network};
 use crate::emulation::DelayQueue;
 use crate::{PRIORITY_COUNT, Service, read_clocks};
 
@@ -91,7 +92,7 @@ pub struct Endpoint {
     /// Connections with output that their socket may take.
     writable: VecDeque<ConnectionId>,
     /// The frames for peers since the last flush.
-    new_frames: VecDeque<PeerFrame>,
+    new_frames: Bundles,
     delay_queue: DelayQueue,
     /// The unsent output of clients whose sockets are full, as of their last frame.
     blocked_bytes_by_client: FxHashMap<ConnectionId, usize>,
@@ -120,7 +121,7 @@ impl Endpoint {
             timeout: None,
             readable: ReadQueues::default(),
             writable: VecDeque::new(),
-            new_frames: VecDeque::new(),
+            new_frames: Bundles::default(),
             blocked_bytes_by_client: FxHashMap::default(),
             blocked_bytes: 0,
             client_output: ClientOutput::default(),

@@ -13,6 +13,7 @@ use zimra_protocol::prefetch::prefetch_value;
 use zimra_protocol::{CellId, FairQueue, MonotonicTime};
 
 use super::{Endpoint, Event};
+use crate::satellite::bundle::split_frame;
 use crate::satellite::connection::{Connection, Received, State};
 use crate::satellite::{ConnectionId, PeerFrame};
 use crate::{Service, TransportError, read_clocks, read_monotonic_clock};
@@ -210,7 +211,11 @@ impl Endpoint {
         }
     }
 
-    fn deliver_frame(&mut self, PeerFrame { peer, worker, payload, .. }: PeerFrame) {
-        self.events.push(Event::PeerFrame { from: peer, worker, frame: payload });
+    fn deliver_frame(&mut self, PeerFrame { peer, payload, .. }: PeerFrame) {
+        let push_event =
+            |worker, frame| self.events.push(Event::PeerFrame { from: peer, worker, frame });
+        if let Err(error) = split_frame(&payload, push_event) {
+            tracing::warn!(%peer, %error, "dropped the rest of a malformed frame");
+        }
     }
 }

@@ -74,17 +74,11 @@ impl Endpoint {
     /// Sends `frame` to a worker of another satellite, and connects if necessary. The frame may be
     /// lost or pass an earlier one, but it is never duplicated or changed.
     pub fn send_to_peer(&mut self, to: WorkerAddress, priority: Priority, frame: Bytes) {
-        let WorkerAddress { satellite: peer, worker } = to;
+        let peer = to.satellite;
         if let Err(error) = check_length(frame.len(), MAX_FRAME_BYTES) {
             tracing::error!(%peer, %error, "cannot send a frame");
         } else if self.network.is_peer(peer) {
-            self.new_frames.push_back(PeerFrame {
-                peer,
-                worker,
-                priority,
-                transit: None,
-                payload: frame,
-            });
+            self.new_frames.push_part(to, priority, frame);
         }
     }
 
@@ -92,12 +86,14 @@ impl Endpoint {
     pub fn flush_output(&mut self) {
         // A frame's delay starts now, or the time spent on the turn would count towards it.
         self.now = read_clocks();
-        while let Some(frame) = self.new_frames.pop_front() {
+        let mut new_frames = std::mem::take(&mut self.new_frames);
+        new_frames.drain_frames(|frame| {
             if let Some(frame) = self.delay_queue.route_frame(self.now, frame) {
                 self.metrics.sent_frame_counts[frame.priority as usize] += 1;
                 self.queue_frame(frame);
             }
-        }
+        });
+        self.new_frames = new_frames;
         for _ in 0..self.writable.len() {
             let Some(id) = self.writable.pop_front() else { break };
             if let Err(error) = self.write_connection(id) {
