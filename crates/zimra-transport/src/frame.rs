@@ -6,8 +6,6 @@ use zimra_protocol::codec;
 use crate::TransportError;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-/// Most frames fit, and need no second allocation.
-const TYPICAL_FRAME_BYTES: usize = 256;
 
 /// Appends a frame with the encoding of `value`. After an error, `buffer` is unchanged.
 pub(crate) fn append_frame(
@@ -15,13 +13,11 @@ pub(crate) fn append_frame(
     value: &impl Serialize,
     limit_bytes: usize,
 ) -> Result<(), TransportError> {
-    let start = buffer.len();
-    buffer.reserve(TYPICAL_FRAME_BYTES);
-    buffer.extend([0; LENGTH_BYTES]);
+    let length_bytes = codec::measure_size(value);
+    check_length(length_bytes, limit_bytes)?;
+    buffer.reserve(LENGTH_BYTES + length_bytes);
+    buffer.extend((length_bytes as u32).to_le_bytes());
     codec::encode_into(value, buffer);
-    let length_bytes = buffer.len() - start - LENGTH_BYTES;
-    check_length(length_bytes, limit_bytes).inspect_err(|_| buffer.truncate(start))?;
-    buffer[start..][..LENGTH_BYTES].copy_from_slice(&(length_bytes as u32).to_le_bytes());
     Ok(())
 }
 

@@ -91,11 +91,15 @@ impl Runner {
         let may_merge = components.links.is_none();
         self.adopt_components(components);
         let thread_count = u32::from(satellite.cluster.worker_count.max(2)) + 1;
-        let read_sample = || Sample::read_thread(read_monotonic_clock());
-        let mut utilization = Utilization::new(thread_count, read_sample());
+        let mut utilization =
+            Utilization::new(thread_count, Sample::read_thread(read_monotonic_clock()));
         loop {
             self.run_turn(may_merge.then(|| utilization.poll_timeout()))?;
-            match utilization.record_sample(read_sample()) {
+            let now = read_monotonic_clock();
+            if !utilization.is_sample_due(now) {
+                continue;
+            }
+            match utilization.record_sample(Sample::read_thread(now)) {
                 Load::Busy => self.split_thread(),
                 Load::Light if may_merge && self.is_every_worker_running() => break,
                 Load::Light | Load::Medium => {}

@@ -60,6 +60,12 @@ impl Utilization {
         self.interval_start.time + MERGE_INTERVAL
     }
 
+    /// Returns whether a sample at `now` could show a change. Reading one is a system call.
+    pub(super) fn is_sample_due(&self, now: MonotonicTime) -> bool {
+        let max_growth = (now - self.last_sample.time).mul_f64(1.0 - MAX_UTILIZATION);
+        self.excess_cpu_time + max_growth > MAX_EXCESS_CPU_TIME || self.poll_timeout() <= now
+    }
+
     pub(super) fn record_sample(&mut self, sample: Sample) -> Load {
         let (used, allowed) = sample.measure_since(self.last_sample);
         self.last_sample = sample;
@@ -88,9 +94,11 @@ mod tests {
             cpu_time: Duration::from_micros(time_ms * percent * 10),
         };
         let mut utilization = Utilization::new(5, create_sample(0));
-        (1..10_000)
-            .map(|time_ms| (utilization.record_sample(create_sample(time_ms)), time_ms))
-            .find(|&(load, _)| load != Load::Medium)
+        (1..10_000).find_map(|time_ms| {
+            let sample =
+                Some(create_sample(time_ms)).filter(|it| utilization.is_sample_due(it.time))?;
+            Some((utilization.record_sample(sample), time_ms)).filter(|it| it.0 != Load::Medium)
+        })
     }
 
     #[test]

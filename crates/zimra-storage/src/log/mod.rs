@@ -41,7 +41,7 @@ pub(crate) struct SegmentLog {
     sealed: VecDeque<Segment>,
     /// The segment that receives the next batch. Its file is created with its first batch.
     current: Segment,
-    appender: Option<Appender>,
+    appender: Option<(Appender, PathBuf)>,
     /// The checksum of the last batch that was synced.
     last_checksum: Checksum,
     total_bytes: u64,
@@ -144,31 +144,31 @@ impl SegmentLog {
         &mut self,
         mut should_wait: impl FnMut() -> bool,
     ) -> Result<(), StorageError> {
-        let path = get_segment_path(&self.directory, self.current.number);
-        let appender = match &mut self.appender {
+        let (appender, path) = match &mut self.appender {
             Some(appender) => appender,
             None => {
+                let path = get_segment_path(&self.directory, self.current.number);
                 // The file exists if the write of its first batch failed.
                 remove_if_present(&path)?;
                 let appender = wait_for_space(&mut should_wait, || Appender::create(&path));
-                self.appender.insert(appender.describe_error("create", &path)?)
+                self.appender.insert((appender.describe_error("create", &path)?, path))
             }
         };
         let mut bytes = &self.encoded_batch[..];
         loop {
             let byte_count = wait_for_space(&mut should_wait, || appender.append_prefix(bytes))
-                .describe_error("write", &path)?;
+                .describe_error("write", path)?;
             bytes = &bytes[byte_count..];
             if bytes.is_empty() {
                 break;
             }
         }
         if mem::take(&mut self.is_sync_failure_injected) {
-            return Err(Errno::IO).describe_error("sync", &path);
+            return Err(Errno::IO).describe_error("sync", path);
         }
-        appender.sync_data().describe_error("sync", &path)?;
+        appender.sync_data().describe_error("sync", path)?;
         if self.current.length_bytes == 0 {
-            sync_parent(&path)?;
+            sync_parent(path)?;
         }
         Ok(())
     }
