@@ -51,5 +51,6 @@ mod worker;
 pub use admission::BURST_DURATION;
 pub use io::{ConnectionId, FinishedJob, Input, Job, Outputs};
 pub use node::{CoreConfig, NodeCore};
+pub use proposals::Round;
 pub use zimra_replication::has_log_entries;
 pub use zimra_service::SharedState;

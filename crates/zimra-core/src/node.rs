@@ -28,6 +28,7 @@ use crate::host::WorkerHost;
 use crate::io::{Input, Outputs};
 use crate::leases::Leases;
 use crate::placement::Placer;
+use crate::proposals::Round;
 use crate::scheduler::Scheduler;
 use crate::status::Status;
 use crate::wire::PeerMessage;
@@ -213,15 +214,15 @@ impl NodeCore {
         self.groups.engine.borrow().is_sync_awaited()
     }
 
-    /// Returns whether this core starts a commit round at `now`, or would start one to share the sync
-    /// of another core's log batch.
-    pub fn has_round(&self, now: MonotonicTime, has_log_batch: bool) -> bool {
-        self.groups.proposals.borrow().has_round(now, has_log_batch)
+    /// Returns the commit round that this core starts at `now`, or would start to share the sync of
+    /// another core's log batch. The least [`Round`] of a thread's cores is the one to join.
+    pub fn find_round(&self, now: MonotonicTime, has_log_batch: bool) -> Option<Round> {
+        self.groups.proposals.borrow().find_round(now, has_log_batch)
     }
 
-    /// Joins the round of any core. Returns whether the driver must advance this one at `now`.
-    pub fn join_round(&mut self, now: MonotonicTime) -> bool {
-        self.groups.proposals.borrow_mut().join_round(now)
+    /// Joins the `round` of any core. Returns whether the driver must advance this one at `now`.
+    pub fn join_round(&mut self, now: MonotonicTime, round: Round) -> bool {
+        self.groups.proposals.borrow_mut().join_round(now, round)
     }
 
     /// Describes the local replicas that `filter` selects, as of the last turn.

@@ -30,11 +30,22 @@ const FULL_ROUND_BYTES: usize = 2 * 1024;
 const BACKGROUND_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// The part of its interval from which a round shares a log sync or heartbeat that happens anyway.
 const EARLIEST_ROUND_PERCENT: u32 = 60;
+/// The part of its interval for which a round waits for such a sync, if the last round shared one.
+const LATEST_ROUND_PERCENT: u32 = 130;
 
 pub(crate) enum ProposalResult {
     Activated,
     Cell(Outcome, Receipt),
     Directory(Option<DirectoryEntry>),
+}
+
+/// A commit round that starts in the current turn, and that other cores can join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Round {
+    /// A core has started it. It tells whether the round shares a sync that happens anyway.
+    Started(bool),
+    /// A core's round is near enough to share the sync of another core.
+    Early,
 }
 
 type ResultSender = oneshot::Sender<Result<ProposalResult, Error>>;
@@ -47,6 +58,7 @@ pub(crate) struct Proposals {
     queued_bytes: usize,
     has_urgent_command: bool,
     last_round_at: MonotonicTime,
+    was_sync_shared: bool,
     in_flight: FxHashMap<ProposalId, (LeaseNumber, ResultSender)>,
 }
 
@@ -101,23 +113,27 @@ impl Proposals {
         }
         let percent = if engine.has_log_batch() || next_heartbeat <= now {
             EARLIEST_ROUND_PERCENT
+        } else if self.was_sync_shared {
+            LATEST_ROUND_PERCENT
         } else {
             100
         };
         Some(self.last_round_at + self.round_interval * percent / 100)
     }
 
-    /// Returns whether a round starts at `now`. `has_log_batch` tells whether any core has one.
-    pub(crate) fn has_round(&self, now: MonotonicTime, has_log_batch: bool) -> bool {
+    /// Returns the round that starts at `now`. `has_log_batch` tells whether any core has one.
+    pub(crate) fn find_round(&self, now: MonotonicTime, has_log_batch: bool) -> Option<Round> {
+        if self.last_round_at == now {
+            return Some(Round::Started(self.was_sync_shared));
+        }
         let earliest_start =
             self.last_round_at + self.round_interval * EARLIEST_ROUND_PERCENT / 100;
-        self.last_round_at == now
-            || (has_log_batch && self.has_urgent_command && earliest_start <= now)
+        (has_log_batch && self.has_urgent_command && earliest_start <= now).then_some(Round::Early)
     }
 
     /// Makes all commands of the turn at `now` due. Returns whether any is queued.
-    pub(crate) fn join_round(&mut self, now: MonotonicTime) -> bool {
-        self.last_round_at = now;
+    pub(crate) fn join_round(&mut self, now: MonotonicTime, round: Round) -> bool {
+        (self.last_round_at, self.was_sync_shared) = (now, round != Round::Started(false));
         !self.queued.is_empty()
     }
 
@@ -138,6 +154,7 @@ impl Proposals {
         }
         if self.last_round_at != now {
             counters.commit_rounds.increment();
+            self.was_sync_shared = engine.has_log_batch();
         }
         let Proposals {
             queued, queued_bytes, has_urgent_command, last_round_at, in_flight, ..
@@ -176,15 +193,15 @@ mod tests {
         let to_time = |time_ms: u64| MonotonicTime(time_ms * 1000);
         let engine = Engine::new(Default::default(), SatelliteId(0), 0, Vec::new(), to_time(900));
         let mut proposals = Proposals::new(Duration::from_millis(10));
-        assert!(!proposals.join_round(to_time(100)));
+        assert!(!proposals.join_round(to_time(100), Round::Started(false)));
         drop(proposals.queue_command(GroupId::Directory(0), Bytes::new(), Priority::Interactive));
         assert_eq!(proposals.get_round_deadline(to_time(101), &engine), Some(to_time(110)));
 
-        assert!(!proposals.has_round(to_time(105), true));
-        assert!(!proposals.has_round(to_time(106), false));
-        assert!(proposals.has_round(to_time(106), true));
-        assert!(proposals.join_round(to_time(106)));
+        assert_eq!(proposals.find_round(to_time(105), true), None);
+        assert_eq!(proposals.find_round(to_time(106), false), None);
+        assert_eq!(proposals.find_round(to_time(106), true), Some(Round::Early));
+        assert!(proposals.join_round(to_time(106), Round::Early));
         assert_eq!(proposals.get_round_deadline(to_time(106), &engine), Some(to_time(106)));
-        assert!(proposals.has_round(to_time(106), false));
+        assert_eq!(proposals.find_round(to_time(106), false), Some(Round::Started(true)));
     }
 }

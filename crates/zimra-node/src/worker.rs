@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zimra_core::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs};
+use zimra_core::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, Round};
 use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Error, LogOperation, LogRecord, Now, Priority, SatelliteId, WorkerAddress};
@@ -123,8 +123,8 @@ impl Worker {
         self.has_input = true;
     }
 
-    pub(crate) fn join_round(&mut self, now: Now) {
-        self.has_input |= self.core.join_round(now.monotonic);
+    pub(crate) fn join_round(&mut self, now: Now, round: Round) {
+        self.has_input |= self.core.join_round(now.monotonic, round);
     }
 
     pub(crate) fn has_input(&self) -> bool {

@@ -215,10 +215,10 @@ impl Runner {
                 }
             }
             let has_log_batch = !output.log_submissions.is_empty();
-            if pass < MAX_PASS_COUNT
-                && workers.iter().any(|it| it.core.has_round(now.monotonic, has_log_batch))
-            {
-                workers.iter_mut().for_each(|worker| worker.join_round(now));
+            let rounds =
+                workers.iter().filter_map(|it| it.core.find_round(now.monotonic, has_log_batch));
+            if let Some(round) = rounds.min().filter(|_| pass < MAX_PASS_COUNT) {
+                workers.iter_mut().for_each(|worker| worker.join_round(now, round));
             }
             for (index, input) in output.local_frames.drain(..) {
                 match workers.iter_mut().find(|worker| worker.index == index) {
