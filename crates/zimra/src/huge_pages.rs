@@ -1,15 +1,13 @@
-//! Backs the code and the heap of a busy satellite with huge pages. See journal/huge-pages.md.
+//! Backs the heap of a busy satellite with huge pages. See journal/huge-pages.md.
 //!
 //! A busy worker mostly waits for cache misses, and huge pages shorten each. But they would multiply
 //! an idle satellite's memory, and the first access to one takes milliseconds in a virtual machine.
 //! So a background thread keeps a reserve of mapped huge pages among the free memory of each large
 //! arena, which jemalloc uses before it maps more.
-//!
-//! A light satellite instead wakes with an empty TLB, and then runs code from hundreds of small pages.
 
 use std::convert::Infallible;
+use std::thread;
 use std::time::Duration;
-use std::{mem, thread};
 
 use anyhow::Result;
 use rustix::mm::{Advice, madvise};
@@ -29,8 +27,6 @@ const SMALL_HEAP_INTERVAL: Duration = Duration::from_secs(1);
 const LARGE_HEAP_INTERVAL: Duration = Duration::from_millis(100);
 /// The `dirty_decay_ms` of -1, at which jemalloc returns no memory.
 const NO_DECAY: usize = usize::MAX;
-/// Since Linux 6.1. The `libc` crate has it only for glibc.
-const MADV_COLLAPSE: libc::c_int = 25;
 
 #[repr(C, align(0x20_0000))]
 struct HugePage(u8);
@@ -47,14 +43,10 @@ pub(crate) fn start_thread() -> Result<()> {
 fn maintain_arenas() -> Result<Infallible> {
     let arena_count = opt::narenas::read()?;
     let mut arenas = Vec::from_iter((0..arena_count).map(|index| Arena { index, is_large: false }));
-    let mut was_idle = true;
     loop {
         epoch::advance()?;
         let had_large_arena = arenas.iter().any(|arena| arena.is_large);
         let used_bytes = arenas.iter_mut().map(Arena::maintain).sum::<Result<usize>>()?;
-        if mem::replace(&mut was_idle, used_bytes < IDLE_HEAP_BYTES) && !was_idle {
-            collapse_code();
-        }
         let has_large_arena = arenas.iter().any(|arena| arena.is_large);
         if had_large_arena && !has_large_arena {
             // The kernel would refill every former huge page in which one small page is still used.
@@ -66,32 +58,6 @@ fn maintain_arenas() -> Result<Infallible> {
             _ => SMALL_HEAP_INTERVAL,
         });
     }
-}
-
-/// Maps the program's code with huge pages, which all satellites of a machine share. A kernel or
-/// file system that cannot do that leaves the small ones.
-#[expect(unsafe_code, reason = "the linker defines the symbols, and the advice changes no content")]
-fn collapse_code() {
-    unsafe extern "C" {
-        static __executable_start: u8;
-        static etext: u8;
-    }
-    let (start, end) = (&raw const __executable_start, &raw const etext);
-    // One call would stop at the first page that spans two mappings.
-    for offset in (0..end.addr() - start.addr()).step_by(size_of::<HugePage>()) {
-        let page = start.wrapping_add(offset).cast_mut().cast();
-        unsafe { libc::madvise(page, size_of::<HugePage>(), MADV_COLLAPSE) };
-    }
-}
-
-#[expect(unsafe_code, reason = "it only pads the code to the end of its last huge page")]
-mod code_padding {
-    std::arch::global_asm!(
-        ".pushsection .code_padding, \"axR\"",
-        ".balign 0x200000",
-        ".long 0",
-        ".popsection"
-    );
 }
 
 struct Arena {
