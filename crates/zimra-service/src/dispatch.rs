@@ -9,7 +9,7 @@ use zimra_protocol::{CellId, Cursor, Error, MonotonicTime, Priority, SatelliteId
 use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
 use crate::{CallOptions, CellCall, CellReply, ReplyWindow, Service, WorkerCall, WorkerReply};
-use crate::{accounts, archive, clock, messaging, outbox, publishing};
+use crate::{accounts, archive, clock, handoff_flush, messaging, outbox, publishing};
 
 const IMPORT_OPTIONS: CallOptions = CallOptions {
     timeout: Duration::from_secs(10),
@@ -207,9 +207,8 @@ impl Service {
 
     /// Prepares for handing `cell` to `successor` at the time `at`.
     pub fn prepare_handoff(&self, cell: CellId, successor: SatelliteId, at: MonotonicTime) {
-        clock::prepare_handoff(self, cell, at);
+        handoff_flush::schedule_flush(self, cell, at);
         publishing::prepare_handoff(self, cell, successor, at);
-        outbox::prepare_handoff(self, cell);
     }
 
     /// Returns whether the successor of `cell` still lacks part of what [`Self::prepare_handoff`] sends.

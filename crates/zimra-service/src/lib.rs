@@ -16,6 +16,7 @@ mod batching;
 mod calls;
 mod clock;
 mod dispatch;
+mod handoff_flush;
 mod host;
 mod messaging;
 mod names;

@@ -18,6 +18,7 @@ use zimra_protocol::{
 };
 use zimra_social::{Command, KeyedWrite, Outcome, TypedRequest};
 
+use crate::handoff_flush::HandoffTimes;
 use crate::reachability::UnreachableCells;
 use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
 use crate::{accounts, archive, clock, messaging, outbox, publishing};
@@ -51,6 +52,7 @@ pub struct ServiceState {
     pub(crate) shared: SharedState,
     next_expiry_time: Cell<MonotonicTime>,
     pub(crate) unreachable_cells: UnreachableCells,
+    pub(crate) handoff_times: HandoffTimes,
     pub(crate) clock: clock::WorkerState,
     pub(crate) accounts: accounts::WorkerState,
     pub(crate) messaging: messaging::WorkerState,
@@ -85,6 +87,7 @@ impl Service {
             shared,
             next_expiry_time: Cell::default(),
             unreachable_cells: UnreachableCells::default(),
+            handoff_times: HandoffTimes::default(),
             clock: clock::WorkerState::default(),
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),
@@ -133,7 +136,6 @@ impl Service {
         command: C,
         priority: Priority,
     ) -> impl Future<Output = Result<(C::Output, Receipt), Error>> + use<C> {
-        outbox::handle_proposal(self, cell);
         self.host.propose(cell, &command.into(), priority).map(move |result| match result? {
             (Outcome::Refused(error), _) => Err(error),
             (outcome, receipt) => Ok((require_output(C::extract_output(outcome))?, receipt)),

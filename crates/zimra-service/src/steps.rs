@@ -12,6 +12,8 @@ use crate::Service;
 
 /// The notices, readers or other items of one step, which then takes well under a millisecond.
 pub(crate) const STEP_ITEM_COUNT: usize = 128;
+/// A call or a job of one step takes no further item once it has this size.
+pub(crate) const STEP_BYTES: usize = 128 * 1024;
 /// Steps this far apart commit in different rounds.
 pub(crate) const STEP_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -27,14 +29,17 @@ impl<'a> Pacer<'a> {
     /// The steps are [`STEP_INTERVAL`] apart, or closer if they would exceed `max_duration`.
     pub(crate) fn new(service: &'a Service, step_count: usize, max_duration: Duration) -> Self {
         let interval = STEP_INTERVAL.min(max_duration / step_count.max(1) as u32);
-        Self { service, start: service.host.get_time().monotonic, interval }
+        // The workers of a satellite may share a thread, so their long jobs take turns.
+        let rank = if step_count > 1 { service.address.worker } else { 0 };
+        let offset = interval * rank.into() / service.cluster.worker_count.into();
+        Self { service, start: service.host.get_time().monotonic + offset, interval }
     }
 
     /// Waits until the step `index`, which works on `cell`, may start.
     pub(crate) async fn wait_for_step(self, index: usize, cell: CellId) -> Result<(), Error> {
-        let host = &self.service.host;
-        if index > 0 {
-            host.sleep_until(self.start + self.interval * index as u32).await;
+        let (host, start) = (&self.service.host, self.start + self.interval * index as u32);
+        if start > host.get_time().monotonic {
+            host.sleep_until(start).await;
         }
         host.admit_work(WorkClass::Background, cell).await.map(drop)
     }

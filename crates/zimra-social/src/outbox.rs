@@ -25,6 +25,16 @@ pub enum Topic {
 }
 
 impl Topic {
+    /// Returns whether an unsettled entry has a cost besides its repetition after a failover. Other
+    /// cells must remember such a deletion, and the retry of such a reply searches an archive.
+    pub fn is_settlement_awaited(self) -> bool {
+        matches!(
+            self,
+            Self::Messaging(messaging::Topic::Deletion(..))
+                | Self::Publishing(publishing::Topic::Reply(_))
+        )
+    }
+
     fn get_delivery_class(self) -> DeliveryClass {
         match self {
             Self::Messaging(topic) => topic.get_delivery_class(),

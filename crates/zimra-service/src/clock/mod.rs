@@ -17,8 +17,6 @@ use crate::Service;
 
 /// The committed time lags by about this much at most. The shortest expiry is far longer.
 const MAX_LAG: Duration = Duration::from_secs(60);
-/// A background command commits within this time, so that it does not travel with the transfer.
-const HANDOFF_LEAD: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
@@ -58,13 +56,6 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
     service.clock.lease_starts.borrow_mut().remove(&cell);
-}
-
-pub(crate) fn prepare_handoff(service: &Service, cell: CellId, at: MonotonicTime) {
-    service.spawn_task(async move |service| {
-        service.host.sleep_until(at - HANDOFF_LEAD).await;
-        service.advance_clock(cell);
-    });
 }
 
 async fn advance_lagging_clocks(service: Service) {

@@ -1,6 +1,7 @@
 //! Groups notices by the worker that receives them, and sends them in calls of bounded size.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -8,10 +9,8 @@ use zimra_protocol::{CellId, SatelliteId, WorkerAddress, codec};
 use zimra_social::TypedRequest;
 
 use super::{Attachment, Envelope};
+use crate::steps::STEP_BYTES;
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
-
-/// A call takes no further envelope once it has this size.
-const MAX_CALL_BYTES: usize = 128 * 1024;
 
 /// Envelopes grouped into calls. Each call has an envelope once, with the destinations behind it.
 #[derive(Default)]
@@ -76,7 +75,7 @@ impl Batches {
 
     fn get_open_batch(&mut self, address: WorkerAddress) -> &mut Batch {
         let batches = self.batches.entry(address).or_default();
-        if batches.last().is_none_or(|batch| batch.size_bytes >= MAX_CALL_BYTES) {
+        if batches.last().is_none_or(|batch| batch.size_bytes >= STEP_BYTES) {
             batches.push(Batch::default());
         }
         batches.last_mut().expect("there is at least one batch")
@@ -93,11 +92,12 @@ impl Batches {
         self,
         service: &Service,
         build_call: fn(Vec<Envelope>) -> C,
-        options: CallOptions,
+        timeout: Duration,
     ) -> FxHashSet<CellId>
     where
         C: TypedRequest<WorkerCall, WorkerReply, Output = Vec<CellId>>,
     {
+        let options = CallOptions { timeout, ..CallOptions::default() };
         let calls = self.batches.into_iter().flat_map(|(address, batches)| {
             batches.into_iter().map(move |Batch { envelopes, .. }| async move {
                 let destinations = list_destinations(&envelopes).collect();

@@ -13,17 +13,15 @@ mod source;
 mod tests;
 mod ticker;
 
-use std::cell::RefCell;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use zimra_protocol::{CellId, MonotonicTime};
+use zimra_protocol::CellId;
 use zimra_social::outbox::DeliveryClass;
 
 pub(crate) use envelope::{Attachment, Envelope};
 pub(crate) use pump::handle_new_entries;
 pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
-pub(crate) use receiver::{handle_cell_call, handle_worker_call};
+pub(crate) use receiver::{get_call_timeout, handle_cell_call, handle_worker_call};
 pub(crate) use ticker::BULK_INTERVAL;
 
 use crate::Service;
@@ -31,23 +29,18 @@ use pump::Pump;
 use receiver::Receiver;
 use source::SettleTrigger;
 
-/// Most proposals of a busy cell skip the cache misses of inspecting its sources.
-const SETTLEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Bounds a pump's unanswered calls, and a satellite's received bulk notices. Entries then wait in
+/// the cells' queues.
+const MAX_BUFFERED_BYTES: usize = 64 * 1024 * 1024;
 
 pub(crate) struct WorkerState {
-    /// For each held cell, the time from which a proposal checks whether a settlement is due.
-    settlement_check_times: RefCell<FxHashMap<CellId, MonotonicTime>>,
     pumps: [Pump; 2],
     receiver: Receiver,
 }
 
 impl Default for WorkerState {
     fn default() -> Self {
-        Self {
-            settlement_check_times: RefCell::default(),
-            pumps: DeliveryClass::ALL.map(Pump::new),
-            receiver: Receiver::default(),
-        }
+        Self { pumps: DeliveryClass::ALL.map(Pump::new), receiver: Receiver::default() }
     }
 }
 
@@ -58,7 +51,6 @@ impl WorkerState {
 }
 
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
-    service.outbox.settlement_check_times.borrow_mut().insert(cell, MonotonicTime(0));
     for class in DeliveryClass::ALL {
         service.outbox.get_pump(class).add_source(cell);
         handle_new_entries(service, cell, class);
@@ -66,28 +58,15 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
-    service.outbox.settlement_check_times.borrow_mut().remove(&cell);
     for pump in &service.outbox.pumps {
         pump.remove_source(cell);
     }
 }
 
 /// Settles what is delivered, so that the successor does not send it again.
-pub(crate) fn prepare_handoff(service: &Service, cell: CellId) {
+pub(crate) fn settle_delivered(service: &Service, cell: CellId) {
     for pump in &service.outbox.pumps {
         pump.settle_if_due(service, cell, SettleTrigger::Handoff);
-    }
-}
-
-/// Lets a settlement share the log sync of a proposal that is made anyway.
-pub(crate) fn handle_proposal(service: &Service, cell: CellId) {
-    let now = service.host.get_time().monotonic;
-    match service.outbox.settlement_check_times.borrow_mut().get_mut(&cell) {
-        Some(time) if *time <= now => *time = now + SETTLEMENT_CHECK_INTERVAL,
-        _ => return,
-    }
-    for pump in &service.outbox.pumps {
-        pump.settle_if_due(service, cell, SettleTrigger::Proposal);
     }
 }
 

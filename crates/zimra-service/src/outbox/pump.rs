@@ -14,15 +14,13 @@ use zimra_social::outbox::{DeliveryClass, Settle, Topic};
 use zimra_social::streams::Streams;
 use zimra_social::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
 
+use super::MAX_BUFFERED_BYTES;
 use super::batches::{Batches, list_destinations};
 use super::envelope::{Envelope, build_envelopes};
-use super::receiver::{COMMIT_NOW_OPTIONS, CommitNow, RELAY_OPTIONS, RelayOnTick};
-use super::source::{Delivery, MIN_BACKOFF, SettleTrigger, Source};
+use super::receiver::{CommitNow, RelayOnTick, get_call_timeout};
+use super::source::{Delivery, SettleTrigger, Source};
 use super::ticker::{BULK_INTERVAL, INTERACTIVE_INTERVAL, Ticker};
-use crate::Service;
-
-/// No round starts while unanswered calls exceed this size. Entries then wait in the cells' queues.
-const MAX_IN_FLIGHT_BYTES: usize = 128 * 1024 * 1024;
+use crate::{RETRY_DELAY, Service};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Counters {
@@ -40,7 +38,7 @@ pub(super) struct Pump {
     sources: RefCell<FxHashMap<CellId, Rc<RefCell<Source>>>>,
     /// The cells of the next round. A task is waiting for the tick whenever there are any.
     ready_cells: RefCell<BTreeSet<CellId>>,
-    /// The cells that become ready after [`MIN_BACKOFF`], with a task waiting in the same way.
+    /// The cells that become ready after [`RETRY_DELAY`], with a task waiting in the same way.
     delayed_cells: RefCell<BTreeSet<CellId>>,
     in_flight_bytes: Cell<usize>,
     counters: RefCell<Counters>,
@@ -138,7 +136,7 @@ impl Pump {
         envelopes: &mut Vec<Envelope>,
     ) -> Option<Contribution> {
         let source = self.sources.borrow().get(&cell)?.clone();
-        if self.in_flight_bytes.get() >= MAX_IN_FLIGHT_BYTES {
+        if self.in_flight_bytes.get() >= MAX_BUFFERED_BYTES {
             self.delay_cell(service, cell);
             return None;
         }
@@ -172,17 +170,15 @@ impl Pump {
                 DeliveryClass::Interactive => {
                     cell.select_worker(service.cluster.get_worker_layout())
                 }
-                // The connection ends at this worker index, so arrival wakes only one thread.
-                DeliveryClass::Bulk => service.address.worker,
+                DeliveryClass::Bulk => 0,
             },
         });
         let (call_count, size_bytes) = batches.measure_calls();
         self.in_flight_bytes.update(|bytes| bytes + size_bytes);
+        let timeout = get_call_timeout(self.class);
         let failed_cells = match self.class {
-            DeliveryClass::Interactive => {
-                batches.send_calls(service, CommitNow, COMMIT_NOW_OPTIONS).await
-            }
-            DeliveryClass::Bulk => batches.send_calls(service, RelayOnTick, RELAY_OPTIONS).await,
+            DeliveryClass::Interactive => batches.send_calls(service, CommitNow, timeout).await,
+            DeliveryClass::Bulk => batches.send_calls(service, RelayOnTick, timeout).await,
         };
         self.in_flight_bytes.update(|bytes| bytes - size_bytes);
         let mut counters = self.counters.borrow_mut();
@@ -199,7 +195,7 @@ impl Pump {
         let class = self.class;
         if insert_first(&self.delayed_cells, cell) {
             service.spawn_task(async move |service| {
-                service.sleep_for(MIN_BACKOFF).await;
+                service.sleep_for(RETRY_DELAY).await;
                 for cell in service.outbox.get_pump(class).delayed_cells.take() {
                     handle_new_entries(&service, cell, class);
                 }
@@ -234,7 +230,7 @@ async fn commit_settlement(
     while source.strong_count() > 0
         && service.propose_in_background(cell, command.clone()).await.is_err()
     {
-        service.sleep_for(MIN_BACKOFF).await;
+        service.sleep_for(RETRY_DELAY).await;
     }
     let Some(source) = source.upgrade() else { return };
     source.borrow_mut().finish_settlement(&command, service.host.get_time().monotonic);

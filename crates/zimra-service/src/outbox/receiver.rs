@@ -1,9 +1,9 @@
 //! The receiving side of the outbox. Each call returns the cells that may not have committed.
 //!
 //! Interactive envelopes go straight to the worker of their cells, except that one worker relays
-//! those that share an attachment. Bulk envelopes cross once to the satellite; it relays them to its
-//! workers on one tick, and they commit on a slightly later one.
-//! So a cell commits the bulk notices of all senders together, once in each interval.
+//! those that share an attachment. Bulk envelopes cross once to the satellite's first worker, which
+//! relays them on its tick. So a cell commits the bulk notices of all senders together, once in each
+//! interval.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -13,44 +13,31 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, Error, ErrorCode, Priority, WorkerAddress, codec};
+use zimra_protocol::{CellId, Error, ErrorCode, WorkerAddress, codec};
 use zimra_social::define_requests;
-use zimra_social::outbox::{ApplyNotices, Notice};
+use zimra_social::outbox::{ApplyNotices, DeliveryClass, Notice};
 
+use super::MAX_BUFFERED_BYTES;
 use super::batches::{Batches, list_destinations};
 use super::envelope::{Envelope, open_envelopes};
 use super::ticker::{BULK_INTERVAL, Ticker};
+use crate::steps::{Pacer, STEP_ITEM_COUNT};
 use crate::{CallOptions, Service};
 
-/// Half an interval after the senders' tick, which allows for the longest route and clock offsets.
-const RELAY_PHASE: Duration = Duration::from_millis(200);
-const COMMIT_PHASE: Duration = Duration::from_millis(210);
-const MAX_BUFFER_BYTES: usize = 32 * 1024 * 1024;
-const MAX_NOTICES_PER_COMMAND: usize = 128;
-/// A large batch is proposed in steps, between which the worker serves requests.
-const STEP_INTERVAL: Duration = Duration::from_millis(8);
-const MAX_STEP_COUNT: usize = 40;
-/// The least work of one step, in notices.
-const MIN_STEP_COST: usize = 128;
-/// The fixed work of one command, in notices.
-const COMMAND_COST: usize = 8;
-
+/// The time for which a notice follows a cell that has left its worker. It outlasts most failovers.
 const CELL_TIMEOUT: Duration = Duration::from_millis(1000);
-/// The options of [`CommitNow`]. Each timeout covers the tick and the timeout of the next stage.
-pub(super) const COMMIT_NOW_OPTIONS: CallOptions = build_options(1500, Priority::Interactive);
-const COMMIT_ON_TICK_OPTIONS: CallOptions = build_options(1800, Priority::Bulk);
-/// The options of [`RelayOnTick`].
-pub(super) const RELAY_OPTIONS: CallOptions = build_options(2600, Priority::Interactive);
 
-const fn build_options(timeout_ms: u64, priority: Priority) -> CallOptions {
-    CallOptions {
-        timeout: Duration::from_millis(timeout_ms),
-        priority,
-        handler_time: Duration::ZERO,
+/// Returns the timeout of the call that sends notices of `class`. It allows one interval each for
+/// the route, for the steps of the commit and for the relay's tick, so that a cell's timeout comes
+/// first and fails no other cell.
+pub(crate) fn get_call_timeout(class: DeliveryClass) -> Duration {
+    match class {
+        DeliveryClass::Interactive => CELL_TIMEOUT + 2 * BULK_INTERVAL,
+        DeliveryClass::Bulk => CELL_TIMEOUT + 3 * BULK_INTERVAL,
     }
 }
 
-/// Interactive envelopes for the cells of the receiving satellite, usually all of one worker.
+/// Envelopes for the cells of the receiving satellite, usually all of one worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitNow(pub(super) Vec<Envelope>);
 
@@ -58,15 +45,10 @@ pub struct CommitNow(pub(super) Vec<Envelope>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayOnTick(pub(super) Vec<Envelope>);
 
-/// Bulk envelopes for the cells of the receiving worker, from a worker of the same satellite.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommitOnTick(Vec<Envelope>);
-
 define_requests! {
     Outbox: WorkerCall -> WorkerReply {
         CommitNow -> Vec<CellId>,
         RelayOnTick -> Vec<CellId>,
-        CommitOnTick -> Vec<CellId>,
     }
 }
 
@@ -77,23 +59,15 @@ define_requests! {
 }
 
 pub(super) struct Receiver {
-    relay: TickBuffer,
-    commit: TickBuffer,
+    ticker: Ticker,
+    pending: RefCell<PendingCalls>,
 }
 
 impl Default for Receiver {
     fn default() -> Self {
-        let create_buffer = |phase| TickBuffer {
-            ticker: Ticker::new(BULK_INTERVAL, phase),
-            pending: RefCell::default(),
-        };
-        Self { relay: create_buffer(RELAY_PHASE), commit: create_buffer(COMMIT_PHASE) }
+        // Half an interval after the senders' tick allows for the longest route and clock offsets.
+        Self { ticker: Ticker::new(BULK_INTERVAL, BULK_INTERVAL / 2), pending: RefCell::default() }
     }
-}
-
-struct TickBuffer {
-    ticker: Ticker,
-    pending: RefCell<PendingCalls>,
 }
 
 #[derive(Default)]
@@ -113,20 +87,12 @@ pub(crate) async fn handle_worker_call(
             let failed_cells = if list_destinations(envelopes).all(is_local) {
                 commit_envelopes(service, envelopes).await
             } else {
-                let batches = group_by_worker(service, envelopes);
-                batches.send_calls(service, CommitNow, COMMIT_NOW_OPTIONS).await
+                relay_envelopes(service, envelopes).await
             };
             Ok(WorkerReply::CommitNow(select_failed(envelopes, &failed_cells)))
         }
         WorkerCall::RelayOnTick(RelayOnTick(envelopes)) => {
-            let result =
-                buffer_envelopes(service, envelopes, |receiver| &receiver.relay, relay_envelopes);
-            result.await.map(WorkerReply::RelayOnTick)
-        }
-        WorkerCall::CommitOnTick(CommitOnTick(envelopes)) => {
-            let result =
-                buffer_envelopes(service, envelopes, |receiver| &receiver.commit, commit_envelopes);
-            result.await.map(WorkerReply::CommitOnTick)
+            relay_on_tick(service, envelopes).await.map(WorkerReply::RelayOnTick)
         }
     }
 }
@@ -139,17 +105,12 @@ pub(crate) async fn handle_cell_call(
     service.propose_in_background(cell, command.clone()).await.map(CellReply::ApplyNotices)
 }
 
-/// Adds `envelopes` to a buffer that `flush` empties on its next tick, and waits for the result.
-async fn buffer_envelopes(
-    service: &Service,
-    envelopes: &[Envelope],
-    select_buffer: fn(&Receiver) -> &TickBuffer,
-    flush: impl AsyncFnOnce(&Service, &[Envelope]) -> FxHashSet<CellId> + 'static,
-) -> Result<Vec<CellId>, Error> {
+/// Relays `envelopes` together with those of the other calls of this tick.
+async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<CellId>, Error> {
     let (waiter, failed_cells) = oneshot::channel();
     let is_first_call = {
-        let mut pending = select_buffer(&service.outbox.receiver).pending.borrow_mut();
-        if pending.size_bytes >= MAX_BUFFER_BYTES {
+        let mut pending = service.outbox.receiver.pending.borrow_mut();
+        if pending.size_bytes >= MAX_BUFFERED_BYTES {
             return Err(Error::new(ErrorCode::Overloaded, "the buffer of bulk notices is full"));
         }
         pending.size_bytes += codec::measure_size(envelopes) + size_of_val(envelopes);
@@ -159,10 +120,10 @@ async fn buffer_envelopes(
     };
     if is_first_call {
         service.spawn_task(async move |service| {
-            let buffer = select_buffer(&service.outbox.receiver);
+            let buffer = &service.outbox.receiver;
             buffer.ticker.wait_for_tick(&service).await;
             let PendingCalls { envelopes, waiters, .. } = buffer.pending.take();
-            let failed_cells = Rc::new(flush(&service, &envelopes).await);
+            let failed_cells = Rc::new(relay_envelopes(&service, &envelopes).await);
             for waiter in waiters {
                 // A call that was cancelled needs no result.
                 let _ = waiter.send(failed_cells.clone());
@@ -178,12 +139,9 @@ fn select_failed(envelopes: &[Envelope], failed_cells: &FxHashSet<CellId>) -> Ve
 }
 
 async fn relay_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSet<CellId> {
-    let batches = group_by_worker(service, envelopes);
-    batches.send_calls(service, CommitOnTick, COMMIT_ON_TICK_OPTIONS).await
-}
-
-fn group_by_worker(service: &Service, envelopes: &[Envelope]) -> Batches {
-    Batches::new(envelopes, service.address.satellite, |cell| locate_worker(service, cell))
+    let batches =
+        Batches::new(envelopes, service.address.satellite, |cell| locate_worker(service, cell));
+    batches.send_calls(service, CommitNow, get_call_timeout(DeliveryClass::Interactive)).await
 }
 
 /// Returns the worker of `cell` on this satellite.
@@ -197,29 +155,28 @@ fn locate_worker(service: &Service, cell: CellId) -> WorkerAddress {
 /// Commits each notice in its destinations, and follows those that have left this worker.
 async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSet<CellId> {
     let notices_by_cell = open_envelopes(service, envelopes);
-    let commands = notices_by_cell.iter().flat_map(|(&cell, notices)| {
-        notices.chunks(MAX_NOTICES_PER_COMMAND).map(move |notices| (cell, notices))
+    let (mut commands, mut notice_count) = (Vec::new(), 0);
+    for (&cell, notices) in &notices_by_cell {
+        for notices in notices.chunks(STEP_ITEM_COUNT) {
+            commands.push((notice_count / STEP_ITEM_COUNT, cell, notices));
+            notice_count += notices.len();
+        }
+    }
+    let pacer = Pacer::new(service, notice_count.div_ceil(STEP_ITEM_COUNT), BULK_INTERVAL);
+    let steps = commands.chunk_by(|first, second| first.0 == second.0).map(async |step| {
+        // The admission of the call covers a single step.
+        if notice_count > STEP_ITEM_COUNT
+            && pacer.wait_for_step(step[0].0, step[0].1).await.is_err()
+        {
+            return step.iter().map(|&(_, cell, _)| Err(cell)).collect();
+        }
+        join_all(step.iter().map(|&(_, cell, notices)| commit_notices(service, cell, notices)))
+            .await
     });
-    let total_cost: usize = commands.clone().map(|(_, notices)| COMMAND_COST + notices.len()).sum();
-    let step_cost = MIN_STEP_COST.max(total_cost.div_ceil(MAX_STEP_COUNT));
-    let mut planned_cost = 0;
-    let commits = commands.map(|(cell, notices)| {
-        let delay = STEP_INTERVAL * (planned_cost / step_cost) as u32;
-        planned_cost += COMMAND_COST + notices.len();
-        commit_notices(service, cell, notices, delay)
-    });
-    join_all(commits).await.into_iter().filter_map(Result::err).collect()
+    join_all(steps).await.into_iter().flatten().filter_map(Result::err).collect()
 }
 
-async fn commit_notices(
-    service: &Service,
-    cell: CellId,
-    notices: &[Notice],
-    delay: Duration,
-) -> Result<(), CellId> {
-    if !delay.is_zero() {
-        service.sleep_for(delay).await;
-    }
+async fn commit_notices(service: &Service, cell: CellId, notices: &[Notice]) -> Result<(), CellId> {
     let build_command = || ApplyNotices(notices.to_vec());
     // A call costs more than its command, and is needed only if the lease has moved.
     match service.propose_in_background(cell, build_command()).await {

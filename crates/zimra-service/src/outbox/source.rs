@@ -5,36 +5,23 @@
 //! that did. That is why one settlement is proposed at a time, until it is applied.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, MonotonicTime, Now};
 use zimra_social::outbox::{DeliveryClass, Queue, Settle, Topic, Versions};
 
+use crate::RETRY_DELAY;
+
+/// The new entries of one round, its retries, and the failures or retries of one settlement.
 const MAX_ROUND_ENTRIES: usize = 4096;
-const MAX_SETTLE_ITEMS: usize = 4096;
-/// The backlog entries of one destination in one round. A failure resets the window to the minimum
-/// and a success multiplies it, so an unreachable cell costs little and catches up quickly.
-const MIN_RETRY_WINDOW: usize = 16;
-const MAX_RETRY_WINDOW: usize = 1024;
-const RETRY_WINDOW_GROWTH: usize = 8;
-pub(super) const MIN_BACKOFF: Duration = Duration::from_millis(250);
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
-/// The number of delivered entries that justifies a commit of its own.
-const MAX_UNSETTLED_ENTRIES: u64 = 1024;
-/// The least time between two settlements that accompany other proposals.
-const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
-/// So many delivered entries do not wait for that interval. A new holder sends all unsettled entries
-/// again in its first turn, when the requests of the handoff's pause are waiting too.
-const EARLY_SETTLE_ENTRIES: u64 = 64;
+/// The delivered entries that are worth a command. After a failover, all unsettled ones are sent again.
+const SETTLE_ENTRY_COUNT: u64 = 16;
 
 /// The occasion on which a source may settle.
 #[derive(Clone, Copy)]
 pub(super) enum SettleTrigger {
-    /// A round or a settlement finished, and a settlement would need its own log sync.
+    /// A round or a settlement finished.
     Progress,
-    /// Another command is being proposed.
-    Proposal,
     /// The lease is about to move.
     Handoff,
 }
@@ -52,8 +39,8 @@ pub(super) struct Delivery {
 struct Retry {
     /// `None` from the start of an attempt until it has failed or its success is settled.
     due_time: Option<MonotonicTime>,
-    backoff: Duration,
-    window: usize,
+    /// After a failure, one entry probes the destination, so an unreachable cell costs little.
+    has_failed: bool,
 }
 
 #[derive(Default)]
@@ -63,7 +50,8 @@ pub(super) struct Source {
     /// The start positions of the rounds that have not finished.
     open_rounds: BTreeSet<u64>,
     settled_position: u64,
-    settled_at: MonotonicTime,
+    /// The position after the last sent entry whose settlement is awaited.
+    awaited_position: u64,
     is_settling: bool,
     deferred: Vec<(CellId, Topic, Versions)>,
     redelivered: Vec<(CellId, Topic, u64)>,
@@ -90,6 +78,9 @@ impl Source {
             topics.entry(topic).or_insert(versions).merge(versions);
             start_position.get_or_insert(position);
             self.sent_position = position + 1;
+            if topic.is_settlement_awaited() {
+                self.awaited_position = self.sent_position;
+            }
         }
         self.open_rounds.extend(start_position);
         let mut deliveries = self.list_due_retries(queue, now);
@@ -110,11 +101,14 @@ impl Source {
     fn list_due_retries(&mut self, queue: &Queue, now: MonotonicTime) -> Vec<Delivery> {
         let mut deliveries = Vec::new();
         for cell in queue.list_backlog_destinations() {
-            let first_retry =
-                Retry { due_time: Some(now), backoff: MIN_BACKOFF, window: MIN_RETRY_WINDOW };
-            let retry = self.retries.entry(cell).or_insert(first_retry);
-            if retry.due_time.take_if(|due_time| *due_time <= now).is_some() {
-                deliveries.extend(queue.list_backlog(cell).take(retry.window).map(
+            let retry = self
+                .retries
+                .entry(cell)
+                .or_insert(Retry { due_time: Some(now), has_failed: false });
+            let free_count = MAX_ROUND_ENTRIES - deliveries.len();
+            if retry.due_time.take_if(|due_time| *due_time <= now && free_count > 0).is_some() {
+                let entry_count = if retry.has_failed { 1 } else { free_count };
+                deliveries.extend(queue.list_backlog(cell).take(entry_count).map(
                     |(topic, entry)| Delivery {
                         topic,
                         versions: entry.versions,
@@ -137,11 +131,7 @@ impl Source {
 
     pub(super) fn postpone_retry(&mut self, destination: CellId, now: MonotonicTime) {
         if let Some(retry) = self.get_open_retry(destination) {
-            *retry = Retry {
-                due_time: Some(now + retry.backoff),
-                backoff: MAX_BACKOFF.min(retry.backoff * 2),
-                window: MIN_RETRY_WINDOW,
-            };
+            *retry = Retry { due_time: Some(now + RETRY_DELAY), has_failed: true };
         }
     }
 
@@ -161,13 +151,10 @@ impl Source {
         let delivered_count = end_position - self.settled_position;
         let is_due = match trigger {
             SettleTrigger::Progress => {
-                delivered_count >= MAX_UNSETTLED_ENTRIES
+                delivered_count >= SETTLE_ENTRY_COUNT
+                    || (delivered_count > 0 && self.settled_position < self.awaited_position)
                     || !self.deferred.is_empty()
                     || !self.redelivered.is_empty()
-            }
-            SettleTrigger::Proposal => {
-                delivered_count >= EARLY_SETTLE_ENTRIES
-                    || (delivered_count > 0 && now.monotonic >= self.settled_at + SETTLE_INTERVAL)
             }
             SettleTrigger::Handoff => delivered_count > 0,
         };
@@ -178,7 +165,6 @@ impl Source {
         if self.deferred.is_empty() {
             self.settled_position = end_position;
         }
-        self.settled_at = now.monotonic;
         self.is_settling = true;
         let redelivered = take_prefix(&mut self.redelivered);
         Some(Settle {
@@ -194,8 +180,7 @@ impl Source {
         self.is_settling = false;
         for &(destination, ..) in &command.redelivered {
             if let Some(retry) = self.get_open_retry(destination) {
-                let window = MAX_RETRY_WINDOW.min(retry.window * RETRY_WINDOW_GROWTH);
-                *retry = Retry { due_time: Some(now), backoff: MIN_BACKOFF, window };
+                *retry = Retry { due_time: Some(now), has_failed: false };
             }
         }
     }
@@ -207,6 +192,6 @@ impl Source {
 
 /// Removes as many of `items` as one command holds.
 fn take_prefix<T>(items: &mut Vec<T>) -> Vec<T> {
-    let remainder = items.split_off(items.len().min(MAX_SETTLE_ITEMS));
+    let remainder = items.split_off(items.len().min(MAX_ROUND_ENTRIES));
     std::mem::replace(items, remainder)
 }

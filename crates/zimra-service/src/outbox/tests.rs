@@ -9,7 +9,7 @@ use zimra_protocol::api::{PostRequest, Response, SyncPosition};
 use zimra_social::outbox::DeliveryClass;
 
 use super::pump::Counters;
-use crate::testing::user::TestUser;
+use crate::testing::user::{DHAKA, LAGOS, TestUser};
 use crate::testing::{NetworkFaults, TestCluster};
 
 /// Signs up users in distinct cells. The first `author_count` are followed by the others.
@@ -113,6 +113,32 @@ fn unreachable_cell_delays_no_other_and_catches_up_after_handoffs() {
     cluster.advance_time(Duration::from_secs(6));
     assert_eq!(count_feed_posts(unreachable), 30);
     assert_eq!(get_backlog_age(author), Duration::ZERO);
+}
+
+#[test]
+fn unreachable_cell_is_probed_with_one_entry_of_its_backlog() {
+    let cluster = TestCluster::new();
+    let follower = TestUser::sign_up(&cluster, "follower", DHAKA);
+    let authors = Vec::from_iter((0..20).map(|index| {
+        let author = TestUser::sign_up(&cluster, &format!("author{index}"), LAGOS);
+        follower
+            .execute(PostRequest::SetFollowing { account_id: author.id, is_following: true })
+            .unwrap();
+        author
+    }));
+    let satellite = cluster.get_holder(follower.key.cell).address.satellite;
+    cluster.set_reachable(satellite, false);
+    authors.iter().for_each(create_post);
+    cluster.advance_time(Duration::from_secs(10));
+    let initial = get_counters(&authors[0]);
+    cluster.advance_time(Duration::from_secs(60));
+    let Counters { notice_count, call_count, .. } = get_counters(&authors[0]);
+    assert_eq!(notice_count - initial.notice_count, call_count - initial.call_count);
+    assert!((10..=30).contains(&(call_count - initial.call_count)));
+
+    cluster.set_reachable(satellite, true);
+    cluster.advance_time(Duration::from_secs(5));
+    assert_eq!(count_feed_posts(&follower), authors.len());
 }
 
 #[test]
