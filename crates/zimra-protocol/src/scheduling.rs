@@ -41,7 +41,7 @@ pub enum WorkClass {
     Fill,
     /// A request that hashes a password.
     Password,
-    /// A cache fill that nobody waits for.
+    /// A cache fill or an archive repair that nobody waits for, and that is repeated if it is needed.
     Prefetch,
     /// One step of a long job that must not be refused, such as a fan-out.
     Background,

@@ -6,19 +6,20 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
-use zimra_protocol::{CellId, Error, ErrorCode};
+use rustc_hash::FxHashMap;
+use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime};
 use zimra_social::TypedRequest;
 
 use crate::accounts::GetSummaries;
+use crate::service::EXPIRY_INTERVAL;
 use crate::{CallOptions, CellCall, CellReply, Service};
 
-const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Probing then stops until another read times out, so that an idle worker has no timer.
-const MAX_PROBE_COUNT: usize = 40;
+/// The longest time for which a failover stalls a cell.
+pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// Each with the time of the last read that needed it.
 #[derive(Default)]
-pub(crate) struct UnreachableCells(RefCell<FxHashSet<CellId>>);
+pub(crate) struct UnreachableCells(RefCell<FxHashMap<CellId, MonotonicTime>>);
 
 /// The result of [`Service::read_page_items`].
 pub(crate) enum PageRead<T> {
@@ -36,7 +37,9 @@ impl Service {
     ) -> Result<Call::Output, Error> {
         let options = CallOptions { timeout: FAILOVER_TIMEOUT, ..CallOptions::default() };
         let result = self.call_cell_with(cell, call, options).await;
-        if is_timeout(&result) && self.unreachable_cells.0.borrow_mut().insert(cell) {
+        let now = self.host.get_time().monotonic;
+        if is_timeout(&result) && self.unreachable_cells.0.borrow_mut().insert(cell, now).is_none()
+        {
             self.spawn_task(async move |service| probe_cell(&service, cell).await);
         }
         result
@@ -48,7 +51,7 @@ impl Service {
         cell: CellId,
         read: impl Future<Output = Result<T, Error>>,
     ) -> Result<Option<T>, Error> {
-        if self.is_unreachable(cell) {
+        if self.check_unreachable(cell) {
             return Ok(None);
         }
         read.await.map(Some).or_else(|error| match error.code {
@@ -66,7 +69,7 @@ impl Service {
     ) -> Result<PageRead<T>, Error> {
         let truncate_page = || {
             let index =
-                cells.iter().position(|cell| cell.is_some_and(|it| self.is_unreachable(it)));
+                cells.iter().position(|cell| cell.is_some_and(|it| self.check_unreachable(it)));
             index.filter(|&index| index > 0).map(PageRead::Truncated)
         };
         if let Some(page) = truncate_page() {
@@ -75,8 +78,10 @@ impl Service {
         read.await.map(PageRead::Complete).or_else(|error| truncate_page().ok_or(error))
     }
 
-    fn is_unreachable(&self, cell: CellId) -> bool {
-        self.unreachable_cells.0.borrow().contains(&cell)
+    /// Returns whether `cell` is unreachable, and if so prolongs its probing.
+    fn check_unreachable(&self, cell: CellId) -> bool {
+        let mut cells = self.unreachable_cells.0.borrow_mut();
+        cells.get_mut(&cell).map(|time| *time = self.host.get_time().monotonic).is_some()
     }
 }
 
@@ -84,8 +89,10 @@ fn is_timeout<T>(result: &Result<T, Error>) -> bool {
     result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown)
 }
 
+/// Like a cache entry, the mark expires once no read needs it, so that an idle worker has no timer.
 async fn probe_cell(service: &Service, cell: CellId) {
-    for _ in 0..MAX_PROBE_COUNT {
+    let get_expiry_time = || service.unreachable_cells.0.borrow()[&cell] + EXPIRY_INTERVAL;
+    while service.host.get_time().monotonic < get_expiry_time() {
         if !is_timeout(&service.call_cell(cell, GetSummaries(Vec::new())).await) {
             break;
         }

@@ -11,6 +11,7 @@ use super::passwords::{get_confirmation_hash, verify_password};
 use super::{admit_request, decrypt_session};
 use crate::Service;
 use crate::messaging::EraseSender;
+use crate::steps::STEP_ITEM_COUNT;
 
 /// A cell erases no more of a deleted account while this many erasures wait for the archive.
 const MAX_PENDING_ERASURES: usize = 16_384;
@@ -52,11 +53,7 @@ pub(crate) fn check_erasure_backlog(service: &Service, cell: CellId) -> Result<(
 
 /// Takes one step for each deleted account of `cell` and each of its conversations. So the newest
 /// messages of all conversations go first, and a failure holds back no other step.
-pub(crate) async fn erase_accounts(
-    service: &Service,
-    cell: CellId,
-    max_concurrent_steps: usize,
-) -> Result<(), Error> {
+pub(crate) async fn erase_accounts(service: &Service, cell: CellId) -> Result<(), Error> {
     let (indexes, conversations) = {
         let erasures = &service.host.read_cell(cell)?.erasures;
         let indexes = Vec::from_iter(erasures.accounts.iter().map(|(&index, _)| index));
@@ -69,7 +66,7 @@ pub(crate) async fn erase_accounts(
     let steps = stream::iter(conversations).map(|((index, conversation), end_sequence)| {
         erase_page(service, AccountKey { cell, index }, conversation, end_sequence)
     });
-    let results = steps.buffer_unordered(max_concurrent_steps);
+    let results = steps.buffer_unordered(STEP_ITEM_COUNT);
     results.fold(result, async |first, next| first.and(next)).await
 }
 

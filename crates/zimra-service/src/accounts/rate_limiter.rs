@@ -1,6 +1,6 @@
 //! [`RateLimiter`]: volatile token buckets by key.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
@@ -8,17 +8,14 @@ use zimra_config::RateLimit;
 use zimra_protocol::{Error, MonotonicTime};
 use zimra_social::accounts::{BucketRate, TokenBucket};
 
-const MIN_PRUNE_THRESHOLD: usize = 1024;
-
 /// Holds only the buckets that are not full, so its size follows the rate of requests.
 pub(crate) struct RateLimiter<K> {
     buckets: RefCell<FxHashMap<K, TokenBucket>>,
-    prune_threshold: Cell<usize>,
 }
 
 impl<K> Default for RateLimiter<K> {
     fn default() -> Self {
-        Self { buckets: RefCell::default(), prune_threshold: Cell::new(MIN_PRUNE_THRESHOLD) }
+        Self { buckets: RefCell::default() }
     }
 }
 
@@ -31,10 +28,12 @@ impl<K: Eq + Hash> RateLimiter<K> {
         now: MonotonicTime,
     ) -> Result<(), Error> {
         let mut buckets = self.buckets.borrow_mut();
-        if buckets.len() >= self.prune_threshold.get() {
+        if buckets.len() == buckets.capacity() {
             buckets.retain(|_, bucket| !bucket.is_full(now.0));
-            self.prune_threshold.set(MIN_PRUNE_THRESHOLD.max(2 * buckets.len()));
-            buckets.shrink_to(self.prune_threshold.get());
+            // As many insertions as there are buckets pay for the next scan.
+            let spare_count = buckets.len() + 1;
+            buckets.shrink_to(4 * spare_count);
+            buckets.reserve(spare_count);
         }
         buckets.entry(key).or_default().take_token(to_bucket_rate(limit), now.0)
     }

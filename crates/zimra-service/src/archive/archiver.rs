@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::oneshot;
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join_all, select, try_join_all};
 use futures::stream::FuturesUnordered;
 use zimra_protocol::{CellId, Error, ErrorCode, WorkClass};
 use zimra_social::streams::{EvictReplyLists, Manifest, Partition, SealBatch, TrimBatch};
@@ -20,22 +20,19 @@ use zimra_social::streams::{EvictReplyLists, Manifest, Partition, SealBatch, Tri
 use super::PartitionId;
 use super::calls::{AuditPartition, BACKGROUND_OPTIONS, WriteBatch};
 use super::holder::Batch;
+use super::reader::estimate_reply_time;
 use crate::Service;
+use crate::service::EXPIRY_INTERVAL;
+use crate::steps::Pacer;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// A partition is inspected four times in `archive_tail_age_s`, within these bounds.
-const MAX_INSPECTION_INTERVAL_TICKS: u64 = 15;
 const INSPECTIONS_PER_AUDIT: u64 = 40;
 const MAX_RUNNERS: usize = 8;
-const AUTHORS_PER_EVICTION: usize = 16;
 /// A batch is due once old records add this much to each account's share of a handoff.
 const BATCH_BYTES_PER_ACCOUNT: usize = 256;
 const MIN_DUE_BYTES: usize = 4 * 1024;
-const MAX_DUE_BYTES: usize = 512 * 1024;
 /// Above this size, a partition's tail is archived whatever its age.
 const MAX_TAIL_BYTES: usize = 8 * 1024 * 1024;
-/// How long trimming waits for the third holder after the second has synced.
-const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Archiver {
@@ -117,10 +114,15 @@ fn visit_held_partitions(service: &Service, mut visit: impl FnMut(PartitionId, &
     }
 }
 
+/// A partition is inspected four times in `archive_tail_age_s`, and at least as often as a cache.
+fn get_inspection_interval(service: &Service) -> Duration {
+    (Duration::from_secs(service.cluster.archive_tail_age_s.into()) / 4)
+        .clamp(TICK_INTERVAL, EXPIRY_INTERVAL)
+}
+
 async fn run_ticks(service: &Service) {
     let archiver = &service.archive.archiver;
-    let interval_ticks =
-        u64::from(service.cluster.archive_tail_age_s / 4).clamp(1, MAX_INSPECTION_INTERVAL_TICKS);
+    let interval_ticks = get_inspection_interval(service).div_duration_f64(TICK_INTERVAL) as u64;
     let mut deadline = service.host.get_time().monotonic;
     while !archiver.held_cells.borrow().is_empty() {
         deadline = service.host.get_time().monotonic.max(deadline + TICK_INTERVAL);
@@ -197,11 +199,13 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
 
 async fn evict_reply_lists(service: &Service, id: PartitionId) -> Result<(), Error> {
     let authors = service.host.read_cell(id.cell)?.streams.list_evictable_authors(id.number);
-    for author_indexes in authors.chunks(AUTHORS_PER_EVICTION).map(Vec::from) {
-        let now = service.host.get_time().wall;
-        service.propose_command(id.cell, EvictReplyLists { author_indexes, now }).await?;
-    }
-    Ok(())
+    let pacer = Pacer::new(service, authors.len(), get_inspection_interval(service));
+    let evictions = authors.into_iter().enumerate().map(async |(index, author_index)| {
+        pacer.wait_for_step(index, id.cell).await?;
+        let (author_indexes, now) = (vec![author_index], service.host.get_time().wall);
+        service.propose_in_background(id.cell, EvictReplyLists { author_indexes, now }).await
+    });
+    try_join_all(evictions).await.map(drop)
 }
 
 fn get_partition(service: &Service, id: PartitionId) -> Result<Partition, Error> {
@@ -238,11 +242,7 @@ async fn plan_due_batch(
         service.sleep_for(Duration::ZERO).await;
     }
     let account_bytes = read_cell()?.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;
-    let due_bytes = if is_audit || is_continuation {
-        1
-    } else {
-        account_bytes.clamp(MIN_DUE_BYTES, MAX_DUE_BYTES)
-    };
+    let due_bytes = if is_audit || is_continuation { 1 } else { account_bytes.max(MIN_DUE_BYTES) };
     let is_due = plan.is_full || plan.size_bytes >= due_bytes || !plan.manifest.erasures.is_empty();
     Ok(is_due.then_some((plan.manifest, plan.is_full)))
 }
@@ -257,15 +257,16 @@ async fn archive_batch(
     let record_count = records.len() as u64;
     let call =
         WriteBatch { partition, batch: Arc::new(Batch { manifest: manifest.clone(), records }) };
-    let calls = partition
-        .list_holders(service)
-        .map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
+    let holders = partition.list_holders(service);
+    let calls = holders.map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
     let mut acknowledgements =
         FuturesUnordered::from_iter(calls).filter(|result| std::future::ready(result.is_ok()));
     if acknowledgements.by_ref().take(2).count().await < 2 {
         return Err(ErrorCode::Unavailable.into());
     }
-    let third_copy = select(acknowledgements.next(), service.sleep_for(THIRD_COPY_TIMEOUT)).await;
+    let reply_times = holders.map(|holder| estimate_reply_time(service, service.address, holder));
+    let timeout = reply_times.into_iter().fold(Duration::ZERO, Duration::max);
+    let third_copy = select(acknowledgements.next(), service.sleep_for(timeout)).await;
     let is_under_replicated = !matches!(third_copy, Either::Left((Some(_), _)));
     let command =
         TrimBatch { partition: partition.number, version: manifest.version, is_under_replicated };

@@ -13,6 +13,7 @@ use super::holder::{Batch, Holder, HolderError};
 use super::key_index::IndexedKey;
 use super::prefetch::{self, PushRecords, PushedRecords};
 use super::{PartitionId, repair};
+use crate::steps::STEP_BYTES;
 use crate::{CallOptions, Service};
 
 /// The options of every call for which no user is waiting.
@@ -21,7 +22,6 @@ pub(super) const BACKGROUND_OPTIONS: CallOptions = CallOptions {
     priority: Priority::Bulk,
     handler_time: Duration::ZERO,
 };
-const REPAIR_REPLY_BYTES: usize = 512 * 1024;
 
 /// Syncs a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,9 +137,7 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
         }
         // Any intact batch is valid, so holders with damage in different batches repair each other.
         WorkerCall::ReadBatches(ReadBatches { partition, version }) => holder
-            .read_partition(partition, 0, |stored| {
-                stored.read_intact_batches(version, REPAIR_REPLY_BYTES)
-            })
+            .read_partition(partition, 0, |stored| stored.read_intact_batches(version, STEP_BYTES))
             .map(WorkerReply::ReadBatches),
         WorkerCall::PushRecords(_) | WorkerCall::PushedRecords(_) => {
             unreachable!("a push is answered without a job")

@@ -15,9 +15,7 @@ use zimra_social::streams::{Manifest, Record};
 
 use super::PartitionId;
 use super::layout::{Entry, decode_value, encode_entry, verify_value};
-
-/// An audit verifies batches until it has read this much, and the next audit continues there.
-const SCRUB_BYTES: usize = 64 * 1024;
+use crate::steps::STEP_BYTES;
 
 /// A manifest with the records of its ranges.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -206,7 +204,7 @@ impl StoredPartition<'_> {
     /// version verified.
     fn verify_batches(&self, mut version: u64) -> Result<u64, HolderError> {
         let mut size_bytes = 0;
-        while size_bytes < SCRUB_BYTES
+        while size_bytes < STEP_BYTES
             && let Some(batch) = self.read_next_batch(version)?
         {
             size_bytes += codec::measure_size(&batch);

@@ -26,8 +26,6 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 const HEDGED_READ_DURATION: Duration = Duration::from_millis(400);
 /// Even the third holder's call ends before the request does, so the user learns the cause.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
-/// Exceeds the longest round trip, which is what the repair of a few batches takes.
-const SHORT_REPAIR_DURATION: Duration = Duration::from_millis(500);
 
 /// The archived records that one read needs. As a call, it asks their cell which of them it has
 /// deleted.
@@ -177,6 +175,17 @@ async fn read_chunk(service: &Service, call: ReadRecords) -> Result<(u64, Vec<Re
     Ok(replies?.remove(0))
 }
 
+/// Returns the time after which the reply to a call from `caller` to the archive `holder` is late.
+pub(super) fn estimate_reply_time(
+    service: &Service,
+    caller: WorkerAddress,
+    holder: WorkerAddress,
+) -> Duration {
+    2 * service.schedule.estimate_delay(caller.satellite, holder.satellite)
+        + HEDGE_MARGIN
+        + service.host.get_queue_delay()
+}
+
 /// Returns the replies of `reply_count` holders. For one reply, it asks the nearest holder first,
 /// and one more after each refusal, or after a late reply if the worker may hedge.
 async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
@@ -196,12 +205,13 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
         + service.host.get_queue_delay();
     let options = CallOptions { timeout: QUERY_TIMEOUT, ..CallOptions::default() };
     let mut unsent_calls = holders.into_iter().map(async |holder| {
-        let retry_at = service.host.get_time().monotonic + SHORT_REPAIR_DURATION;
         match service.call_worker(holder, call.clone(), options).await {
             // The refusal has started a repair, and another holder may be down.
             Err(error) if reply_count > 1 && error.code == ErrorCode::Unavailable => {
-                let now = service.host.get_time().monotonic;
-                service.sleep_for(retry_at.max(now) - now).await;
+                let reply_times = holders.map(|peer| estimate_reply_time(service, holder, peer));
+                service
+                    .sleep_for(reply_times.into_iter().fold(Duration::ZERO, Duration::max))
+                    .await;
                 service.call_worker(holder, call.clone(), options).await
             }
             result => result,
@@ -227,7 +237,7 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
                 ));
             }
         }
-        hedge_delay = second_round_trip + HEDGE_MARGIN;
+        hedge_delay = estimate_reply_time(service, service.address, holders[1]);
     }
     Ok(replies)
 }

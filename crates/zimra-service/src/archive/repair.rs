@@ -5,18 +5,14 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use zimra_protocol::WorkerAddress;
+use zimra_protocol::{WorkClass, WorkerAddress};
 
 use super::PartitionId;
 use super::calls::{BACKGROUND_OPTIONS, ReadBatches, run_holder_job};
 use crate::Service;
 
-/// A repair that does not fit starts later, because the cell keeps auditing the partition.
-const MAX_CONCURRENT_REPAIRS: usize = 32;
-
 pub(super) fn start_repair(service: &Service, partition: PartitionId) {
-    let mut repairing = service.archive.repairing_partitions.borrow_mut();
-    if repairing.len() < MAX_CONCURRENT_REPAIRS && repairing.insert(partition) {
+    if service.archive.repairing_partitions.borrow_mut().insert(partition) {
         service.spawn_task(async move |service| {
             repair_partition(&service, partition).await;
             service.archive.repairing_partitions.borrow_mut().remove(&partition);
@@ -41,6 +37,8 @@ async fn copy_batches(
     partition: PartitionId,
     peers: &[WorkerAddress],
 ) -> Option<WorkerAddress> {
+    // A repair that is shed resumes later, because the cell keeps auditing the partition.
+    let _permit = service.host.admit_work(WorkClass::Prefetch, partition.cell).await.ok()?;
     let read_version = run_holder_job(service, partition, move |holder| {
         holder.read_partition(partition, 0, |stored| stored.get_version())
     });

@@ -20,11 +20,12 @@ use super::event_batch::{
 use super::lists::encrypt_cursor;
 use super::stream_position::MAX_DEFERRED_CELLS;
 use crate::accounts::decrypt_session;
+use crate::steps::{STEP_BYTES, STEP_INTERVAL};
 use crate::validation::decrypt_cursor;
 use crate::{CallOptions, ReplyWindow, Service};
 
 /// A lost poll delays its stream's events by its duration and `POLL_TIMEOUT_MARGIN`.
-const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
+pub(super) const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
 const MAX_POLL_DURATION: Duration = Duration::from_secs(4);
 const POLL_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 /// Within those durations, a worker's polls expire at least this far apart. Polls of one second from
@@ -34,8 +35,6 @@ const POLL_EXPIRY_INTERVAL: Duration = Duration::from_micros(200);
 const LIVE_BATCH_LENGTH: usize = 16;
 /// Covers the cells that a stream can leave behind, and one event.
 const MIN_BATCH_LENGTH: usize = MAX_DEFERRED_CELLS + 1;
-/// Limits a stream that is catching up to 4 MB/s, so that little is in flight when its reader pauses it.
-const CATCH_UP_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
 
 /// Asks an account's home cell for the next events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,7 +143,8 @@ async fn run_stream(
             let length = MAX_BATCH_BYTES * event_count / size_bytes;
             poll.subscription.batch_length = length.clamp(MIN_BATCH_LENGTH, MAX_BATCH_POSITIONS);
             poll.duration = Duration::ZERO;
-            service.sleep_for(CATCH_UP_TIME_PER_BYTE * size_bytes as u32).await;
+            // It has the rate of a background job, so little is in flight when its reader pauses it.
+            service.sleep_for(STEP_INTERVAL * size_bytes as u32 / STEP_BYTES as u32).await;
         }
     }
 }

@@ -9,7 +9,7 @@
 //! - by its own execution, which has failed; or
 //! - by the collector, if the conversation's cell lacks the message `COLLECTION_INTERVAL` after the
 //!   intent was seen open. An execution relies on its intent only for a message that was committed
-//!   within the shorter `INTENT_VALIDITY`. Like a read lease, this assumes monotonic clock rates.
+//!   within the shorter `FAILOVER_TIMEOUT`. Like a read lease, this assumes monotonic clock rates.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -27,10 +27,9 @@ use zimra_social::streams::Record;
 
 use super::Membership;
 use crate::Service;
+use crate::reachability::FAILOVER_TIMEOUT;
 use crate::records::KeyLookup;
 
-/// Outlasts a failover of the conversation's cell, whose stall a further commit would prolong.
-const INTENT_VALIDITY: Duration = Duration::from_millis(1400);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -62,7 +61,8 @@ impl<'a> PendingSend<'a> {
         let nonce = u64::from_le_bytes(service.generate_random_bytes());
         let id = IntentId { index: caller.index, nonce };
         service.messaging.intents.unanswered_ids.borrow_mut().insert(id);
-        let valid_until = service.host.get_time().monotonic + INTENT_VALIDITY;
+        // A further commit would prolong the stall of a failover.
+        let valid_until = service.host.get_time().monotonic + FAILOVER_TIMEOUT;
         Self { membership, id, valid_until, is_stored: false }
     }
 

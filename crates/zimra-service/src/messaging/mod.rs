@@ -247,7 +247,7 @@ pub(crate) fn wake_streams(service: &Service, account: AccountKey) {
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId, drain_duration: Duration) {
-    waiters::wake_cell_gradually(service, cell, drain_duration);
+    waiters::wake_cell_gradually(service, cell, drain_duration, events::MIN_POLL_DURATION);
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {

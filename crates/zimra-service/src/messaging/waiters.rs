@@ -11,10 +11,7 @@ use zimra_protocol::limits::check_stream_count;
 use zimra_protocol::{AccountKey, CellId, Error};
 
 use crate::Service;
-
-/// 50,000 polls a second take about half of the next holder's worker.
-const WAKE_BATCH_SIZE: usize = 100;
-const WAKE_INTERVAL: Duration = Duration::from_millis(2);
+use crate::steps::{Pacer, STEP_ITEM_COUNT};
 
 /// By account index. Dropping a sender wakes its stream.
 type CellWaiters = FxHashMap<u32, SmallVec<[oneshot::Sender<()>; 2]>>;
@@ -80,15 +77,26 @@ impl Drop for Registration<'_> {
     }
 }
 
-/// Wakes the streams of `cell` that still wait after `delay`. It does so in batches, so that their
-/// polls do not delay the requests of the next holder.
-pub(super) fn wake_cell_gradually(service: &Service, cell: CellId, delay: Duration) {
+/// Wakes the streams of `cell` that still wait after `delay`. It does so in steps, within
+/// `max_duration`, so that their polls do not delay the requests of the next holder.
+pub(super) fn wake_cell_gradually(
+    service: &Service,
+    cell: CellId,
+    delay: Duration,
+    max_duration: Duration,
+) {
     service.spawn_task(async move |service| {
         service.sleep_for(delay).await;
-        let cell_waiters = service.messaging.waiters.cells.borrow_mut().remove(&cell);
-        let mut senders = cell_waiters.unwrap_or_default().into_values().flatten();
-        while senders.by_ref().take(WAKE_BATCH_SIZE).count() == WAKE_BATCH_SIZE {
-            service.sleep_for(WAKE_INTERVAL).await;
+        let Some(waiters) = service.messaging.waiters.cells.borrow_mut().remove(&cell) else {
+            return;
+        };
+        let step_count = waiters.values().flatten().count().div_ceil(STEP_ITEM_COUNT);
+        let (pacer, mut senders) =
+            (Pacer::new(&service, step_count, max_duration), waiters.into_values().flatten());
+        for index in 0..step_count {
+            // A refused step runs too, because its streams would otherwise wait for ever.
+            _ = pacer.wait_for_step(index, cell).await;
+            senders.by_ref().take(STEP_ITEM_COUNT).for_each(drop);
         }
     });
 }

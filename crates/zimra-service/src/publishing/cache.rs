@@ -27,8 +27,7 @@ const SEGMENT_BYTES: usize = 256 * 1024;
 const ENTRY_OVERHEAD_BYTES: usize = 72;
 /// The index is split so that growing it rehashes a small part at a time.
 const SHARD_COUNT: usize = 64;
-/// The age, in calls of [`PostCache::advance_clock`], from which a hit renews a body.
-const RENEWAL_AGE_TICKS: u32 = 6;
+/// In calls of [`PostCache::advance_clock`].
 const EXPIRY_AGE_TICKS: u32 = 9;
 
 #[derive(Clone, Copy)]
@@ -175,8 +174,12 @@ impl PostCache {
         let index = self.get_segment_index(location);
         self.segments.get(index).is_none_or(|segment| {
             let newer_segment_count = self.segments.len() - 1 - index;
-            newer_segment_count * 4 >= self.max_segment_count * 3
-                || self.tick - segment.creation_tick >= RENEWAL_AGE_TICKS
+            let is_in_last_quarter = |position: usize, end: usize| (position + 1) * 4 > end * 3;
+            is_in_last_quarter(newer_segment_count, self.max_segment_count.max(2))
+                || is_in_last_quarter(
+                    (self.tick - segment.creation_tick) as usize,
+                    EXPIRY_AGE_TICKS as usize,
+                )
         })
     }
 

@@ -29,7 +29,7 @@ use futures::future::AbortHandle;
 use rustc_hash::FxHashMap;
 use zimra_config::ClusterConfig;
 use zimra_protocol::api::{PostRequest, Request, Response};
-use zimra_protocol::{CellId, Error, MonotonicTime};
+use zimra_protocol::{CellId, Error};
 use zimra_social::define_requests;
 use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
@@ -64,8 +64,6 @@ pub(crate) struct WorkerState {
     warming_lock: futures::lock::Mutex<()>,
     /// The tasks that complete the pending work of held cells.
     tasks: RefCell<FxHashMap<(CellId, Effect), AbortHandle>>,
-    /// The earliest time of the next expansion step.
-    next_step_time: Cell<MonotonicTime>,
     counters: Counters,
 }
 
@@ -91,7 +89,6 @@ impl WorkerState {
             handoffs: RefCell::default(),
             warming_lock: Default::default(),
             tasks: RefCell::default(),
-            next_step_time: Cell::default(),
             counters: Counters::default(),
         }
     }

@@ -15,9 +15,7 @@ use super::fetch::encode_post;
 use super::{cache_posts, warming};
 use crate::Service;
 use crate::outbox::{Attachment, Envelope};
-
-/// No further body is attached to a notice once its bodies have this size.
-const MAX_ATTACHMENT_BYTES: usize = 128 * 1024;
+use crate::steps::STEP_BYTES;
 
 pub(crate) fn build_envelopes(
     service: &Service,
@@ -52,7 +50,7 @@ fn encode_new_posts(
     let stream = StreamKey::Posts(author);
     let records = state.streams.list_tail_records(stream, sequences.first..=sequences.last);
     for (sequence, record) in records.rev().take(DEFAULT_PAGE_ITEMS as usize) {
-        if bodies.get_size_bytes() < MAX_ATTACHMENT_BYTES
+        if bodies.get_size_bytes() < STEP_BYTES
             && let Some(content) = PostContent::from_record(&record)
         {
             let post = PostKey { author, sequence: sequence as u32 };

@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use rustc_hash::FxHashSet;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
 use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReplyLink};
@@ -13,22 +14,13 @@ use zimra_social::{Command, Outcome, TypedRequest};
 
 use super::notices::append_reply_link;
 use crate::accounts::erase_accounts;
+use crate::steps::{Pacer, STEP_INTERVAL, STEP_ITEM_COUNT};
 use crate::{RETRY_DELAY, Service};
 
-/// The followers of one command, chosen so that applying it takes well under a millisecond.
-const STEP_FOLLOWER_COUNT: usize = 1024;
-/// The pause before each step, in which the worker and the other replicas serve requests.
-const STEP_INTERVAL: Duration = Duration::from_micros(500);
 /// A large expansion is spread over this time, which leaves its replicas mostly idle.
 const EXPANSION_DURATION: Duration = Duration::from_millis(600);
-/// An expansion with fewer steps takes proportionally less time.
-const FULL_DURATION_STEP_COUNT: usize = 16;
-/// The unfinished steps of one expansion, of the reply links, or of the erasures.
-const MAX_CONCURRENT_STEPS: usize = 32;
 /// An expansion takes two commits, and a large cell starts thousands a second.
 const MAX_CONCURRENT_EXPANSIONS: usize = 1024;
-/// The interval at which a cell with running expansions looks for new ones.
-const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Resumes the work that the previous holder left.
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
@@ -67,7 +59,7 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
         let result = match effect {
             Effect::ExpansionPending => expand_heads(&service, cell).await,
             Effect::ReplyLinkPending => append_reply_links(&service, cell).await,
-            Effect::ErasurePending => erase_accounts(&service, cell, MAX_CONCURRENT_STEPS).await,
+            Effect::ErasurePending => erase_accounts(&service, cell).await,
         };
         if result.is_err() {
             service.sleep_for(RETRY_DELAY).await;
@@ -95,7 +87,7 @@ async fn expand_heads(service: &Service, cell: CellId) -> Result<(), Error> {
         if expansions.is_empty() {
             return Ok(());
         }
-        let mut finished = expansions.by_ref().take_until(service.sleep_for(SCAN_INTERVAL));
+        let mut finished = expansions.by_ref().take_until(service.sleep_for(STEP_INTERVAL));
         while let Some(author) = finished.try_next().await? {
             started_authors.remove(&author);
         }
@@ -108,18 +100,15 @@ async fn expand_head(service: &Service, cell: CellId, author: AccountKey) -> Res
         let Some(pending) = publishing.pending_expansions.get(&author) else { return Ok(()) };
         (pending.clone(), publishing.feeds.list_followers(author).collect())
     };
-    let chunks = followers.chunks(STEP_FOLLOWER_COUNT);
-    let interval = EXPANSION_DURATION / chunks.len().max(FULL_DURATION_STEP_COUNT) as u32;
-    let start = service.host.get_time().monotonic;
-    let steps = stream::iter((0..).zip(chunks)).then(async |(index, followers): (u32, &[_])| {
-        if index > 0 {
-            service.host.sleep_until(start + interval * index).await;
-        }
-        wait_for_step(service, followers.len()).await;
-        Ok(DeliverHead { author, head: pending.head.clone(), followers: followers.to_vec() })
+    let chunks = followers.chunks(STEP_ITEM_COUNT);
+    let pacer = Pacer::new(service, chunks.len(), EXPANSION_DURATION);
+    let steps = chunks.enumerate().map(async |(index, followers)| {
+        pacer.wait_for_step(index, cell).await?;
+        let command =
+            DeliverHead { author, head: pending.head.clone(), followers: followers.to_vec() };
+        propose_until_accepted(service, cell, command).await
     });
-    let propose = |command| propose_until_accepted(service, cell, command);
-    steps.try_for_each_concurrent(MAX_CONCURRENT_STEPS, propose).await?;
+    try_join_all(steps).await?;
     let command = FinishExpansion { author, version: pending.version };
     propose_until_accepted(service, cell, command).await
 }
@@ -139,26 +128,14 @@ where
     }
 }
 
-/// Paces the steps of all expansions on this worker. They take turns, so a large expansion does
-/// not hold back a small one.
-async fn wait_for_step(service: &Service, follower_count: usize) {
-    let (next_step_time, now) = (&service.publishing.next_step_time, service.host.get_time());
-    // Credit for two steps keeps the rate when the timer is coarser than `STEP_INTERVAL`.
-    let start = next_step_time.get().max(now.monotonic - STEP_INTERVAL * 2);
-    next_step_time.set(start + STEP_INTERVAL * follower_count as u32 / STEP_FOLLOWER_COUNT as u32);
-    if start > now.monotonic {
-        service.host.sleep_until(start).await;
-    }
-}
-
 async fn append_reply_links(service: &Service, cell: CellId) -> Result<(), Error> {
     let links: Vec<_> = (service.host.read_cell(cell)?.publishing.pending_reply_links.iter())
         .map(|(&link, ())| link)
-        .take(MAX_CONCURRENT_STEPS)
+        .take(STEP_ITEM_COUNT)
         .collect();
     let appends = links.into_iter().map(async |link| {
         append_reply_link(service, link).await?;
         service.propose_command(cell, FinishReplyLink(link)).await
     });
-    futures::future::try_join_all(appends).await.map(drop)
+    try_join_all(appends).await.map(drop)
 }

@@ -13,21 +13,18 @@ use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
 use zimra_protocol::{
     AccountKey, CellId, Error, MonotonicTime, Priority, SatelliteId, WorkerAddress,
 };
+use zimra_social::outbox::DeliveryClass;
 use zimra_social::publishing::{FeedRange, PostVersion};
 
 use super::bodies::Bodies;
 use super::readers::ACTIVITY_S;
 use super::{add_count, cache_posts};
-use crate::outbox::BULK_INTERVAL;
+use crate::outbox::{BULK_INTERVAL, get_call_timeout};
+use crate::steps::{Pacer, STEP_BYTES, STEP_ITEM_COUNT};
 use crate::{CallOptions, RETRY_DELAY, Service};
 
-const MAX_BATCH_READERS: usize = 128;
-const MAX_BATCH_BYTES: usize = 256 * 1024;
 /// Bounds the table that a batch can make its receiver allocate, before that has the cell's state.
 const MAX_READER_INDEX: u32 = 1 << 22;
-/// Notices arrive at the previous holder for this long, because their senders and the relay buffer
-/// them. It passes them on without bodies.
-const LATE_FORWARDING_DURATION: Duration = Duration::from_secs(2);
 
 /// The handoffs that this worker is preparing, or has just made.
 #[derive(Default)]
@@ -71,7 +68,7 @@ pub(crate) fn prepare_handoff(
     let readers = state.readers.borrow().list_readers(cell, start);
     if !readers.is_empty() {
         // The rest of the time is a reserve for a slow link, and for a failure of this holder.
-        let transfer = Transfer { cell, successor, readers, start, duration: (at - start) / 4 };
+        let transfer = Transfer { cell, successor, readers, max_duration: (at - start) / 4 };
         state.handoffs.borrow_mut().transfers.insert((cell, successor));
         service.spawn_task(async move |service| {
             transfer.send_batches(&service).await;
@@ -85,10 +82,11 @@ pub(crate) fn is_warming_successor(service: &Service, cell: CellId) -> bool {
     successors.get(&cell).is_some_and(|&(successor, _)| transfers.contains(&(cell, successor)))
 }
 
-/// Stops forwarding the posts of a released `cell` once no more of its notices can arrive.
+/// Stops forwarding the posts of a released `cell` once no more of its notices can arrive. This
+/// worker passes those on without their bodies.
 pub(super) fn finish_handoff(service: &Service, cell: CellId) {
     service.spawn_task(async move |service| {
-        service.sleep_for(LATE_FORWARDING_DURATION).await;
+        service.sleep_for(get_call_timeout(DeliveryClass::Bulk)).await;
         // The lease may have returned.
         if service.host.read_cell(cell).is_err() {
             service.publishing.handoffs.borrow_mut().successors.remove(&cell);
@@ -101,17 +99,18 @@ struct Transfer {
     cell: CellId,
     successor: SatelliteId,
     readers: Vec<(u32, u32)>,
-    start: MonotonicTime,
-    duration: Duration,
+    max_duration: Duration,
 }
 
 impl Transfer {
     /// Returns `None` if the handoff is over or has another successor first.
     async fn send_batches(&self, service: &Service) -> Option<()> {
-        let mut sent_count = 0;
+        let count_steps =
+            |reader_count| reader_count * DEFAULT_PAGE_ITEMS as usize / STEP_ITEM_COUNT;
+        let step_count = count_steps(self.readers.len());
+        let (pacer, mut sent_count) = (Pacer::new(service, step_count, self.max_duration), 0);
         while sent_count < self.readers.len() {
-            let sent_fraction = sent_count as f64 / self.readers.len() as f64;
-            service.host.sleep_until(self.start + self.duration.mul_f64(sent_fraction)).await;
+            pacer.wait_for_step(count_steps(sent_count), self.cell).await.ok()?;
             let _guard = service.publishing.warming_lock.lock().await;
             let batch = self.build_batch(service, sent_count)?;
             sent_count += batch.readers.len();
@@ -132,7 +131,7 @@ impl Transfer {
         let state = service.host.peek_cell(cell).filter(|_| self.is_current(service))?;
         let mut cache = service.publishing.cache.borrow_mut();
         let mut batch = WarmCache::default();
-        for &(index, remaining_s) in self.readers[sent_count..].iter().take(MAX_BATCH_READERS) {
+        for &(index, remaining_s) in self.readers[sent_count..].iter().take(STEP_ITEM_COUNT) {
             batch.readers.push((AccountKey { cell, index }, remaining_s));
             let feed = state.publishing.feeds.get_feed(index);
             feed.prefetch_page(false);
@@ -141,7 +140,7 @@ impl Transfer {
             for version in versions {
                 cache.export_post(version, successor, &mut batch.bodies);
             }
-            if batch.bodies.get_size_bytes() >= MAX_BATCH_BYTES {
+            if batch.bodies.get_size_bytes() >= STEP_BYTES {
                 break;
             }
         }
@@ -176,7 +175,7 @@ pub(super) fn forward_posts(
     batch.readers.extend(reader.map(|reader| (reader, ACTIVITY_S)));
     for version in versions {
         service.publishing.cache.borrow_mut().export_post(version, successor, &mut batch.bodies);
-        if batch.bodies.get_size_bytes() >= MAX_BATCH_BYTES {
+        if batch.bodies.get_size_bytes() >= STEP_BYTES {
             spawn_send(service, successor, std::mem::take(batch));
         }
     }
