@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use rustc_hash::FxHashSet;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, WorkClass};
 use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReplyLink};
 use zimra_social::{Command, Outcome, TypedRequest};
 
@@ -19,8 +19,6 @@ use crate::{RETRY_DELAY, Service};
 
 /// A large expansion is spread over this time, which leaves its replicas mostly idle.
 const EXPANSION_DURATION: Duration = Duration::from_millis(600);
-/// An expansion takes two commits, and a large cell starts thousands a second.
-const MAX_CONCURRENT_EXPANSIONS: usize = 1024;
 
 /// Resumes the work that the previous holder left.
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
@@ -68,20 +66,15 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
     service.publishing.tasks.borrow_mut().remove(&(cell, effect));
 }
 
-/// Starts new expansions while earlier ones run, so that none waits for the end of a large one. Each
-/// scan continues after the last author that was started, so busy authors starve no other.
+/// Starts new expansions while earlier ones run, so that none waits for the end of a large one. They
+/// are admitted in order, so busy authors starve no other.
 async fn expand_heads(service: &Service, cell: CellId) -> Result<(), Error> {
     let (mut expansions, mut started_authors) = (FuturesUnordered::new(), FxHashSet::default());
-    let mut last_author = None;
     loop {
         if let Some(state) = service.host.peek_cell(cell) {
-            let free_count = MAX_CONCURRENT_EXPANSIONS - expansions.len();
-            let authors = || state.publishing.pending_expansions.iter().map(|(&author, _)| author);
-            let is_earlier = move |author: &AccountKey| Some(*author) <= last_author;
-            let authors = authors().skip_while(is_earlier).chain(authors().take_while(is_earlier));
-            for author in authors.filter(|&it| started_authors.insert(it)).take(free_count) {
+            let authors = state.publishing.pending_expansions.iter().map(|(&author, _)| author);
+            for author in authors.filter(|&it| started_authors.insert(it)) {
                 expansions.push(expand_head(service, cell, author).map_ok(move |()| author));
-                last_author = Some(author);
             }
         }
         if expansions.is_empty() {
@@ -95,6 +88,7 @@ async fn expand_heads(service: &Service, cell: CellId) -> Result<(), Error> {
 }
 
 async fn expand_head(service: &Service, cell: CellId, author: AccountKey) -> Result<(), Error> {
+    service.host.admit_work(WorkClass::Background, cell).await?;
     let (pending, followers): (_, Vec<_>) = {
         let publishing = &service.host.read_cell(cell)?.publishing;
         let Some(pending) = publishing.pending_expansions.get(&author) else { return Ok(()) };
