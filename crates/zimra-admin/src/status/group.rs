@@ -60,7 +60,7 @@ pub struct GroupStatus {
     pub learners: Vec<SatelliteId>,
     /// The voters that do not answer the other replicas or the operator.
     pub unreachable: Vec<SatelliteId>,
-    /// The voters that are reachable, but whose hosts may be stopped at any time.
+    /// The voters whose hosts may be stopped at any time.
     #[serde(skip)]
     pub draining: Vec<SatelliteId>,
     /// The age of the oldest undelivered outbox entry.
@@ -100,8 +100,11 @@ impl GroupStatus {
         let unresponsive_voters =
             replica.voters.iter().filter(|voter| matches!(reports.get(voter), Some(Err(_))));
         // A holder suspects a draining voter, so that it gets no lease. It is still a replica.
-        let (draining, suspected): (Vec<_>, Vec<_>) = (replica.unreachable.iter())
-            .partition(|voter| is_draining_follower(**voter, replica, reports));
+        let suspected = (replica.unreachable.iter().copied())
+            .filter(|voter| !is_draining_follower(*voter, replica, reports));
+        // A new holder may not know yet that a voter is draining, so the voter's own report decides.
+        let draining = (replica.voters.iter().copied())
+            .filter(|voter| matches!(reports.get(voter), Some(Ok(status)) if status.is_draining));
         let mut unreachable: Vec<_> = unresponsive_voters.copied().chain(suspected).collect();
         unreachable.sort_unstable();
         unreachable.dedup();
@@ -112,7 +115,7 @@ impl GroupStatus {
             voters: replica.voters.clone(),
             learners: replica.learners.clone(),
             unreachable,
-            draining,
+            draining: draining.collect(),
             outbox_age_ms: replica.outbox_age_ms,
             newest_replica: Some((satellite, replica.group)),
         }
@@ -142,4 +145,43 @@ pub(super) fn summarize_groups(reports: &Reports) -> BTreeMap<GroupName, GroupSt
         }
     }
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::admin::NodeStatus;
+
+    use super::*;
+
+    #[test]
+    fn draining_voter_is_listed_before_its_holder_suspects_it() {
+        let voters = [0, 1, 2].map(SatelliteId);
+        let create_report = |satellite| {
+            let replica = ReplicaStatus {
+                group: GroupId::Directory(0),
+                lease_number: 2,
+                holder: Some(voters[0]),
+                is_serving: satellite == voters[0],
+                voters: voters.to_vec(),
+                learners: Vec::new(),
+                unreachable: Vec::new(),
+                outbox_age_ms: 0,
+                registered_cells: Vec::new(),
+            };
+            let status = NodeStatus {
+                satellite,
+                pid: 1,
+                data_directory: String::new(),
+                is_draining: satellite == voters[2],
+                restore_generation: 0,
+                replicas: vec![replica],
+                metrics: BTreeMap::new(),
+            };
+            (satellite, Ok(status))
+        };
+        let groups = summarize_groups(&voters.map(create_report).into());
+        let group = &groups[&GroupName::DirectoryShard(0)];
+        assert_eq!(group.draining, [voters[2]]);
+        assert!(!group.is_under_replicated());
+    }
 }
