@@ -78,7 +78,8 @@ impl Config {
     }
 
     /// Returns how long after sending a heartbeat a holder may rely on the promise that answers it.
-    pub(crate) fn get_lease_duration(&self) -> Duration {
-        self.election_timeout.saturating_sub(self.lease_margin)
+    /// That promise includes half of `grace_period`, so the relative margin for clock rates only grows.
+    pub(crate) fn get_lease_duration(&self, grace_period: Duration) -> Duration {
+        self.election_timeout.saturating_sub(self.lease_margin) + grace_period / 3
     }
 }

@@ -47,6 +47,8 @@ pub(crate) struct HeartbeatResponse {
     /// The responder's clock.
     pub(crate) answered_at: MonotonicTime,
     pub(crate) epoch: Epoch,
+    /// The heartbeat's grace period, which prolongs the promise.
+    pub(crate) grace_period_ms: u16,
     pub(crate) is_disk_stalled: bool,
     pub(crate) is_accepting_replicas: bool,
 }

@@ -5,6 +5,7 @@
 //!
 //! A slow peer is not a dead one. Queues on either machine or on the route show in the round trips,
 //! and prolong the timeouts of both sides: the heartbeat carries the grace period to the follower.
+//! Read leases grow too, because a holder that loses them repeats the work that made it slow.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -134,15 +135,24 @@ impl Peer {
                 (self.smoothed_round_trip * (GRACE_FACTOR - 1) + sample) / GRACE_FACTOR;
             self.responded_at = now;
         }
+        let was_steady =
+            self.is_responsive(config, now) && self.has_promise(now, Some(response.epoch));
+        let grace_period = Duration::from_millis(response.grace_period_ms.into());
+        let mut promise_expires_at = response.sent_at + config.get_lease_duration(grace_period);
+        let mut is_promise_resumed = false;
+        if self.has_epoch(Some(response.epoch)) {
+            is_promise_resumed = self.promise_expires_at <= now && now < promise_expires_at;
+            promise_expires_at = promise_expires_at.max(self.promise_expires_at);
+            self.promise_expires_at = promise_expires_at;
+        }
+        // So late a response resets no timeout, or a holder behind a useless link would stay.
         if round_trip >= config.election_timeout
             || self.response.is_some_and(|last| response.sent_at < last.sent_at)
         {
-            return false;
+            return is_promise_resumed;
         }
-        let was_steady =
-            self.is_responsive(config, now) && self.has_promise(now, Some(response.epoch));
         self.response = Some(response);
-        self.promise_expires_at = response.sent_at + config.get_lease_duration();
+        self.promise_expires_at = promise_expires_at;
         self.min_round_trip = Some(
             self.min_round_trip.map_or(round_trip, |old| round_trip.min(old + ROUND_TRIP_DRIFT)),
         );

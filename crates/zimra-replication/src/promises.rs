@@ -1,7 +1,8 @@
 //! The follower's side of heartbeats: promises not to elect another leader.
 //!
-//! An engine that receives a heartbeat promises its sender that, for `election_timeout`, no replica
-//! that follows the sender will vote. One promise covers all their groups, so idle groups need no
+//! An engine that receives a heartbeat promises its sender that, for `election_timeout` and half of
+//! the heartbeat's grace period, no replica that follows the sender will vote. No later message
+//! shortens that. One promise covers all their groups, so idle groups need no
 //! timers. When it expires, all those replicas become leaderless, and the next promise has a new
 //! epoch. A leader counts a promise for a group only if the group's replica has answered in the
 //! leader's term under the same epoch. A healed link therefore cannot revive a lease: the replica
@@ -16,19 +17,18 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zimra_protocol::MonotonicTime;
 
-use crate::Config;
 use crate::message::{Epoch, Sender};
 
 struct Promise {
     epoch: Epoch,
     expires_at: MonotonicTime,
-    /// The sender's latest allowance for queueing. Keeping a promise for longer is always safe.
-    grace_period: Duration,
+    /// The other half of the latest grace period. No lease relies on it, so it ends with the queueing.
+    extension: Duration,
 }
 
 impl Promise {
     fn get_end(&self) -> MonotonicTime {
-        self.expires_at + self.grace_period
+        self.expires_at + self.extension
     }
 }
 
@@ -43,18 +43,18 @@ impl Promises {
         Self { by_sender: FxHashMap::default(), last_epoch: first_epoch }
     }
 
-    /// Begins or prolongs the promise to `sender`, and returns its epoch.
-    pub(crate) fn renew(&mut self, config: &Config, now: MonotonicTime, sender: Sender) -> Epoch {
+    /// Makes the promise to `sender` last at least until `expires_at`, and returns its epoch.
+    pub(crate) fn renew(&mut self, sender: Sender, expires_at: MonotonicTime) -> Epoch {
         let promise = self.by_sender.entry(sender).or_insert_with(|| {
             self.last_epoch.0 += 1;
-            Promise { epoch: self.last_epoch, expires_at: now, grace_period: Duration::ZERO }
+            Promise { epoch: self.last_epoch, expires_at, extension: Duration::ZERO }
         });
-        promise.expires_at = now + config.election_timeout;
+        promise.expires_at = promise.expires_at.max(expires_at);
         promise.epoch
     }
 
-    pub(crate) fn set_grace_period(&mut self, sender: Sender, grace_period: Duration) {
-        self.by_sender.entry(sender).and_modify(|promise| promise.grace_period = grace_period);
+    pub(crate) fn set_extension(&mut self, sender: Sender, extension: Duration) {
+        self.by_sender.entry(sender).and_modify(|promise| promise.extension = extension);
     }
 
     /// Prolongs every promise by a `pause` of this engine.

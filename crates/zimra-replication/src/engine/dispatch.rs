@@ -36,8 +36,7 @@ impl<M: StateMachine> Engine<M> {
         process_in_batches(self, &mut messages, Self::prefetch_messages, |engine, message| {
             match message {
                 Message::Heartbeat { sent_at, grace_period_ms, notices } => {
-                    let grace_period = Duration::from_millis(grace_period_ms.into());
-                    engine.handle_heartbeat(sender, sent_at, grace_period, notices);
+                    engine.handle_heartbeat(sender, sent_at, grace_period_ms, notices);
                 }
                 Message::HeartbeatResponse(response) => {
                     engine.handle_heartbeat_response(from, response);
@@ -76,19 +75,22 @@ impl<M: StateMachine> Engine<M> {
         &mut self,
         sender: Sender,
         sent_at: MonotonicTime,
-        grace_period: Duration,
+        grace_period_ms: u16,
         mut notices: Vec<(GroupId, Notice)>,
     ) {
         let context = &mut self.context;
+        let grace_period = Duration::from_millis(grace_period_ms.into());
+        let expires_at = context.now + context.config.election_timeout + grace_period / 2;
         let response = HeartbeatResponse {
             incarnation: sender.incarnation,
             sent_at,
             answered_at: context.now,
-            epoch: context.promises.renew(&context.config, context.now, sender),
+            epoch: context.promises.renew(sender, expires_at),
+            grace_period_ms,
             is_disk_stalled: context.is_disk_stalled(),
             is_accepting_replicas: context.is_accepting_replicas,
         };
-        context.promises.set_grace_period(sender, grace_period);
+        context.promises.set_extension(sender, grace_period / 2);
         context.outbox.send(sender.satellite, &Message::HeartbeatResponse(response));
         process_in_batches(
             self,

@@ -35,7 +35,7 @@ impl<M: StateMachine> Replica<M> {
         term: Term,
         outcome: Result<Position, Rejection>,
     ) {
-        let epoch = context.promises.renew(&context.config, context.now, leader);
+        let epoch = context.promises.renew(leader, context.now + context.config.election_timeout);
         let response = AppendResponse { term, replica: self.member.replica, epoch, outcome };
         self.send_after_sync(
             context,

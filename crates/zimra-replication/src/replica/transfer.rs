@@ -12,6 +12,8 @@
 //! - **A lost message is not retransmitted.** The resignation in the next heartbeat makes the other
 //!   voters elect a leader.
 
+use std::time::Duration;
+
 use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 
 use super::progress::Source;
@@ -85,7 +87,8 @@ impl<M: StateMachine> Replica<M> {
         if let RoleState::Leader(leader) = &mut self.role
             && let Some(progress) = leader.find_progress_mut(from)
         {
-            let expires_at = transfer.promised_at + context.config.get_lease_duration();
+            let expires_at =
+                transfer.promised_at + context.config.get_lease_duration(Duration::ZERO);
             progress.set_predecessor(predecessor.replica, transfer.synced_index, expires_at);
         }
         self.append_entry(Payload::Empty);

@@ -215,14 +215,35 @@ fn uncommitted_promotion_does_not_permit_reusing_the_term_of_an_unsynced_vote() 
 }
 
 #[test]
-fn queueing_postpones_a_failover_but_not_the_end_of_a_read_lease() {
+fn queueing_prolongs_a_read_lease_which_still_ends_a_margin_before_the_election() {
+    for latency_ms in (20..340).step_by(20) {
+        let mut cluster = Cluster::start();
+        let latency = std::mem::replace(&mut cluster.latency, from_ms(latency_ms));
+        cluster.run_for(from_ms(2000));
+        for _ in 0..50 {
+            cluster.run_for(from_ms(10));
+            assert!(cluster.is_readable(0), "latency_ms = {latency_ms}");
+        }
+        // The newest promises arrive at once, so they gain nothing from their time in transit.
+        cluster.latency = latency;
+        cluster.run_for(from_ms(110));
+        cluster.isolate(0);
+        while cluster.is_readable(0) {
+            cluster.run_for(from_ms(1));
+        }
+        cluster.run_for(from_ms(200));
+        assert_eq!(cluster.statistics.election_count, 0, "latency_ms = {latency_ms}");
+        cluster.wait_until(from_ms(2000), has_failed_over);
+    }
+}
+
+#[test]
+fn queueing_postpones_a_failover() {
     let mut cluster = Cluster::start();
     let latency = std::mem::replace(&mut cluster.latency, from_ms(220));
     cluster.run_for(from_ms(2000));
     cluster.isolate(0);
-    cluster.run_for(from_ms(500));
-    assert!(!cluster.is_readable(0));
-    cluster.run_for(from_ms(700));
+    cluster.run_for(from_ms(1200));
     cluster.heal();
     cluster.latency = latency;
     cluster.wait_until(from_ms(300), |cluster| cluster.is_readable(0));
