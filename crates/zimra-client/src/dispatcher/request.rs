@@ -262,9 +262,7 @@ impl PendingRequest {
         context: &mut Context<N>,
     ) {
         for earlier in self.attempts.iter().take_while(|attempt| attempt.satellite != satellite) {
-            if context.pool.is_settled(satellite, context.now.monotonic) {
-                context.suspect_if_stalled(earlier.satellite, Work::Requests);
-            }
+            context.suspect_if_stalled(earlier.satellite, satellite, Work::Requests);
         }
         let is_ambiguous = self.may_be_saved_by_other_attempt();
         let result =

@@ -156,15 +156,16 @@ impl Stream {
     }
 
     fn confirm_subscription<N: Network>(&mut self, context: &mut Context<N>) {
-        let Some(Subscription { state: state @ SubscriptionState::Sent, .. }) =
-            &mut self.subscription
+        let Some(Subscription {
+            state: state @ SubscriptionState::Sent, satellite: winner, ..
+        }) = &mut self.subscription
         else {
             return;
         };
         *state = SubscriptionState::Confirmed;
         (self.open_deadline, self.subscribe_at, self.failing_since) = (None, NEVER, None);
         for satellite in self.failed_satellites.drain(..) {
-            context.suspect_if_stalled(satellite, RequestsOrStreams);
+            context.suspect_if_stalled(satellite, *winner, RequestsOrStreams);
         }
         self.follow_route(context);
     }
