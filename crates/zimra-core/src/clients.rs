@@ -138,6 +138,10 @@ impl Clients {
                         outputs.send_to_client(connection, frame);
                     }
                     Some(None) => {}
+                    // A queue is not in the order of deadlines, so it can yield an expired request.
+                    None if request.deadline <= self.context.worker.get_time().monotonic => {
+                        self.context.refuse_request(request, MAX_STANDING_DELAY)
+                    }
                     None => {
                         let task = self.context.clone().answer_request(request, permit);
                         self.context.worker.spawn_task(Box::pin(task));
@@ -237,10 +241,6 @@ impl RequestContext {
         deadline: MonotonicTime,
     ) -> Result<Response, Error> {
         let timeout = deadline - self.worker.get_time().monotonic;
-        // A queue is not in the order of deadlines, so admission can start an expired request.
-        if timeout.is_zero() {
-            return Err(Error::from(ErrorCode::Overloaded).with_retry_after(MAX_STANDING_DELAY));
-        }
         let Some(cell) = self.service.find_home_cell(&request)? else {
             let handler = Box::pin(self.service.handle_request(&request, terminal));
             let result = self.worker.run_with_deadline(deadline, handler).await;

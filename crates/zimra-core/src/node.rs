@@ -30,6 +30,7 @@ use crate::leases::Leases;
 use crate::placement::Placer;
 use crate::proposals::Round;
 use crate::scheduler::Scheduler;
+use crate::slowdown::Slowdown;
 use crate::status::Status;
 use crate::wire::PeerMessage;
 use crate::worker::Worker;
@@ -173,6 +174,11 @@ impl NodeCore {
     /// Queues `input` for the next [`Self::advance`]. The driver bounds the input of one turn.
     pub fn handle_input(&mut self, input: Input) {
         self.inputs.push(input);
+    }
+
+    /// Reports the slowdown of the thread that runs this core.
+    pub fn set_slowdown(&mut self, slowdown: Slowdown) {
+        self.scheduler.admission.borrow_mut().slowdown = slowdown;
     }
 
     /// Runs one turn: handles the queued input and the expired timers.

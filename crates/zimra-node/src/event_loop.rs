@@ -52,7 +52,7 @@ pub(crate) struct WaitCounts {
 pub(crate) struct EventLoop {
     pub(crate) signal: Arc<Signal>,
     waiter: Waiter,
-    pacer: Pacer,
+    pub(crate) pacer: Pacer,
     counts: Arc<WaitCounts>,
 }
 

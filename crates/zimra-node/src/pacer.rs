@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use zimra_core::Slowdown;
 use zimra_protocol::MonotonicTime;
 use zimra_transport::round_up_to_tick;
 
@@ -14,12 +15,13 @@ const BURST_POLL_COUNT: u32 = 16;
 /// A token bucket that gains one poll per `interval`.
 pub(crate) struct Pacer {
     interval: Duration,
+    pub(crate) slowdown: Slowdown,
     next_poll_at: MonotonicTime,
 }
 
 impl Pacer {
     pub(crate) fn new(interval: Duration) -> Self {
-        Self { interval, next_poll_at: MonotonicTime(0) }
+        Self { interval, slowdown: Slowdown::default(), next_poll_at: MonotonicTime(0) }
     }
 
     /// Returns how long the next poll must wait.
@@ -32,8 +34,8 @@ impl Pacer {
     }
 
     pub(crate) fn record_poll(&mut self, now: MonotonicTime) {
-        self.next_poll_at =
-            self.next_poll_at.max(now - BURST_POLL_COUNT * self.interval) + self.interval;
+        let interval = self.slowdown.stretch_interval(self.interval);
+        self.next_poll_at = self.next_poll_at.max(now - BURST_POLL_COUNT * interval) + interval;
     }
 }
 

@@ -10,6 +10,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::satellite::ARCHIVE_DIRECTORY;
 
+use zimra_core::ThreadTimes;
+
 /// Returns the metrics of the process and of its data `directory`, without any that is unreadable.
 pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static str, u64)> {
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok();
@@ -62,4 +64,11 @@ fn measure_directory_bytes(directory: &Path) -> Option<u64> {
         }
     });
     Some(sizes.sum())
+}
+
+/// Returns the times of the calling thread, or `None` on a kernel without `CONFIG_SCHED_INFO`.
+pub(crate) fn read_thread_times() -> Option<ThreadTimes> {
+    let text = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    let mut times = text.split(' ').map_while(|field| field.parse().ok()).map(Duration::from_nanos);
+    Some(ThreadTimes { running: times.next()?, waiting: times.next()? })
 }

@@ -3,6 +3,8 @@
 //! - **Turns stay short.** Each class starts a bounded batch in a turn. The batches shrink when turns
 //!   run late, and move apart when heartbeats queue on the network. So whichever resource is
 //!   exhausted, the excess waits here, where it costs nothing, and delays no heartbeat.
+//! - **A saturated machine slows all its workers.** A worker cannot refuse the work that others have
+//!   admitted, so each limits the work that loads others by its [`Slowdown`], however light it is.
 //! - **No class or cell starves another.** Every class has its batch in every turn, and within a class
 //!   the flows take turns.
 //! - **A burst is served, and a standing queue is refused.** Once a class has waited too long for
@@ -19,6 +21,8 @@ use std::time::Duration;
 
 use zimra_protocol::{FairQueue, MonotonicTime, WorkClass};
 use zimra_service::Permit;
+
+use crate::slowdown::Slowdown;
 
 /// The longest wait that is no sign of overload: in a queue here, or in one on the network.
 pub(crate) const MAX_STANDING_DELAY: Duration = Duration::from_millis(100);
@@ -123,6 +127,9 @@ pub(crate) struct Admission<T> {
     lag: Duration,
     /// The part of the round trips' queueing that `lag` does not explain.
     network_delay: Duration,
+    pub(crate) slowdown: Slowdown,
+    /// The least batch to which a slowdown reduces a class, so that it refuses no trickle.
+    min_batch_size: f32,
     /// No work but admitted work starts before this time.
     next_batch_at: MonotonicTime,
 }
@@ -141,6 +148,8 @@ impl<T> Admission<T> {
             now: MonotonicTime::default(),
             lag: Duration::ZERO,
             network_delay: Duration::ZERO,
+            slowdown: Slowdown::default(),
+            min_batch_size: 1.0 / work_scale as f32,
             next_batch_at: MonotonicTime::default(),
         }
     }
@@ -157,7 +166,9 @@ impl<T> Admission<T> {
         self.lag = (3 * self.lag + lag.min(BURST_DURATION)) / 4;
         // A heartbeat waits for the end of its turn, and its response for the start of another.
         self.network_delay = network_delay.saturating_sub(2 * self.lag);
-        let pause = self.network_delay.saturating_sub(MAX_STANDING_DELAY);
+        let work_share = self.slowdown.compute_work_share();
+        let min_pause = if work_share < 1.0 { TARGET_LAG } else { Duration::ZERO };
+        let pause = self.network_delay.saturating_sub(MAX_STANDING_DELAY).max(min_pause);
         let is_paused = now < self.next_batch_at;
         if !is_paused {
             self.next_batch_at = now + pause;
@@ -169,7 +180,14 @@ impl<T> Admission<T> {
                 _ if is_paused => 0.0,
                 _ => compute_share(self.lag.max(pause)),
             };
-            class.quota = class.quota.fract() + class.policy.batch_size * share;
+            let batch_size = class.policy.batch_size;
+            let max_quota = match name {
+                WorkClass::Write | WorkClass::Fill | WorkClass::Prefetch => {
+                    self.min_batch_size.max(batch_size * work_share)
+                }
+                _ => batch_size,
+            };
+            class.quota = class.quota.fract() + max_quota.min(batch_size * share);
         }
     }
 

@@ -227,3 +227,18 @@ fn wait_in_a_socket_counts() {
     }
     assert_eq!(refusal_times_ms, [2050]);
 }
+
+#[test]
+fn punctual_worker_of_a_saturated_machine_sheds_writes_but_no_trickle_or_cached_read() {
+    let mut model = Model::new();
+    (model.admission.slowdown, model.fixed_cost) = (Slowdown(16.0), Duration::from_millis(10));
+    for turn in 0..400 {
+        model.offer_work(Write, 0, 10);
+        model.offer_work(CachedRead, 1, 40);
+        model.offer_work(Fill, 1, u64::from(turn % 4 == 0));
+        model.run_turn();
+    }
+    let [writes, reads] = model.outcomes;
+    assert!((600..800).contains(&writes.started_count), "{}", writes.started_count);
+    assert_eq!(reads.refused_count, 0);
+}

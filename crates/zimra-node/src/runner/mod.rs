@@ -17,12 +17,14 @@ use std::time::Duration;
 use std::{io, mem};
 
 use anyhow::{Context, Result};
+use zimra_core::SlowdownMeter;
 use zimra_protocol::{MonotonicTime, Now};
 use zimra_transport::read_monotonic_clock;
 
 use self::utilization::{Load, Sample, Utilization};
 use crate::event_loop::{EventLoop, WaitCounts};
 use crate::links::{self, Links};
+use crate::process::read_thread_times;
 use crate::satellite::Satellite;
 use crate::terminals::Terminals;
 use crate::worker::{self, TurnOutput, Worker};
@@ -93,7 +95,12 @@ impl Runner {
         let thread_count = u32::from(satellite.cluster.worker_count.max(2)) + 1;
         let mut utilization =
             Utilization::new(thread_count, Sample::read_thread(read_monotonic_clock()));
+        let mut meter = SlowdownMeter::default();
         loop {
+            if let Some(slowdown) = meter.poll_slowdown(read_monotonic_clock(), read_thread_times) {
+                self.event_loop.pacer.slowdown = slowdown;
+                self.components.workers.iter_mut().for_each(|it| it.core.set_slowdown(slowdown));
+            }
             self.run_turn(may_merge.then(|| utilization.poll_timeout()))?;
             let now = read_monotonic_clock();
             if !utilization.is_sample_due(now) {

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use zimra_core::{ConnectionId, Input, NodeCore};
+use zimra_core::{ConnectionId, Input, NodeCore, Slowdown, SlowdownMeter, ThreadTimes};
 use zimra_protocol::api::ClientFrame;
-use zimra_protocol::{CellId, Priority, SatelliteId, Timestamp, codec};
+use zimra_protocol::{CellId, MonotonicTime, Priority, SatelliteId, Timestamp, codec};
 
 const PEER_TURN_BYTES: usize = 2 << 20;
 const PEER_READ_BYTES: usize = 256 << 10;
@@ -78,6 +78,8 @@ pub(super) struct EventLoop {
     /// The readable connections by cell, each with the time of the poll that found it.
     rotation: VecDeque<(CellId, VecDeque<(ConnectionId, Timestamp)>)>,
     next_poll_at: Timestamp,
+    meter: SlowdownMeter,
+    slowdown: Slowdown,
 }
 
 impl EventLoop {
@@ -135,8 +137,14 @@ impl EventLoop {
         core: &mut NodeCore,
         now: Timestamp,
         poll_interval: Duration,
+        times: Option<ThreadTimes>,
         scale: usize,
     ) -> Reads {
+        if let Some(slowdown) = self.meter.poll_slowdown(MonotonicTime(now.0), || times) {
+            self.slowdown = slowdown;
+            core.set_slowdown(slowdown);
+        }
+        let poll_interval = self.slowdown.stretch_interval(poll_interval);
         let mut reads = Reads::default();
         for input in self.mailbox.drain(..) {
             reads.connection_change_count +=

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zimra_core::ConnectionId;
+use zimra_core::{ConnectionId, ThreadTimes};
 use zimra_protocol::{JobPool, SatelliteId, Timestamp};
 
 use super::queue::{Event, EventQueue};
@@ -32,13 +32,6 @@ pub(super) enum ThreadKind {
 }
 
 pub(super) type ThreadId = (SatelliteId, ThreadKind);
-
-/// What Linux's `schedstat` reports about a thread.
-#[derive(Clone, Copy, Default)]
-pub(super) struct ThreadTimes {
-    pub(super) running: Duration,
-    pub(super) waiting: Duration,
-}
 
 #[derive(Default)]
 struct Thread {
@@ -73,6 +66,10 @@ impl Host {
 
     pub(super) fn list_times(&self) -> impl Iterator<Item = (ThreadId, ThreadTimes)> {
         self.threads.iter().map(|(id, thread)| (*id, thread.times))
+    }
+
+    pub(super) fn get_times(&self, id: ThreadId) -> Option<ThreadTimes> {
+        self.threads.get(&id).map(|thread| thread.times)
     }
 
     /// Returns when a write leaves. It occupies the interface for `duration`, or for

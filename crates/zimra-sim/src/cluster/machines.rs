@@ -222,11 +222,13 @@ impl Cluster {
         let poll_interval = Duration::from_millis(self.config.poll_interval_ms.into());
         let Some(machines) = &mut self.machines else { return };
         let mut totals = mem::take(&mut machines.totals);
+        let times = machines.hosts.iter().find_map(|host| host.get_times(get_thread(address)));
         let worker = self.find_worker(address).expect("stopping a process cancels its work");
         worker.thread.is_in_turn = !is_paused;
         if !is_paused {
             let event_loop = &mut worker.thread.event_loop;
-            let reads = event_loop.feed_core(&mut worker.core, now, poll_interval, scale as usize);
+            let reads =
+                event_loop.feed_core(&mut worker.core, now, poll_interval, times, scale as usize);
             let mut outputs = TurnOutputs::default();
             let deadline = self.advance_core(address, &mut outputs);
             let io_cost = self.compute_io_cost(address.satellite, &reads, &outputs);

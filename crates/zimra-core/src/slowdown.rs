@@ -1,0 +1,103 @@
+//! [`Slowdown`]: how many times longer a thread's work takes because it waits for a core.
+//!
+//! All threads of a saturated machine measure about the same factor, so all can yield together.
+//! Their lags differ: a light thread is hardly late, although it takes the CPU time that a busy one
+//! lacks. They first batch more, which costs only latency, and then start less.
+
+use std::mem;
+use std::time::Duration;
+
+use zimra_protocol::MonotonicTime;
+
+use crate::admission::MAX_STANDING_DELAY;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// Threads batch more from this factor, and start less work from its square.
+const MAX_NORMAL_FACTOR: f32 = 2.0;
+
+/// What the kernel's scheduler reports about a thread.
+#[derive(Clone, Copy, Default)]
+pub struct ThreadTimes {
+    /// The total time on a core.
+    pub running: Duration,
+    /// The total time in a run queue.
+    pub waiting: Duration,
+}
+
+/// A thread's time on a core or in a run queue, divided by its time on a core.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Slowdown(pub f32);
+
+impl Default for Slowdown {
+    fn default() -> Self {
+        Self(1.0)
+    }
+}
+
+impl Slowdown {
+    /// Returns the time between a thread's polls, given the configured `poll_interval`.
+    pub fn stretch_interval(self, poll_interval: Duration) -> Duration {
+        let interval = poll_interval.mul_f32((self.0 / MAX_NORMAL_FACTOR).powi(2));
+        interval.min(MAX_STANDING_DELAY / 2).max(poll_interval)
+    }
+
+    /// Returns the share of its batch that work which loads other satellites may start.
+    pub(crate) fn compute_work_share(self) -> f32 {
+        (MAX_NORMAL_FACTOR.powi(2) / self.0).powi(3).min(1.0)
+    }
+}
+
+/// Derives the [`Slowdown`] of one thread.
+#[derive(Default)]
+pub struct SlowdownMeter {
+    next_sample_at: MonotonicTime,
+    last_times: ThreadTimes,
+    last_wait_ratio: f32,
+}
+
+impl SlowdownMeter {
+    /// Returns a new factor once per interval. It is the lower of two, so one stall has no effect.
+    pub fn poll_slowdown(
+        &mut self,
+        now: MonotonicTime,
+        read_times: impl FnOnce() -> Option<ThreadTimes>,
+    ) -> Option<Slowdown> {
+        if now < self.next_sample_at {
+            return None;
+        }
+        self.next_sample_at = now + SAMPLE_INTERVAL;
+        let times = read_times().filter(|times| times.running > self.last_times.running)?;
+        let last = mem::replace(&mut self.last_times, times);
+        let wait_ratio =
+            (times.waiting - last.waiting).div_duration_f32(times.running - last.running);
+        Some(Slowdown(1.0 + wait_ratio.min(mem::replace(&mut self.last_wait_ratio, wait_ratio))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slowdown_ignores_one_stall_and_ends_with_the_first_short_wait() {
+        let (mut meter, mut times) = (SlowdownMeter::default(), ThreadTimes::default());
+        let mut now = MonotonicTime(0);
+        let factors = [0, 900, 0, 40, 30, 0].map(|waiting_ms| {
+            now = now + SAMPLE_INTERVAL;
+            times.running += Duration::from_millis(10);
+            times.waiting += Duration::from_millis(waiting_ms);
+            meter.poll_slowdown(now, || Some(times)).unwrap().0
+        });
+        assert_eq!(factors, [1.0, 1.0, 1.0, 1.0, 4.0, 1.0]);
+        assert_eq!(meter.poll_slowdown(now, || Some(times)), None);
+    }
+
+    #[test]
+    fn threads_batch_before_they_start_less() {
+        let effects = [1.0, 2.0, 4.0, 8.0, 16.0].map(Slowdown).map(|slowdown| {
+            let interval = slowdown.stretch_interval(Duration::from_millis(3));
+            (interval.as_millis(), 1.0 / slowdown.compute_work_share())
+        });
+        assert_eq!(effects, [(3, 1.0), (3, 1.0), (12, 1.0), (48, 8.0), (50, 64.0)]);
+    }
+}
