@@ -84,6 +84,8 @@ struct Totals {
     generator_lag: Distribution,
     reconnect_lag: Distribution,
     errors: BTreeMap<ErrorCode, u64>,
+    /// From the start of the latest fault to each error.
+    error_delays: Distribution,
     unexpected_error_count: u64,
     warmup_error_count: u64,
     retry_signals: BTreeMap<ErrorCode, u64>,
@@ -98,6 +100,7 @@ merge_fields!(Totals {
     generator_lag,
     reconnect_lag,
     errors,
+    error_delays,
     unexpected_error_count,
     warmup_error_count,
     retry_signals,
@@ -177,6 +180,10 @@ impl<'a> LatencyAnalysis<'a> {
             *self.totals.errors.entry(code).or_default() += 1;
             let is_expected = period == Period::Disturbed || is_provoked_error(sample);
             self.totals.unexpected_error_count += u64::from(!is_expected);
+            let fault_age = self.timeline.measure_fault_age(interval.end);
+            if let Some(delay) = fault_age.filter(|_| !is_provoked_error(sample)) {
+                self.totals.error_delays.add_sample(delay);
+            }
         } else if kind.is_main_operation() {
             self.totals.main_operation_count += 1;
         }
@@ -235,6 +242,7 @@ impl<'a> LatencyAnalysis<'a> {
                 metrics.set_value(format!("{prefix}.{}", code.as_str()), count as f64);
             }
         }
+        metrics.set_distribution("faults.error_delay", &self.totals.error_delays);
         metrics.set_value("errors.unexpected", self.totals.unexpected_error_count as f64);
         metrics.set_value("errors.warmup", self.totals.warmup_error_count as f64);
         let operation_count = self.totals.main_operation_count as f64;

@@ -193,10 +193,13 @@ fn samples_are_split_by_handoffs_and_faults() {
         ("handoffs.elections", 1.0),
         ("faults.pause.owner_stall.maximum_ms", 1000.0),
         ("faults.stale_owner_writes", 1.0),
+        ("faults.error_delay.count", 1.0),
     ];
     for (name, expected) in expected_values {
         assert_eq!(report.metrics.get_value(name).map(f64::round), Some(expected), "{name}");
     }
+    let error_delay_ms = report.metrics.get_value("faults.error_delay.maximum_ms").unwrap();
+    assert!((1100.0..1102.0).contains(&error_delay_ms), "{error_delay_ms}");
     let failed = report.criteria.iter().filter(|criterion| criterion.verdict == Verdict::Failed);
     assert_eq!(
         failed.map(|criterion| &criterion.metric).collect::<Vec<_>>(),

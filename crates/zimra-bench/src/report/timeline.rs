@@ -106,6 +106,12 @@ impl<'a> Timeline<'a> {
         self.terminal_cells[terminal as usize]
     }
 
+    /// Returns the time from the start of the latest fault before `time`, if there is one.
+    pub(super) fn measure_fault_age(&self, time: Timestamp) -> Option<Duration> {
+        let earlier = &self.fault_starts[..self.fault_starts.partition_point(|it| *it <= time)];
+        earlier.last().map(|start| time - *start)
+    }
+
     /// Classifies an operation on `cells` from its scheduled start to its end.
     pub(super) fn classify_interval(
         &self,
