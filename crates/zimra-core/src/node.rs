@@ -179,6 +179,7 @@ impl NodeCore {
     /// Reports the slowdown of the thread that runs this core.
     pub fn set_slowdown(&mut self, slowdown: Slowdown) {
         self.scheduler.admission.borrow_mut().slowdown = slowdown;
+        self.groups.engine.borrow_mut().set_queue_delay(slowdown.estimate_queue_delay());
     }
 
     /// Runs one turn: handles the queued input and the expired timers.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use zimra_protocol::MonotonicTime;
 
-use crate::admission::MAX_STANDING_DELAY;
+use crate::admission::{BURST_DURATION, MAX_STANDING_DELAY, TARGET_LAG};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Threads batch more from this factor, and start less work from its square.
@@ -41,6 +41,11 @@ impl Slowdown {
         interval.min(MAX_STANDING_DELAY / 2).max(poll_interval)
     }
 
+    /// Returns the delay for which timeouts must allow. Any thread of the machine may wait that long.
+    pub(crate) fn estimate_queue_delay(self) -> Duration {
+        TARGET_LAG.mul_f32((self.0 - MAX_NORMAL_FACTOR.powi(2)).max(0.0))
+    }
+
     /// Returns the share of its batch that work which loads other satellites may start.
     pub(crate) fn compute_work_share(self) -> f32 {
         (MAX_NORMAL_FACTOR.powi(2) / self.0).powi(3).min(1.0)
@@ -53,10 +58,12 @@ pub struct SlowdownMeter {
     next_sample_at: MonotonicTime,
     last_times: ThreadTimes,
     last_wait_ratio: f32,
+    smoothed_wait_ratio: f32,
 }
 
 impl SlowdownMeter {
-    /// Returns a new factor once per interval. It is the lower of two, so one stall has no effect.
+    /// Returns a new factor once per interval. It rises only to the lower of two samples, so one stall
+    /// has no effect. It falls gradually, because a thread may briefly have a core to itself.
     pub fn poll_slowdown(
         &mut self,
         now: MonotonicTime,
@@ -65,12 +72,16 @@ impl SlowdownMeter {
         if now < self.next_sample_at {
             return None;
         }
+        let weight = (now + SAMPLE_INTERVAL - self.next_sample_at).div_duration_f32(BURST_DURATION);
         self.next_sample_at = now + SAMPLE_INTERVAL;
         let times = read_times().filter(|times| times.running > self.last_times.running)?;
         let last = mem::replace(&mut self.last_times, times);
         let wait_ratio =
             (times.waiting - last.waiting).div_duration_f32(times.running - last.running);
-        Some(Slowdown(1.0 + wait_ratio.min(mem::replace(&mut self.last_wait_ratio, wait_ratio))))
+        let lasting_ratio = wait_ratio.min(mem::replace(&mut self.last_wait_ratio, wait_ratio));
+        let fall = (self.smoothed_wait_ratio - wait_ratio).max(0.0) * weight.min(1.0);
+        self.smoothed_wait_ratio = lasting_ratio.max(self.smoothed_wait_ratio - fall);
+        Some(Slowdown(1.0 + self.smoothed_wait_ratio))
     }
 }
 
@@ -79,7 +90,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slowdown_ignores_one_stall_and_ends_with_the_first_short_wait() {
+    fn slowdown_ignores_one_stall_and_falls_gradually() {
         let (mut meter, mut times) = (SlowdownMeter::default(), ThreadTimes::default());
         let mut now = MonotonicTime(0);
         let factors = [0, 900, 0, 40, 30, 0].map(|waiting_ms| {
@@ -88,7 +99,7 @@ mod tests {
             times.waiting += Duration::from_millis(waiting_ms);
             meter.poll_slowdown(now, || Some(times)).unwrap().0
         });
-        assert_eq!(factors, [1.0, 1.0, 1.0, 1.0, 4.0, 1.0]);
+        assert_eq!(factors, [1.0, 1.0, 1.0, 1.0, 4.0, 3.25]);
         assert_eq!(meter.poll_slowdown(now, || Some(times)), None);
     }
 

@@ -45,6 +45,8 @@ pub(crate) struct Peer {
     /// The moving average of the round trip, with queueing.
     smoothed_round_trip: Duration,
     latest_round_trip: Duration,
+    /// The least queue delay for which the grace period allows.
+    min_queue_delay: Duration,
     responded_at: MonotonicTime,
     /// Counting heartbeats, rather than time, keeps a pause of this process from causing suspicion.
     unanswered_count: u32,
@@ -106,7 +108,9 @@ impl Peer {
 
     /// Returns the time by which queueing prolongs the timeouts between this engine and the peer.
     fn get_grace_period(&self, config: &Config) -> Duration {
-        GRACE_FACTOR * self.smoothed_round_trip.saturating_sub(self.get_response_timeout(config))
+        let queue_delay =
+            self.smoothed_round_trip.saturating_sub(self.get_response_timeout(config));
+        GRACE_FACTOR * queue_delay.max(self.min_queue_delay)
     }
 
     /// Returns the time after which a response of this peer is overdue.
@@ -237,6 +241,10 @@ impl Peers {
             self.added.push(satellite);
             Peer::default()
         })
+    }
+
+    pub(crate) fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.by_satellite.values_mut().for_each(|peer| peer.min_queue_delay = queue_delay);
     }
 
     /// Marks a peer as unreachable until it answers, and returns whether it became suspected.

@@ -29,7 +29,7 @@ pub(crate) const MAX_STANDING_DELAY: Duration = Duration::from_millis(100);
 /// Covers the requests that an election has held up, and leaves a write time to complete.
 pub const BURST_DURATION: Duration = Duration::from_secs(1);
 /// Batches shrink in proportion to the lag beyond this.
-const TARGET_LAG: Duration = Duration::from_millis(20);
+pub(crate) const TARGET_LAG: Duration = Duration::from_millis(20);
 /// For each class. Waiting work is also bounded by its arrivals within the longest wait.
 const MAX_QUEUE_LENGTH: usize = 256 * 1024;
 
@@ -254,7 +254,8 @@ impl<T> Admission<T> {
 
     /// Returns the time that a shortage of CPU time or bandwidth currently adds to a round trip.
     pub(crate) fn get_queue_delay(&self) -> Duration {
-        self.lag + self.network_delay
+        self.lag.max(self.slowdown.estimate_queue_delay().min(BURST_DURATION / 4))
+            + self.network_delay
     }
 
     pub(crate) fn count_started(&self, class: WorkClass) -> usize {

@@ -78,6 +78,8 @@ struct Call<T> {
     wake_at: MonotonicTime,
     /// The destination of the newest attempt and its time, until it has failed.
     attempt: Option<(Holder, MonotonicTime)>,
+    /// Until this time, a callee that answers other calls gets no further attempt.
+    repeat_at: MonotonicTime,
     attempt_count: u8,
     /// The attempts that got neither a refusal nor `NotHolder`.
     open_attempt_count: u8,
@@ -150,6 +152,7 @@ impl<T> Calls<T> {
             request,
             receiver,
             attempt: None,
+            repeat_at: MonotonicTime::default(),
             attempt_count: 0,
             open_attempt_count: 0,
             highest_lease_number: 0,
@@ -192,7 +195,10 @@ impl<T> Calls<T> {
         id: u64,
         answer: Answer,
     ) {
-        self.router.peers.record_reply(now, from);
+        // A satellite that receives nothing still returns the calls that it had when it resigned.
+        if !answer.result.as_ref().is_err_and(|error| error.code == ErrorCode::NotHolder) {
+            self.router.peers.record_reply(now, from);
+        }
         let Some(mut call) = self.remove_call(id) else { return };
         let Answer { lease_number, attempts, result } = answer;
         if let (Destination::Holder(target), Some(lease_number)) =
@@ -312,7 +318,7 @@ impl<T> Calls<T> {
     }
 
     /// A callee that answers other calls is slow, or has lost only this attempt. So it gets the next
-    /// one too, with twice the time. A callee that cannot find the holder says so.
+    /// one too, with twice the time, for as long as it answers. A callee that cannot find the holder says so.
     fn handle_timeout(
         &mut self,
         context: &impl Context,
@@ -321,11 +327,18 @@ impl<T> Calls<T> {
         target: Target,
     ) {
         let now = context.get_time().monotonic;
+        let peers = &self.router.peers;
+        if let Some((holder, _)) = call.attempt.filter(|_| now < call.repeat_at)
+            && peers.has_replied_since(holder.satellite, now - compute_margin(context))
+        {
+            call.wake_at = call.repeat_at.min(now + compute_margin(context));
+            return;
+        }
         if let Some((holder, sent_at)) = call.attempt.take() {
             let satellite = holder.satellite;
             self.router.peers.record_timeout(now, satellite, sent_at);
             let is_answering =
-                self.router.peers.has_replied_since(satellite, now - ATTEMPT_MARGIN / 2);
+                self.router.peers.has_replied_since(satellite, now - compute_margin(context) / 2);
             // A route outage silences the right satellite too, and the next guess may be its cause.
             let is_first_guess = call.attempt_count == 1
                 && matches!(context.resolve_target(target, 0), Resolution::Absent);
@@ -336,10 +349,11 @@ impl<T> Calls<T> {
             }
             if is_answering {
                 call.attempt = Some((holder, now));
-                call.wake_at = now
+                call.repeat_at = now
                     + 2 * (now - sent_at)
                         .saturating_sub(call.request.handler_time)
                         .max(ATTEMPT_MARGIN);
+                call.wake_at = call.repeat_at.min(now + compute_margin(context));
                 return;
             }
             call.failure_count += 1;
@@ -397,8 +411,8 @@ impl<T> Calls<T> {
         call.attempt_count = call.attempt_count.saturating_add(1);
         call.open_attempt_count = call.open_attempt_count.saturating_add(1);
         call.highest_lease_number = call.highest_lease_number.max(holder.lease_number);
-        call.wake_at =
-            now + round_trip + handler_time + ATTEMPT_MARGIN + 2 * context.get_queue_delay();
+        call.wake_at = now + round_trip + handler_time + compute_margin(context);
+        call.repeat_at = now;
 
         let caller = Caller { address: self.address, call_id, priority };
         let route = Route {
@@ -434,6 +448,10 @@ impl<T> Calls<T> {
         self.statistics.postponed_resend_count += u64::from(!has_token);
         has_token
     }
+}
+
+fn compute_margin(context: &impl Context) -> Duration {
+    ATTEMPT_MARGIN + 2 * context.get_queue_delay()
 }
 
 fn get_remaining_ms(context: &impl Context, deadline: MonotonicTime) -> u32 {

@@ -178,6 +178,20 @@ fn slow_owner_that_answers_other_calls_gets_the_repeat_alone() {
 }
 
 #[test]
+fn owner_that_stops_answering_is_left_before_its_doubled_timeout() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    fixture.start_call(true);
+    for time_ms in (0..1200).step_by(10) {
+        let time = START.monotonic + Duration::from_millis(time_ms);
+        if time_ms <= 720 {
+            fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
+        }
+        fixture.run_until(time);
+    }
+    assert!(fixture.list_destinations().contains(&fixture.voters[1]));
+}
+
+#[test]
 fn repeats_of_a_long_poll_on_a_slow_owner_stay_apart() {
     let mut fixture = Fixture::new(Location::LAGOS);
     fixture.start_long_call(false, Duration::from_secs(1));

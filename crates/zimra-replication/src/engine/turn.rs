@@ -77,6 +77,11 @@ impl<M: StateMachine> Engine<M> {
         deadlines.into_iter().flatten().min()
     }
 
+    /// Makes the timeouts allow for `queue_delay`, even while no round trip shows it.
+    pub fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.context.peers.set_queue_delay(queue_delay.min(self.context.config.election_timeout));
+    }
+
     /// Returns when [`Self::advance`] next sends heartbeats, whose frames a proposal can share.
     pub fn get_next_heartbeat(&self) -> MonotonicTime {
         self.context.next_heartbeat_at

@@ -269,3 +269,13 @@ fn pause_of_all_satellites_causes_no_suspicion() {
         assert_eq!(cluster.statistics.suspicion_change_count, suspicion_change_count);
     }
 }
+
+#[test]
+fn reported_queue_delay_lets_a_holder_survive_a_pause_that_no_round_trip_announced() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].engine.as_mut().unwrap().set_queue_delay(from_ms(250));
+    cluster.run_for(from_ms(300));
+    cluster.nodes[0].paused_until = cluster.now + from_ms(1400);
+    cluster.run_for(from_ms(3000));
+    assert_eq!(cluster.statistics.election_count, 0);
+}
