@@ -201,8 +201,8 @@ impl RequestContext {
     }
 
     /// `Overloaded` tells a client that this satellite works, so that it stays. A satellite that is
-    /// cut off has full queues too, so it takes a read lease to say that, or a network that is slow
-    /// rather than silent. The delay makes the client batch its requests.
+    /// cut off has full queues too, so it takes a read lease to say that, or a machine or network that
+    /// is slow rather than silent. The delay makes the client batch its requests.
     fn refuse_request(
         &self,
         ClientRequest { connection, id, request, .. }: ClientRequest,
@@ -213,7 +213,9 @@ impl RequestContext {
             Some(cell) => self.groups.read_cell(cell).is_some(),
             None => !self.groups.replicas.borrow().served.is_empty(),
         };
-        let is_congested = self.groups.measure_network_delay() > MAX_STANDING_DELAY;
+        let run_queue_delay = self.worker.slowdown.get().estimate_queue_delay();
+        let is_congested =
+            self.groups.measure_network_delay().max(run_queue_delay) > MAX_STANDING_DELAY;
         let code =
             if is_serving || is_congested { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
         let result = Err(Error::from(code).with_retry_after(retry_delay));

@@ -179,6 +179,8 @@ impl NodeCore {
     /// Reports the slowdown of the thread that runs this core.
     pub fn set_slowdown(&mut self, slowdown: Slowdown) {
         self.scheduler.admission.borrow_mut().slowdown = slowdown;
+        self.worker.slowdown.set(slowdown);
+        self.sender.calls.borrow_mut().set_work_share(slowdown.compute_work_share());
         self.groups.engine.borrow_mut().set_queue_delay(slowdown.estimate_queue_delay());
     }
 

@@ -21,6 +21,7 @@ use crate::io::ConnectionId;
 use crate::jobs::Jobs;
 use crate::metrics::Counters;
 use crate::outgoing::Outgoing;
+use crate::slowdown::Slowdown;
 use crate::timers::Timers;
 use crate::wire::PeerMessage;
 
@@ -30,6 +31,7 @@ pub(crate) struct Worker {
     pub(crate) schedule: Arc<Schedule>,
     pub(crate) timers: Timers,
     pub(crate) counters: Counters,
+    pub(crate) slowdown: Cell<Slowdown>,
     pub(crate) random: RefCell<ChaCha12Rng>,
     pub(crate) jobs: RefCell<Jobs>,
     pub(crate) outgoing: RefCell<Outgoing>,
@@ -61,6 +63,7 @@ impl Worker {
             schedule,
             timers: Timers::default(),
             counters: Counters::default(),
+            slowdown: Cell::default(),
             random: random.into(),
             jobs: RefCell::default(),
             outgoing: RefCell::default(),

@@ -150,7 +150,7 @@ impl Peer {
             self.promise_expires_at = promise_expires_at;
         }
         // So late a response resets no timeout, or a holder behind a useless link would stay.
-        if round_trip >= config.election_timeout
+        if round_trip >= config.election_timeout + GRACE_FACTOR * self.min_queue_delay
             || self.response.is_some_and(|last| response.sent_at < last.sent_at)
         {
             return is_promise_resumed;

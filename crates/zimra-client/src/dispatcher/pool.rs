@@ -182,13 +182,14 @@ impl<N: Network> Pool<N> {
     ) {
         let connection = self.request_connection(satellite, now);
         connection.state = State::Established { received_at: now };
-        let succeeded_at = is_proof_of_service(frame).then_some(now);
-        connection.succeeded_at = succeeded_at.or(connection.succeeded_at);
+        let proof_end = now + get_announced_overload(frame);
+        let succeeded_at = is_proof_of_service(frame).then_some(proof_end);
+        connection.succeeded_at = succeeded_at.max(connection.succeeded_at);
         if let ServerFrame::Response { .. } = frame {
             connection.remove_outstanding();
         }
         if is_proof_of_requests(frame) {
-            connection.responded_at = Some(now);
+            connection.responded_at = connection.responded_at.max(Some(proof_end));
         }
     }
 
@@ -265,6 +266,16 @@ impl<N: Network> Pool<N> {
             self.connections.len() - 1
         });
         &mut self.connections[index]
+    }
+}
+
+/// Returns for how long `frame` says that its satellite will be slow, so that silence is no stall.
+fn get_announced_overload(frame: &ServerFrame) -> Duration {
+    match frame {
+        ServerFrame::Response { result: Err(error), .. } if error.code == ErrorCode::Overloaded => {
+            Duration::from_millis(error.retry_after_ms.into())
+        }
+        _ => Duration::ZERO,
     }
 }
 

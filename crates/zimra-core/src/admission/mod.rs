@@ -214,13 +214,14 @@ impl<T> Admission<T> {
     pub(crate) fn refuse_overdue(&mut self, mut refuse: impl FnMut(T, Duration)) {
         // That queue is standing already, and only refusals make the clients send fewer packets.
         let is_network_congested = self.network_delay > MAX_STANDING_DELAY;
+        let queue_delay = self.network_delay.max(self.slowdown.estimate_queue_delay());
         let do_reads_wait = self.classes[WorkClass::CachedRead as usize].congestion.is_some();
         for (class, name) in self.classes.iter_mut().zip(WorkClass::ALL) {
             let burst_count = if name == WorkClass::Write && do_reads_wait { 2 } else { 1 };
             let standing_time = class.get_standing_time(BURST_DURATION * burst_count);
             let is_standing = is_network_congested || standing_time.is_some();
             // Clients batch for this long too, which must outlast the queue and its measurement.
-            let delay = standing_time.unwrap_or_default().max(2 * self.network_delay);
+            let delay = standing_time.unwrap_or_default().max(2 * queue_delay);
             let delay = delay.clamp(MAX_STANDING_DELAY, 2 * BURST_DURATION);
             class.refuse_overdue(self.now, is_standing, |work| refuse(work, delay));
         }

@@ -11,36 +11,42 @@ const MAX_TOKEN_COUNT: u32 = 2048;
 /// The time that earns a token without any answer.
 const TOKEN_INTERVAL: Duration = Duration::from_millis(20);
 const ANSWERS_PER_TOKEN: u32 = 4;
+/// Leaves a worker of a saturated machine enough tokens to find the successor of a failed holder.
+const MIN_WORK_SHARE: f32 = 1.0 / 32.0;
 
-/// A token bucket, stored as the time at which it is full.
+/// A token bucket.
 pub(crate) struct ResendBudget {
-    full_at: MonotonicTime,
-    token_interval: Duration,
-    capacity: u32,
+    /// The share of the capacity and of the tokens that time earns.
+    pub(super) work_share: f32,
+    work_scale: f32,
+    spent_tokens: f32,
+    updated_at: MonotonicTime,
 }
 
 impl ResendBudget {
     pub(crate) fn new(work_scale: usize) -> Self {
-        Self {
-            full_at: MonotonicTime::default(),
-            token_interval: TOKEN_INTERVAL * work_scale as u32,
-            capacity: MAX_TOKEN_COUNT / work_scale as u32,
-        }
+        let (work_scale, updated_at) = (work_scale as f32, MonotonicTime::default());
+        Self { work_share: 1.0, work_scale, spent_tokens: 0.0, updated_at }
     }
 
     pub(crate) fn record_answer(&mut self) {
-        self.full_at = self.full_at - self.token_interval / ANSWERS_PER_TOKEN;
+        self.add_tokens(1.0 / ANSWERS_PER_TOKEN as f32);
     }
 
     /// Returns whether a call may be sent again. An optional attempt, such as one of a background call
     /// to an unavailable cell, leaves most tokens to those that a user's request depends on.
     pub(crate) fn take_token(&mut self, now: MonotonicTime, is_optional: bool) -> bool {
-        let token_limit = if is_optional { self.capacity / 4 } else { self.capacity };
-        let is_allowed = self.full_at - now <= self.token_interval * token_limit.saturating_sub(1);
-        if is_allowed {
-            self.full_at = self.full_at.max(now) + self.token_interval;
-        }
+        let share = self.work_share.max(MIN_WORK_SHARE) / self.work_scale;
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        self.add_tokens(share * elapsed.div_duration_f32(TOKEN_INTERVAL));
+        let token_limit = if is_optional { MAX_TOKEN_COUNT / 4 } else { MAX_TOKEN_COUNT };
+        let is_allowed = self.spent_tokens + 1.0 <= share * token_limit as f32;
+        self.spent_tokens += f32::from(is_allowed);
         is_allowed
+    }
+
+    fn add_tokens(&mut self, token_count: f32) {
+        self.spent_tokens = (self.spent_tokens - token_count).max(0.0);
     }
 }
 
@@ -48,16 +54,13 @@ impl ResendBudget {
 mod tests {
     use super::*;
 
-    fn take_all(budget: &mut ResendBudget, now: MonotonicTime, is_optional: bool) -> u32 {
-        (0..).take_while(|_| budget.take_token(now, is_optional)).count() as u32
-    }
-
     #[test]
-    fn optional_attempts_leave_tokens_and_both_answers_and_time_earn_them() {
-        let (budget, now) = (&mut ResendBudget::new(1), MonotonicTime(1_000_000));
-        assert_eq!(take_all(budget, now, true), MAX_TOKEN_COUNT / 4);
-        assert_eq!(take_all(budget, now, false), MAX_TOKEN_COUNT * 3 / 4);
-        (0..3 * ANSWERS_PER_TOKEN).for_each(|_| budget.record_answer());
-        assert_eq!(take_all(budget, now + 2 * TOKEN_INTERVAL, false), 5);
+    fn saturation_shrinks_the_budget_and_leaves_no_debt() {
+        let mut budget = ResendBudget::new(1);
+        let token_counts = [0.001, 0.125, 1.0].map(|work_share| {
+            budget.work_share = work_share;
+            (0..).take_while(|_| budget.take_token(MonotonicTime(0), false)).count()
+        });
+        assert_eq!(token_counts, [64, 256 - 64, 2048 - 256]);
     }
 }

@@ -183,6 +183,11 @@ impl<T> Calls<T> {
         self.remove_call(id);
     }
 
+    /// Reduces the budget to `work_share`. A saturated machine has one for each of its many workers.
+    pub(crate) fn set_work_share(&mut self, work_share: f32) {
+        self.budget.work_share = work_share;
+    }
+
     /// Returns whether the budget allows a hedge that is a call of its own.
     pub(crate) fn take_hedge_token(&mut self, now: MonotonicTime) -> bool {
         self.take_token(now, true)

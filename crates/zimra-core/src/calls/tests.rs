@@ -174,7 +174,12 @@ fn slow_owner_that_answers_other_calls_gets_the_repeat_alone() {
     assert_eq!(fixture.answer_attempts(&[0], Ok(())), Some(Ok(())));
     fixture.run_to_timeout();
     assert_eq!(fixture.list_destinations(), [fixture.voters[0]; 3]);
-    assert!(fixture.calls.poll_timeout() > Some(START.monotonic + 3 * ATTEMPT_MARGIN));
+    let end = START.monotonic + 3 * ATTEMPT_MARGIN;
+    while let Some(time) = fixture.calls.poll_timeout().filter(|time| *time <= end) {
+        fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
+        fixture.run_until(time);
+    }
+    assert_eq!(fixture.list_destinations().len(), 3);
 }
 
 #[test]
