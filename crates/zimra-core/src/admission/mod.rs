@@ -41,6 +41,8 @@ struct Policy {
     window: usize,
     /// Whether a standing queue is refused. Other work leaves the queue only at its deadline.
     is_shed: bool,
+    /// Whether the work loads other satellites, which cannot refuse it.
+    is_distributed: bool,
 }
 
 fn get_policy(class: WorkClass, work_scale: usize) -> Policy {
@@ -57,7 +59,8 @@ fn get_policy(class: WorkClass, work_scale: usize) -> Policy {
         WorkClass::Background => (16, usize::MAX, false),
     };
     let batch_size = batch_size as f32 / work_scale as f32;
-    Policy { batch_size, window: usize::div_ceil(window, work_scale), is_shed }
+    let is_distributed = matches!(class, WorkClass::Write | WorkClass::Fill | WorkClass::Prefetch);
+    Policy { batch_size, window: usize::div_ceil(window, work_scale), is_shed, is_distributed }
 }
 
 /// Describes one piece of work that is waiting to start.
@@ -76,6 +79,8 @@ struct Class<T> {
     permit: Permit,
     /// The starts that are left in this turn. A fraction carries over to the next.
     quota: f32,
+    /// Counts toward every wait, because no request's age includes its thread's wait for a core.
+    run_queue_wait: Duration,
     /// The turns between which waits have been too long, with no gap of `BURST_DURATION`.
     congestion: Option<Range<MonotonicTime>>,
 }
@@ -105,7 +110,7 @@ impl<T> Class<T> {
         };
         let mut has_long_wait = false;
         let is_overdue = |(ticket, _): &(Ticket, T)| {
-            let wait = now - ticket.arrived_at;
+            let wait = now - ticket.arrived_at + self.run_queue_wait;
             has_long_wait |= wait > MAX_STANDING_DELAY;
             wait > max_wait || now >= ticket.deadline
         };
@@ -141,6 +146,7 @@ impl<T> Admission<T> {
             queue: FairQueue::default(),
             permit: Permit::default(),
             quota: 0.0,
+            run_queue_wait: Duration::ZERO,
             congestion: None,
         };
         Self {
@@ -181,12 +187,11 @@ impl<T> Admission<T> {
                 _ => compute_share(self.lag.max(pause)),
             };
             let batch_size = class.policy.batch_size;
-            let max_quota = match name {
-                WorkClass::Write | WorkClass::Fill | WorkClass::Prefetch => {
-                    self.min_batch_size.max(batch_size * work_share)
-                }
-                _ => batch_size,
-            };
+            let mut max_quota = batch_size;
+            if class.policy.is_distributed {
+                max_quota = self.min_batch_size.max(batch_size * work_share);
+                class.run_queue_wait = self.slowdown.estimate_queue_delay() / 2;
+            }
             class.quota = class.quota.fract() + max_quota.min(batch_size * share);
         }
     }
@@ -194,8 +199,8 @@ impl<T> Admission<T> {
     /// Returns a permit if the work need not be queued.
     pub(crate) fn try_start(&mut self, ticket: Ticket) -> Option<Permit> {
         let class = &mut self.classes[ticket.class as usize];
-        let is_prompt =
-            self.now - ticket.arrived_at <= MAX_STANDING_DELAY && self.now < ticket.deadline;
+        let is_prompt = self.now - ticket.arrived_at + class.run_queue_wait <= MAX_STANDING_DELAY
+            && self.now < ticket.deadline;
         (is_prompt && class.queue.is_empty()).then(|| class.take_permit())?
     }
 

@@ -231,7 +231,7 @@ fn wait_in_a_socket_counts() {
 #[test]
 fn punctual_worker_of_a_saturated_machine_sheds_writes_but_no_trickle_or_cached_read() {
     let mut model = Model::new();
-    (model.admission.slowdown, model.fixed_cost) = (Slowdown(16.0), Duration::from_millis(10));
+    (model.admission.slowdown, model.fixed_cost) = (Slowdown(10.0), Duration::from_millis(10));
     for turn in 0..400 {
         model.offer_work(Write, 0, 10);
         model.offer_work(CachedRead, 1, 40);
@@ -239,6 +239,20 @@ fn punctual_worker_of_a_saturated_machine_sheds_writes_but_no_trickle_or_cached_
         model.run_turn();
     }
     let [writes, reads] = model.outcomes;
-    assert!((600..800).contains(&writes.started_count), "{}", writes.started_count);
+    assert!((2700..3100).contains(&writes.started_count), "{}", writes.started_count);
     assert_eq!(reads.refused_count, 0);
+}
+
+#[test]
+fn light_worker_of_a_collapsing_machine_serves_a_burst_and_then_only_cached_reads() {
+    let mut model = Model::new();
+    (model.admission.slowdown, model.fixed_cost) = (Slowdown(20.0), Duration::from_millis(50));
+    for _ in 0..100 {
+        model.offer_work(Write, 0, 1);
+        model.offer_work(CachedRead, 1, 4);
+        model.run_turn();
+    }
+    let [writes, reads] = model.outcomes;
+    assert!((20..=22).contains(&writes.started_count), "{}", writes.started_count);
+    assert_eq!(reads.started_count, 400);
 }
