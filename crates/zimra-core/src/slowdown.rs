@@ -12,6 +12,8 @@ use zimra_protocol::MonotonicTime;
 use crate::admission::{BURST_DURATION, MAX_STANDING_DELAY, TARGET_LAG};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A thread counts as running for this share of the time, so that a few waits prove little.
+const MIN_RUNNING_SHARE: f32 = 0.02;
 /// Threads batch more from this factor, and start less work from its square.
 const MAX_NORMAL_FACTOR: f32 = 2.0;
 
@@ -72,12 +74,13 @@ impl SlowdownMeter {
         if now < self.next_sample_at {
             return None;
         }
-        let weight = (now + SAMPLE_INTERVAL - self.next_sample_at).div_duration_f32(BURST_DURATION);
+        let elapsed = now + SAMPLE_INTERVAL - self.next_sample_at;
         self.next_sample_at = now + SAMPLE_INTERVAL;
         let times = read_times().filter(|times| times.running > self.last_times.running)?;
         let last = mem::replace(&mut self.last_times, times);
-        let wait_ratio =
-            (times.waiting - last.waiting).div_duration_f32(times.running - last.running);
+        let running = (times.running - last.running).max(elapsed.mul_f32(MIN_RUNNING_SHARE));
+        let wait_ratio = (times.waiting - last.waiting).div_duration_f32(running);
+        let weight = elapsed.div_duration_f32(BURST_DURATION);
         let lasting_ratio = wait_ratio.min(mem::replace(&mut self.last_wait_ratio, wait_ratio));
         let fall = (self.smoothed_wait_ratio - wait_ratio).max(0.0) * weight.min(1.0);
         self.smoothed_wait_ratio = lasting_ratio.max(self.smoothed_wait_ratio - fall);
