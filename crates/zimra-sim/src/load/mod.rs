@@ -18,6 +18,7 @@ use std::rc::Rc;
 
 use self::plan::Plan;
 use self::timeline::Timeline;
+use self::verdict::Capacity;
 use crate::Report;
 use crate::random::Random;
 use crate::simulation::run_simulation;
@@ -82,7 +83,7 @@ impl fmt::Display for LoadReport {
 pub fn simulate_load(scenario: LoadScenario, seed: u64, options: LoadOptions) -> LoadReport {
     let plan = Rc::new(Plan::new(scenario, &Random::new(seed), options));
     let capacity = match options.capacity {
-        Some(capacity) => capacity.into(),
+        Some(capacity) => Capacity { goodput: capacity.into(), whole_load: capacity.into() },
         None => {
             let (mut report, timeline) = run_phases(seed, &plan, None);
             match verdict::find_capacity(&timeline) {
@@ -95,14 +96,17 @@ pub fn simulate_load(scenario: LoadScenario, seed: u64, options: LoadOptions) ->
         }
     };
     let (mut report, timeline) = run_phases(seed, &plan, Some(capacity));
-    let violations = verdict::list_violations(&plan, capacity, &timeline);
+    let violations = verdict::list_violations(&plan, capacity.goodput, &timeline);
     report.violations.splice(..0, violations);
-    let description = format!("{plan}, capacity {capacity:.0} operations a second");
+    let Capacity { goodput, whole_load } = capacity;
+    let description = format!(
+        "{plan}, capacity {goodput:.0} operations a second, {whole_load:.0} with all writes"
+    );
     LoadReport { report, description, timeline }
 }
 
 /// Without a `capacity`, runs the phases that measure it.
-fn run_phases(seed: u64, plan: &Rc<Plan>, capacity: Option<f64>) -> (Report, Timeline) {
+fn run_phases(seed: u64, plan: &Rc<Plan>, capacity: Option<Capacity>) -> (Report, Timeline) {
     let random = Random::new(!seed);
     let timeline = Rc::new(RefCell::new(Timeline::new(plan.machine_size.core_count)));
     let (task_plan, task_timeline) = (plan.clone(), timeline.clone());

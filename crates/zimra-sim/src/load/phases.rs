@@ -16,7 +16,7 @@ use super::population::Population;
 use super::sessions::{REQUEST_TIMEOUT, Session};
 use super::terminal::start_terminal;
 use super::timeline::Timeline;
-use super::verdict::STEP_DURATION_S;
+use super::verdict::{Capacity, STEP_DURATION_S};
 use crate::cluster::Condition;
 use crate::simulation::Simulation;
 
@@ -58,7 +58,7 @@ pub(super) async fn run_load(
     simulation: Rc<Simulation>,
     plan: Rc<Plan>,
     timeline: Rc<RefCell<Timeline>>,
-    capacity: Option<f64>,
+    capacity: Option<Capacity>,
 ) -> Result<(), String> {
     simulation.cluster.borrow_mut().install_machines(plan.machine_size);
     let population = Rc::new(Population::new(&plan, &simulation.random));
@@ -113,15 +113,16 @@ impl Run {
         Ok(())
     }
 
-    async fn run_incident(&self, capacity: f64) -> Result<(), String> {
+    async fn run_incident(&self, capacity: Capacity) -> Result<(), String> {
         let Self { simulation, plan, measured, background, .. } = self;
         let is_overload =
             matches!(plan.scenario, LoadScenario::SatelliteOverload | LoadScenario::HostOverload);
-        measured.rate.set(plan.utilization * capacity);
+        let normal_rate = plan.utilization * capacity.whole_load;
+        measured.rate.set(normal_rate);
         self.start_measuring().await;
         for second in 0..plan.get_recovered_s().end {
             let is_doubled = is_overload && plan.incident_s.contains(&second);
-            measured.rate.set(capacity * if is_doubled { 2.0 } else { plan.utilization });
+            measured.rate.set(if is_doubled { 2.0 * capacity.goodput } else { normal_rate });
             if second == plan.incident_s.start {
                 self.inject_fault();
             }

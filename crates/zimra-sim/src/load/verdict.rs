@@ -14,15 +14,30 @@ const MIN_GOODPUT_SHARE: f64 = 0.85;
 /// A latency is normal up to twice its value before the incident, plus this.
 const LATENCY_ALLOWANCE: Duration = Duration::from_millis(20);
 
-/// Returns the best goodput of any step of a rising load.
-pub(super) fn find_capacity(timeline: &Timeline) -> Result<f64, String> {
+/// The best rates of any step of a rising load, in operations a second.
+#[derive(Clone, Copy)]
+pub(super) struct Capacity {
+    pub(super) goodput: f64,
+    /// The load whose writes are served too. A saturated machine raises its goodput by shedding them.
+    pub(super) whole_load: f64,
+}
+
+pub(super) fn find_capacity(timeline: &Timeline) -> Result<Capacity, String> {
     let starts = (0..timeline.count_seconds()).step_by(STEP_DURATION_S);
-    let goodputs = starts.map(|start| timeline.get_goodput(start..start + STEP_DURATION_S));
+    let steps = starts.map(|start| start..start + STEP_DURATION_S);
+    let goodputs = steps.clone().map(|step| timeline.get_goodput(step));
     let goodputs = Vec::from_iter(goodputs);
     if goodputs.len() < 3 {
         return Err(format!("the lowest load exceeds the capacity: goodputs {goodputs:?}"));
     }
-    Ok(goodputs.into_iter().fold(0.0, f64::max))
+    let whole_loads = steps.map(|step| {
+        let list_writes = || timeline.list_samples(step.clone()).filter(|it| it.is_write);
+        let served_count = list_writes().filter(|it| it.error.is_none()).count();
+        let load = timeline.list_samples(step.clone()).count() as f64 / step.len() as f64;
+        load * served_count as f64 / list_writes().count() as f64
+    });
+    let goodput = goodputs.into_iter().fold(0.0, f64::max);
+    Ok(Capacity { goodput, whole_load: whole_loads.fold(0.0, f64::max).min(goodput) })
 }
 
 pub(super) fn list_violations(plan: &Plan, capacity: f64, timeline: &Timeline) -> Vec<String> {
