@@ -1,11 +1,13 @@
 //! Paced production of checkpoints, for other satellites and for the local disk.
 
 mod pacer;
+mod repair;
 mod sender;
 mod writer;
 
 use bytes::Bytes;
 
+pub(crate) use repair::Repair;
 pub(crate) use sender::CheckpointSender;
 pub(crate) use writer::CheckpointWriter;
 

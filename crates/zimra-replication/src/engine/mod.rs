@@ -12,6 +12,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{GroupId, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine};
 
+use crate::checkpoint::Repair;
 use crate::context::Context;
 use crate::log::MAX_UNSYNCED_TERM_COUNT;
 use crate::record::{self, Stored};
@@ -28,6 +29,7 @@ pub struct Engine<M: StateMachine> {
     dirty_groups: Vec<GroupId>,
     timers: BTreeSet<(MonotonicTime, GroupId)>,
     next_peer_sweep_at: MonotonicTime,
+    repair: Repair,
     /// Whether the last turn followed a pause.
     was_paused: bool,
 }
@@ -51,6 +53,7 @@ impl<M: StateMachine> Engine<M> {
             dirty_groups: Vec::new(),
             timers: BTreeSet::new(),
             next_peer_sweep_at: now,
+            repair: Repair::default(),
             was_paused: false,
         };
         let mut payloads_by_group: BTreeMap<GroupId, Vec<Bytes>> = BTreeMap::new();

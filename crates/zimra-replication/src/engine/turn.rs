@@ -136,6 +136,11 @@ impl<M: StateMachine> Engine<M> {
         self.context.probe_idle_disk();
 
         let now = self.context.now;
+        if self.context.peers.iter().any(|(_, peer)| !peer.is_reachable()) {
+            let leaders = self.replicas.values().filter(|replica| replica.is_leader());
+            let held_bytes = leaders.map(|replica| replica.estimate_state_bytes()).sum();
+            self.repair.record_failure(&self.context.config, now, held_bytes);
+        }
         if self.next_peer_sweep_at <= now {
             self.next_peer_sweep_at = now + PEER_SWEEP_INTERVAL;
             let used =
@@ -155,9 +160,10 @@ impl<M: StateMachine> Engine<M> {
                 replica.start_stream(context, to);
             }
         }
+        let repair_slowdown = self.repair.get_slowdown(context.now);
         context.checkpoint_sender.send_parts(
             context.now,
-            context.peers.compute_staging_slowdown(&context.config),
+            context.peers.compute_staging_slowdown(&context.config).max(repair_slowdown),
             &mut context.outbox,
             |group, satellite| {
                 self.replicas

@@ -153,6 +153,11 @@ impl<M: StateMachine> Replica<M> {
         self.storage.is_checkpoint_requested = true;
     }
 
+    /// A group that has grown since its last checkpoint, or has none, is estimated from its log.
+    pub(crate) fn estimate_state_bytes(&self) -> u64 {
+        self.storage.checkpoint_bytes.max(self.storage.log_bytes / LOG_TO_CHECKPOINT_RATIO)
+    }
+
     fn needs_checkpoint(&self, context: &Context<M>) -> bool {
         let storage = &self.storage;
         let interval_bytes = context

@@ -61,6 +61,26 @@ fn staging_is_slow_until_its_receiver_is_needed_as_a_voter() {
 }
 
 #[test]
+fn replacing_a_lost_voter_takes_ten_seconds_unless_the_state_is_small() {
+    for (chunk_count, min_ms, max_ms) in [(2, 0, 300), (400, 9000, 11_000), (800, 9000, 11_000)] {
+        let mut cluster = Cluster::start_with(5, Config::default(), 1);
+        for _ in 0..chunk_count {
+            cluster.write(0, CHUNK_BYTES);
+        }
+        // Node 3 loads a checkpoint, and so knows the state's size exactly.
+        cluster.set_placement(build_placement(3, [3, 1, 2], &[]));
+        cluster.run_for(from_ms(2000));
+        cluster.crash(2);
+        cluster.run_for(from_ms(1000));
+        cluster.set_placement(build_placement(3, [3, 1, 4], &[]));
+        cluster.run_for(from_ms(min_ms));
+        assert_ne!(cluster.get_role(4), Some(Role::Follower), "{chunk_count} chunks");
+        cluster.run_for(from_ms(max_ms - min_ms));
+        assert_eq!(cluster.get_role(4), Some(Role::Follower), "{chunk_count} chunks");
+    }
+}
+
+#[test]
 fn staging_restarts_when_its_source_dies_after_a_transfer() {
     let mut cluster = start_staging();
     cluster.run_for(from_ms(400));
