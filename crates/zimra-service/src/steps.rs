@@ -44,3 +44,21 @@ impl<'a> Pacer<'a> {
         host.admit_work(WorkClass::Background, cell).await.map(drop)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn steps_move_closer_only_to_end_within_the_duration() {
+        let cluster = TestCluster::new();
+        let service = cluster.get_access_service();
+        for (step_count, expected_ms) in [(1, 0), (6, 100), (400, 399)] {
+            let start = cluster.get_time().monotonic;
+            let pacer = Pacer::new(&service, step_count, Duration::from_millis(400));
+            cluster.block_on(pacer.wait_for_step(step_count - 1, CellId(1))).unwrap();
+            assert_eq!((cluster.get_time().monotonic - start).as_millis(), expected_ms);
+        }
+    }
+}
