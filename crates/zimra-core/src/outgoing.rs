@@ -98,7 +98,10 @@ impl Outgoing {
         for ((priority, to), mut frame) in self.full_frames.drain(..).chain(open_frames) {
             let deferred = self.deferred.remove(&to.satellite);
             for (worker, messages) in deferred.into_iter().flat_map(|deferred| deferred.frames) {
-                if worker == to.worker && frame.len() < FRAME_TARGET_BYTES {
+                if worker == to.worker
+                    && priority < Priority::Bulk
+                    && frame.len() < FRAME_TARGET_BYTES
+                {
                     frame.extend(messages);
                 } else {
                     send_frame(WorkerAddress { worker, ..to }, Priority::Interactive, messages);
@@ -157,5 +160,15 @@ mod tests {
         let deadline = outgoing.get_deadline().unwrap();
         assert_eq!(flush_frames(&mut outgoing, deadline), [(other, 1)]);
         assert_eq!(outgoing.get_deadline(), None);
+    }
+
+    #[test]
+    fn deferred_message_does_not_take_the_priority_of_a_bulk_frame() {
+        let (mut outgoing, now, to) = (Outgoing::default(), MonotonicTime(0), create_address(1, 0));
+        outgoing.defer_message(now, to, &MESSAGE);
+        outgoing.push_message(to, Priority::Bulk, &MESSAGE);
+        let mut priorities = Vec::new();
+        outgoing.flush_peer_frames(now, |_, priority, _| priorities.push(priority));
+        assert_eq!(priorities, [Priority::Interactive, Priority::Bulk]);
     }
 }
