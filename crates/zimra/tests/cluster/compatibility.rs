@@ -54,7 +54,7 @@ fn check_fixture(archive: &Path) {
                 assert_eq!(refresh["items"], json!([]));
                 expected["since_cursor"] = refresh["since_cursor"].clone();
             }
-            assert_includes(&user.get(path), &expected, path);
+            assert_includes(&get_complete_response(&user, path), &expected, path);
         }
     }
     assert!(get_metric(&environment, "archive_queries_total") > 0, "no read used the archive");
@@ -65,6 +65,17 @@ fn check_fixture(archive: &Path) {
     assert_eq!(write_record(&author, "/v1/posts", 0)["post_id"], first_post["post_id"]);
     let text = get_text(&write_record(&author, "/v1/posts", RECORD_COUNT), "text");
     wait_for_post(&newcomer.with_token(&recordings[1].token), &text);
+}
+
+/// Returns the first response without an `unavailable` row, which is a list's retry signal. Old data
+/// has no previews, and an archive store is migrated on its first use, which may outlast a read.
+fn get_complete_response(user: &User, path: &str) -> Value {
+    let mut response = Value::Null;
+    wait_until("no row is unavailable", || {
+        response = user.get(path);
+        response["items"].as_array().into_iter().flatten().all(|row| row["kind"] != "unavailable")
+    });
+    response
 }
 
 /// Asserts equality, except that `actual` may have object members that a later version added.
