@@ -57,6 +57,51 @@ Applying a send first took 19,100 instructions. Each later change was measured a
 Starting an event stream from a list's cursor took 6,700 instructions and no call, before and after. Half is the token's SHA-256,
 which callgrind runs in software. I changed only the catch-up, which now finds a conversation's last message in its preview.
 
+## Keeping active conversations out of the log
+
+The larger log filled the throttled link of `handoff_sweep.toml` ([handoff-latency.md](handoff-latency.md#the-throttled-successor-measured)).
+A tenth of the accounts do 80% of the sending, so most previews are replaced within seconds, unread.
+
+| Option | Verdict |
+|---|---|
+| Previews only in memory, warmed like posts | By reasoning: offline accounts need them too, so each handoff still moves them all, and a second failover loses them. |
+| Defer every preview until its conversation is idle | By reasoning: a single message then costs a second command, and any failover loses it. |
+| A rate of previews for each worker | By reasoning: small simulations would never reach the deferred path. |
+| Commit the first two, and then only the last | Chosen. |
+
+The old holder commits a deferred preview after the lease has moved, possibly after the message's deletion and an eviction of its
+tombstone. So the command names one recipient, and does nothing if that row knows of a later record or deletion. A test restores the deleted text without that rule.
+In the same change, a group's text crosses to a satellite once instead of once for each cell, a preview omits another cell's idempotency key, and
+notices and closed intents lost a wall-clock time that nothing read (7 bytes each). I did not measure those apart.
+
+A region of 3,000 sessions in 40 cells at the peak's rates, for 50 s; the three builds ran at the same time, once. Each had 23,400 sends.
+
+| MB | 0.3.0 | Every preview logged | Deferred |
+|---|--:|--:|--:|
+| Written to logs | 30.6 | 44.4 | 33.7 |
+| Sent between satellites, without cache warming | 44.3 | 54.2 | 47.3 |
+| Cache warming | 0.3 | 3.8 | 3.8 |
+| Outbox calls of messages | 4.7 | 5.7 | 4.7 |
+
+That run had almost no handoffs. A new holder starts counting again, so with 40 s leases 45% of the notice commands still began with a preview.
+Checkpoints are as large as before.
+
+### What is left of the cost
+
+Each feature switched off alone, in two sets of simultaneous runs on shared cores: `peak.toml` at scale 0.0005 for 80 s, on 32 satellites with four
+workers and 80 s leases. Three earlier sets were starved of CPU time by other jobs, broke P5 and are void. Peers' names stayed on.
+
+| | Both on | No previews | Warming only in a tenure's last third |
+|---|--:|--:|--:|
+| CPU seconds | 141.3, 107.1 | 139.7, 106.6 | 139.3, 106.0 |
+| Calls an operation | 0.63 | 0.63 | 0.60 |
+| MB written to logs | 117 | 96 | 117 |
+| MB between satellites | 125 | 114 | 122 |
+| Handoff bytes an account | 1,640 | 1,230 | 1,640 |
+
+So each costs about 1% of the CPU time there, and the guess that they explain much of the 20% that 0.4.0 lost was wrong. A profile of 11 hosts at scale 0.1,
+before the deferral, agrees: of 118 us an operation, storing previews took 1.8 and receiving warmed posts 0.1. I kept both.
+
 ## What it costs in behaviour
 
 - After a forced recovery, no other cell learns what was lost. A lost group used to vanish from lists, because every list asked.

@@ -132,8 +132,8 @@ link is not briefly full, it is too slow for the load.
 | Every cell drains, and the previous holder's entries go at bulk priority (not measured apart) | 0 | 229 | 442 ms | 107 |
 
 Post notices have bulk priority, so they starve for the last 7 s of the throttle. The link's queue and the outbox's backoff add about 4 s, and feeds
-miss their 10 s. Two changes could help, and neither is built: sending the standby follower's entries below the notices, since no commit waits
-for them, and keeping previews out of the log.
+miss their 10 s. Two changes followed: [notices share a priority with the standby's entries](outbox.md#later-changes), and
+[most previews stay out of the log](conversation-previews.md#keeping-active-conversations-out-of-the-log).
 
 ## Smaller changes
 

@@ -60,3 +60,12 @@ A seeded test posts under 30% loss, 30% duplication, reordering and unannounced 
 settlement ignores unfinished rounds, and if failures are not deferred; I tried both. A dead satellite can fail
 more deliveries than fit in one frame, so they are split over several commands, and the position advances
 only with the last.
+
+## Later changes
+
+The second tick of the receiver, the retry windows and settling within other proposals are gone; see [tuning-constants.md](tuning-constants.md).
+
+Post notices had bulk priority, so on a full link they starved behind every log entry, and shared what was left with checkpoints. I considered
+putting the standby's entries at bulk priority, but they would then queue for up to 2 s behind checkpoints, and the standby would be useless when a commit needs it.
+Notices, and the entries of a standby or a learner, are now all interactive, and so share one queue. The next owner always gets control priority, because a transfer must not
+overtake its entries. Deferred acknowledgements had a relative of the fault: they joined the next frame of any priority, a checkpoint's included.
