@@ -4,8 +4,8 @@
 //! messages through mailboxes, so any of them can move to another thread between two turns.
 //!
 //! A light satellite runs all on one thread, where they share each wake-up, write and log sync. A
-//! busy thread splits: that of the links gives each worker a thread, with its terminals, and that of
-//! a worker gives each of its terminals one. A light thread returns its components, and ends.
+//! busy thread gives half of its workers to a new one, with their terminals. That of a single worker
+//! gives each of its terminals a thread. A light thread returns its components, and ends.
 
 #[cfg(test)]
 mod tests;
@@ -92,9 +92,7 @@ impl Runner {
         satellite.runner_metrics.started_thread_count.fetch_add(1, Relaxed);
         let may_merge = components.links.is_none();
         self.adopt_components(components);
-        let thread_count = u32::from(satellite.cluster.worker_count.max(2)) + 1;
-        let mut utilization =
-            Utilization::new(thread_count, Sample::read_thread(read_monotonic_clock()));
+        let mut utilization = self.create_utilization();
         let mut meter = SlowdownMeter::default();
         loop {
             if let Some(slowdown) = meter.poll_slowdown(read_monotonic_clock(), read_thread_times) {
@@ -107,7 +105,10 @@ impl Runner {
                 continue;
             }
             match utilization.record_sample(Sample::read_thread(now)) {
-                Load::Busy => self.split_thread(),
+                Load::Busy => {
+                    self.split_thread();
+                    utilization = self.create_utilization();
+                }
                 Load::Light if may_merge && self.is_every_worker_running() => break,
                 Load::Light | Load::Medium => {}
             }
@@ -115,6 +116,12 @@ impl Runner {
         satellite.runner_metrics.thread_count.fetch_sub(1, Relaxed);
         self.return_components();
         Ok(())
+    }
+
+    fn create_utilization(&self) -> Utilization {
+        let merged_count = f64::from(self.satellite.cluster.worker_count.max(2)) + 1.0;
+        let merged_share = self.components.workers.len().max(1) as f64 / merged_count;
+        Utilization::new(merged_share, Sample::read_thread(read_monotonic_clock()))
     }
 
     fn adopt_components(&mut self, Components { links, workers, terminals }: Components) {
@@ -132,19 +139,20 @@ impl Runner {
     /// Moves components to new threads. A process that is out of file descriptors keeps them here.
     fn split_thread(&mut self) {
         let Components { links, workers, terminals } = &mut self.components;
-        let movable_count = match (&links, workers.len()) {
-            (Some(_), worker_count) => worker_count,
-            (None, 0) => 0,
-            (None, _) => terminals.len(),
+        let moved_worker_count = (workers.len() + usize::from(links.is_some())) / 2;
+        let new_thread_count = match (moved_worker_count, workers.len()) {
+            (0, 0) => 0,
+            (0, _) => terminals.len(),
+            _ => 1,
         };
-        for _ in 0..movable_count {
+        for _ in 0..new_thread_count {
             let Ok(runner) = Self::new(self.satellite.clone()) else { return };
-            let mut moved = Components::default();
-            let name = if let Some(worker) = workers.pop_if(|_| links.is_some()) {
-                let index = worker.index;
-                moved.workers.push(worker);
-                moved.terminals.extend(terminals.extract_if(.., |it| it.worker_index == index));
-                format!("worker-{index}")
+            let moved_workers = workers.split_off(workers.len() - moved_worker_count);
+            let mut moved = Components { workers: moved_workers, ..Components::default() };
+            let name = if let Some(first) = moved.workers.first() {
+                let is_moved = |index| moved.workers.iter().any(|worker| worker.index == index);
+                moved.terminals.extend(terminals.extract_if(.., |it| is_moved(it.worker_index)));
+                format!("worker-{}", first.index)
             } else {
                 moved.terminals.extend(terminals.pop());
                 format!("terminals-{}", workers[0].index)
@@ -160,7 +168,7 @@ impl Runner {
         !workers.is_empty() || terminals.iter().all(Terminals::is_worker_running)
     }
 
-    /// Sends a worker to the thread of the links, or lone terminals to the thread of their worker.
+    /// Sends workers to the thread of the links, or lone terminals to the thread of their worker.
     fn return_components(self) {
         let components = Box::new(self.components);
         match (&components.workers[..], &components.terminals[..]) {

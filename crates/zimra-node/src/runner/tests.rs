@@ -132,8 +132,10 @@ fn workers_leave_with_their_connections_under_load_and_return_once_light() {
             for _ in 0..5 {
                 runner.run_turn(Some(read_monotonic_clock() + Duration::from_millis(1))).unwrap();
             }
-            runner.split_thread();
-            assert_eq!(count_components(&runner.components), (0, 0));
+            for expected_counts in [(1, 2), (0, 0)] {
+                runner.split_thread();
+                assert_eq!(count_components(&runner.components), expected_counts);
+            }
             run_until(&mut runner, |_| client.is_finished());
         });
         run_until(&mut runner, |components| count_components(components) == (2, 4));
@@ -149,7 +151,10 @@ fn terminal_threads_refuse_requests_while_their_worker_is_blocked_and_return_to_
     // Without the links, this is a worker's thread.
     let _links = runner.components.links.take();
     runner.components.workers.iter().for_each(|worker| worker.mailbox.request_turn());
+    // Only the thread of a single worker gives up its terminals.
+    let second_worker = runner.components.workers.pop();
     runner.split_thread();
+    runner.components.workers.extend(second_worker);
     assert_eq!(count_components(&runner.components), (2, 0));
 
     client.expect_errors(100, ErrorCode::Unavailable);

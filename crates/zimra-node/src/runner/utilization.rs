@@ -16,7 +16,7 @@ const MERGE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Load {
-    /// So low that any `thread_count` such threads together are not busy.
+    /// So low that the merged thread is not busy, even if all others merge too.
     Light,
     Medium,
     Busy,
@@ -42,17 +42,17 @@ impl Sample {
 }
 
 pub(super) struct Utilization {
-    thread_count: u32,
+    merged_share: f64,
     last_sample: Sample,
     interval_start: Sample,
     excess_cpu_time: Duration,
 }
 
 impl Utilization {
-    /// `thread_count` is the number of threads that can merge into one.
-    pub(super) fn new(thread_count: u32, start: Sample) -> Self {
+    /// `merged_share` is this thread's share of the components that can merge into one thread.
+    pub(super) fn new(merged_share: f64, start: Sample) -> Self {
         let excess_cpu_time = Duration::ZERO;
-        Self { thread_count, last_sample: start, interval_start: start, excess_cpu_time }
+        Self { merged_share, last_sample: start, interval_start: start, excess_cpu_time }
     }
 
     /// Returns when a sample can next show a light load.
@@ -71,7 +71,6 @@ impl Utilization {
         self.last_sample = sample;
         self.excess_cpu_time = (self.excess_cpu_time + used).saturating_sub(allowed);
         if self.excess_cpu_time > MAX_EXCESS_CPU_TIME {
-            *self = Self::new(self.thread_count, sample);
             return Load::Busy;
         }
         if sample.time < self.poll_timeout() {
@@ -79,7 +78,7 @@ impl Utilization {
         }
         let (used, allowed) = sample.measure_since(self.interval_start);
         self.interval_start = sample;
-        if used * self.thread_count < allowed { Load::Light } else { Load::Medium }
+        if used < allowed.mul_f64(self.merged_share) { Load::Light } else { Load::Medium }
     }
 }
 
@@ -93,7 +92,7 @@ mod tests {
             time: MonotonicTime(time_ms * 1000),
             cpu_time: Duration::from_micros(time_ms * percent * 10),
         };
-        let mut utilization = Utilization::new(5, create_sample(0));
+        let mut utilization = Utilization::new(0.2, create_sample(0));
         (1..10_000).find_map(|time_ms| {
             let sample =
                 Some(create_sample(time_ms)).filter(|it| utilization.is_sample_due(it.time))?;
