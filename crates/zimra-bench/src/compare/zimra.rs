@@ -33,7 +33,7 @@ pub(super) async fn measure_cluster(
     cell_count: usize,
 ) -> Result<Vec<Measurement>> {
     let mut config = LocalCluster::build_config(trial.arguments.base_port);
-    // Without phase offsets, neighbouring cells have the same owner.
+    // Each connection carries every key, so all cells need one owner and one worker.
     (config.worker_count, config.phase_offsets) = (1, false);
     let start = LocalCluster::start(config, &trial.arguments.temp_dir);
     let local = trial.cores.start_servers(start).await?;
@@ -132,8 +132,13 @@ impl Connection for Client {
             self.connection.send(&ClientFrame::Request { id, request, elapsed_ms: 0 })?;
         }
         while !pending.is_empty() {
-            let ServerFrame::Response { id, result } = self.connection.receive().await? else {
-                bail!("expected a response frame");
+            let (id, result) = match self.connection.receive().await? {
+                ServerFrame::Response { id, result } => (id, result),
+                ServerFrame::AcknowledgementRequest => {
+                    self.connection.send(&ClientFrame::Acknowledge)?;
+                    continue;
+                }
+                frame => bail!("expected a response, but received {frame:?}"),
             };
             let index = pending.iter().position(|(pending_id, _)| *pending_id == id);
             let (_, request) = pending.swap_remove(index.context("a response has an unknown id")?);
