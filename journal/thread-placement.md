@@ -1,5 +1,7 @@
 # Threads that follow the load
 
+Later changes are in [light-satellites.md](light-satellites.md).
+
 ## Problem
 
 `worker_count` had no good value. With four workers, `peak.toml` at scale 0.01 used 15.9 cores, against 9.0 with one,
