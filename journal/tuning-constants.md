@@ -12,7 +12,7 @@ constant unless it is one of these: a format, unit or identifier; part of the em
 of an operator's interface; a check of input, or a buffer's initial size. Bounds on queues and memory count, and so do constants derived from others.
 An earlier estimate of "about 190" for 0.3.0 came with no list; this rule finds 251.
 
-| Tuning constants | 0.3.0 (48f0a77) | After the new calls and admission (cc52f09) | Now (5dadae9) |
+| Tuning constants | 0.3.0 (48f0a77) | After the new calls and admission (cc52f09) | Now (dce4e29) |
 |---|--:|--:|--:|
 | client | 32 | 34 | 34 |
 | core | 65 | 30 | 34 |
@@ -56,6 +56,9 @@ as in `far_fanout.toml`, is not measured. Of six seeds in each of five load scen
 
 - **Settling by count alone** broke two tests. An unsettled deletion makes other cells remember each later one, and an unsettled reply makes its
   retry search an archive. Those two topics now settle at once.
+- **Admitting each step of received notices as background work** was on main for 45 minutes. In a `handoff_sweep.toml` run that collapsed on a starved machine,
+  a worker started 5 steps a second with 310 waiting, and 2.4 of 8.7 million notices failed. That queue was empty when the errors began, but a call whose steps wait
+  times out and is sent again whole. Those steps now wait only for their time. I did not repeat the run.
 - **A window of unfinished steps** in place of intervals would need no clock. By reasoning, one cell without a quorum would fill it and stop all
   others, and a slow disk would cut the rate below the load.
 - **The call budget for outbox retries** earns 50 tokens a second, and a dead satellite can leave 500,000 pairs of cells with a backlog.

@@ -35,13 +35,19 @@ impl<'a> Pacer<'a> {
         Self { service, start: service.host.get_time().monotonic + offset, interval }
     }
 
-    /// Waits until the step `index`, which works on `cell`, may start.
+    /// Waits until the step `index`, which works on `cell`, is due and admitted.
     pub(crate) async fn wait_for_step(self, index: usize, cell: CellId) -> Result<(), Error> {
+        self.wait_until_due(index).await;
+        self.service.host.admit_work(WorkClass::Background, cell).await.map(drop)
+    }
+
+    /// Waits until the step `index` is due. A call's steps need no more, because the call was admitted.
+    /// Holding them back would make it time out and be sent again.
+    pub(crate) async fn wait_until_due(self, index: usize) {
         let (host, start) = (&self.service.host, self.start + self.interval * index as u32);
         if start > host.get_time().monotonic {
             host.sleep_until(start).await;
         }
-        host.admit_work(WorkClass::Background, cell).await.map(drop)
     }
 }
 

@@ -164,12 +164,7 @@ async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSe
     }
     let pacer = Pacer::new(service, notice_count.div_ceil(STEP_ITEM_COUNT), BULK_INTERVAL);
     let steps = commands.chunk_by(|first, second| first.0 == second.0).map(async |step| {
-        // The admission of the call covers a single step.
-        if notice_count > STEP_ITEM_COUNT
-            && pacer.wait_for_step(step[0].0, step[0].1).await.is_err()
-        {
-            return step.iter().map(|&(_, cell, _)| Err(cell)).collect();
-        }
+        pacer.wait_until_due(step[0].0).await;
         join_all(step.iter().map(|&(_, cell, notices)| commit_notices(service, cell, notices)))
             .await
     });

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
-use futures::future::{Either, LocalBoxFuture, ready, select};
+use futures::future::{Either, LocalBoxFuture, pending, ready, select};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use rand::{Rng, RngCore};
 use serde::Serialize;
@@ -152,7 +152,10 @@ impl Host for TestHost {
         !self.world.is_hedge_budget_empty.get()
     }
 
-    fn admit_work(&self, _: WorkClass, _: CellId) -> Pending<Permit> {
+    fn admit_work(&self, class: WorkClass, _: CellId) -> Pending<Permit> {
+        if class == WorkClass::Background && self.world.is_background_work_stalled.get() {
+            return pending().boxed_local();
+        }
         ready(Ok(Permit::default())).boxed_local()
     }
 

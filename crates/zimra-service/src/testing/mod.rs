@@ -163,6 +163,11 @@ impl TestCluster {
         self.world.is_hedge_budget_empty.set(true);
     }
 
+    /// Admits no further work of the `Background` class.
+    pub(crate) fn stall_background_work(&self) {
+        self.world.is_background_work_stalled.set(true);
+    }
+
     pub(crate) fn count_expedited_rounds(&self) -> u32 {
         self.world.expedited_round_count.get()
     }

@@ -75,6 +75,7 @@ pub(super) struct World {
     pub(super) expedited_round_count: Cell<u32>,
     pub(super) proposed_bytes: Cell<usize>,
     pub(super) is_hedge_budget_empty: Cell<bool>,
+    pub(super) is_background_work_stalled: Cell<bool>,
     /// The probability with which a proposal is refused as `Overloaded`.
     pub(super) refusal_probability: Cell<f64>,
     /// The error of every wall clock.
@@ -100,6 +101,7 @@ impl World {
             expedited_round_count: Cell::default(),
             proposed_bytes: Cell::default(),
             is_hedge_budget_empty: Cell::new(false),
+            is_background_work_stalled: Cell::new(false),
             refusal_probability: Cell::default(),
             wall_offset_us: Cell::default(),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),

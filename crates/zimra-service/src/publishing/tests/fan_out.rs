@@ -125,6 +125,33 @@ fn no_post_is_lost_in_a_long_overload() {
     }
 }
 
+/// A notice that waited for admission would time out and be sent again, which adds to the overload.
+#[test]
+fn received_notices_do_not_wait_for_background_admission() {
+    const AUTHOR_COUNT: u32 = 150;
+    let (cluster, cell) = (TestCluster::new(), FOLLOWER_CELLS[0]);
+    let authors = Vec::from_iter((0..AUTHOR_COUNT).map(|index| {
+        let account = ImportedAccount {
+            index,
+            follower_cells: vec![(cell, 1)],
+            ..ImportedAccount::default()
+        };
+        import_accounts(&cluster, AUTHOR.cell, vec![account]).unwrap()
+    }));
+    let following = authors.iter().map(|author| (author.key, 0)).collect();
+    let account = ImportedAccount { following, ..ImportedAccount::default() };
+    import_accounts(&cluster, cell, vec![account]).unwrap();
+    cluster.stall_background_work();
+    let posts = authors.iter().map(async |author| {
+        cluster.send_request(&author.build_request(build_post("text", None))).await
+    });
+    cluster.block_on(futures::future::try_join_all(posts)).unwrap();
+    wait_for_delivery(&cluster);
+    let feeds = &cluster.get_state(cell).publishing.feeds;
+    let page = feeds.get_feed(0).select_page(FeedRange::Newest, 200).unwrap();
+    assert_eq!(page.items.len() as u32, AUTHOR_COUNT);
+}
+
 #[test]
 fn small_expansion_does_not_wait_for_a_large_one() {
     const SMALL_COUNT: u32 = 200;
