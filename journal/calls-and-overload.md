@@ -112,21 +112,16 @@ Goodput can exceed the capacity because that is measured without batching.
 
 ## Not solved
 
-- **A machine without idle cores is worse than in 0.3.0.** `saturation.toml` on two cores had 2,793 late writes and a goodput of 19,500 a second; 0.3.0 had none and
-  25,600. I ran it last, which was a mistake: the simulator's hosts pass, and I trusted them. It is not diagnosed. The three late answers that I read
-  missed by 0.01-0.11 s. My guesses: a write may now wait 1.1 s and then start with no margin, where 0.3.0 kept 250 ms; a request's age omits the time for
-  which its process was not scheduled, which `schedstat` saw; and an operation costs more (6,600 against 9,100 a core-second, partly for lack of
-  link-time optimization in that build). Reproduce it in the simulator first, with many more processes than cores.
+- **A machine without idle cores was worse than in 0.3.0,** with 2,793 late writes in `saturation.toml`. I ran it last, because I trusted the
+  simulator's hosts. Removing `schedstat` was the mistake; see [slowdown.md](slowdown.md).
 - **A throttled successor is worse than in 0.3.0.** See [handoff-latency.md](handoff-latency.md#the-throttled-successor-measured).
-- **A lost follower that routed the writes** still stalls them until the routers detour. I built nothing for it.
+- **A lost follower that routed the writes** still stalls them until the routers detour. I built nothing for it. The only route that avoids the
+  follower has two relays in the next plane, and so three handshakes. By estimate that saves half of the 200 ms. Letting a frame name its route would change the emulated network, not the product.
 - **Windows are per class, and no longer per cell.** By reading, requests that wait for one unreachable cell can hold most of a class's window
   on a worker. The flows take turns, so the other cells slow down but do not stop.
 - **The constants are not halved.** Core, service, node, transport and client had 312 constants of all kinds, and have 273.
   Most of the rest pace the outbox, fan-out and the archive, and could become work of the `Background` class if that counted bytes.
 - **The peak costs 40% more than in 0.3.0** (three alternating runs; docs/performance.md). Half is the scenario's change from one worker to four. The rest came from
   changes that were each judged on their own scenario: previews, the always warm successor and southbound owners. `peak.toml` should have run after each. Next, switch each off alone.
-- **Three rules sit at the wrong depth** (by reading; changing them changes behaviour, and none has its own test):
-  - `execute_request` refuses a request that admission started after its deadline. `start_queued` should do that through `refuse_request`, which counts it and
-    says `unavailable` on a satellite that may be cut off.
-  - `refuse_request` judges congestion from the raw round trips, while admission subtracts its own lag from them.
-  - The client's `is_settled` guards the suspicion that a request causes, but not the one that a stream causes. It belongs in `suspect_if_stalled`.
+- **`refuse_request` judges congestion from the raw round trips,** while admission subtracts its own lag from them. That stays: it asks whether followers
+  answer at all, not where the queue is.
