@@ -74,7 +74,7 @@ were not measured apart.
 - **Huge pages for the code** saved 9% and 4% in two runs on a busy Xeon, where `smaps` showed 14 MB mapped. I did not check the mapping on the EPYC.
 - **Spread ticks** gave each satellite its own phase for the outbox, so that a machine's satellites do not all commit notices at once. Neither pair was
   undisturbed, they showed no gain, and the feed lag p99 rose from 694 ms to 867-1,084. Not kept.
-- A build without LTO seemed to show that one worker costs 39% more than in 0.3.0. With equal build settings, two runs gave 10% and 19%.
+- A build without LTO seemed to show that one worker costs 39% more than in 0.3.0. With LTO, and frame pointers only in the new build, two runs gave 10% and 19%.
 
 ## Splitting in two
 
