@@ -175,10 +175,10 @@ fn two_parts_share_a_run() {
 fn compare_and_routes_check_every_answer_and_print_their_tables() {
     let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
     let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
-    // The pages of the largest batch make the satellite ask for an acknowledgement.
+    // The first batch misses the post cache, so its pages need an acknowledgement.
     let arguments = format!(
-        "compare --system zimra,bare-socket --keys 100 --connections 4 --runs 1 --duration 0.1 \
-         --batch 1,16,128 --base-port {port}"
+        "compare --system zimra,bare-socket --keys 1000 --connections 4 --runs 1 --duration 0.1 \
+         --batch 128,1,16 --base-port {port}"
     );
     assert_command(directory, &arguments, 0, "| page | 16 | bare-socket |");
     let arguments = format!("routes --small-only --samples 1 --base-port {port}");
