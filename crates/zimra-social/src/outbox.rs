@@ -261,6 +261,7 @@ pub(crate) fn apply_command(
         Command::ApplyNotices(ApplyNotices(notices)) => {
             let messaging_notices = notices.iter().filter_map(|notice| match notice {
                 Notice::Conversation(notice) => Some(&notice.notice),
+                Notice::Records(notice) => Some(notice),
                 _ => None,
             });
             messaging::prefetch_notices(state, messaging_notices);

@@ -279,3 +279,20 @@ fn reported_queue_delay_lets_a_holder_survive_a_pause_that_no_round_trip_announc
     cluster.run_for(from_ms(3000));
     assert_eq!(cluster.statistics.election_count, 0);
 }
+
+#[test]
+fn longest_read_lease_keeps_its_margin_after_the_queueing_has_ended() {
+    let mut cluster = Cluster::start();
+    for queue_delay_ms in [700, 0] {
+        cluster.nodes[0].engine.as_mut().unwrap().set_queue_delay(from_ms(queue_delay_ms));
+        cluster.run_for(from_ms(300));
+    }
+    cluster.nodes[0].paused_until = cluster.now + from_ms(5000);
+    while cluster.is_readable(0) {
+        cluster.run_for(from_ms(1));
+    }
+    // A clock that is a quarter slower adds a third to the lease of 1,433 ms.
+    cluster.run_for(from_ms(478));
+    assert_eq!(cluster.statistics.election_count, 0);
+    cluster.wait_until(from_ms(750), has_failed_over);
+}

@@ -31,6 +31,8 @@ use crate::reachability::FAILOVER_TIMEOUT;
 use crate::records::KeyLookup;
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
+// Clock rates differ by less than a quarter.
+const _: () = assert!(4 * FAILOVER_TIMEOUT.as_millis() <= 3 * COLLECTION_INTERVAL.as_millis());
 
 #[derive(Default)]
 pub(super) struct WorkerState {
