@@ -135,6 +135,19 @@ Post notices have bulk priority, so they starve for the last 7 s of the throttle
 miss their 10 s. Two changes followed: [notices share a priority with the standby's entries](outbox.md#later-changes), and
 [most previews stay out of the log](conversation-previews.md#keeping-active-conversations-out-of-the-log).
 
+### Waiting for room on the link
+
+With previews out of the log and notices above bulk traffic, no feed was late. But the throttled satellite's link still fills once it holds the cells.
+Warming batches have the lowest priority, so in e2225cf I postponed a handoff while one was 250 ms overdue. One run each, on 18 cores of a busy machine:
+
+| Build | First throttled sweep: errors, slowest send | Second |
+|---|---|---|
+| Without | 1,364, 2.3 s | 29,348, 10 s |
+| With | 0, 1.8 s | 63,785, 10 s; the machine was short of CPU time too |
+
+I reverted it. In the trace, many cells moved within a second or two, and the successor's queue then reached 660 ms. Probably all postponed cells leave at the first
+answered batch. They would have to leave one at a time, each after the effect of the last is known. And a holder whose link is full never gives a cell back.
+
 ## Smaller changes
 
 | Change | Evidence |

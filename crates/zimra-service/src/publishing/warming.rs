@@ -3,9 +3,6 @@
 //! The holder sends its active readers and their first pages, and from then on forwards whatever
 //! it caches for the cell. A loss costs a fetch, never a wrong answer. But the fetches of a cold cache
 //! can overload a slow link, so the handoff waits for the first pages.
-//!
-//! It also waits while a later batch is overdue. Batches have the lowest priority, so that shows a link
-//! with no room for another cell, before any request is delayed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,8 +33,6 @@ pub(super) struct Handoffs {
     successors: FxHashMap<CellId, (SatelliteId, MonotonicTime)>,
     /// The cells whose first pages a successor has yet to acknowledge.
     transfers: FxHashSet<(CellId, SatelliteId)>,
-    /// The receivers and start times of the batches in flight, oldest first.
-    unanswered: Vec<(SatelliteId, MonotonicTime)>,
     /// What was forwarded since the last flush.
     unsent: BTreeMap<SatelliteId, WarmCache>,
     /// The time of the earliest task that will send `unsent`.
@@ -83,14 +78,8 @@ pub(crate) fn prepare_handoff(
 }
 
 pub(crate) fn is_warming_successor(service: &Service, cell: CellId) -> bool {
-    let Handoffs { successors, transfers, unanswered, .. } = &*service.publishing.handoffs.borrow();
-    let Some(&(successor, _)) = successors.get(&cell) else { return false };
-    let is_overdue = |&(_, sent_at): &(_, MonotonicTime)| {
-        let round_trip = 2 * service.schedule.estimate_delay(service.address.satellite, successor);
-        service.host.get_time().monotonic > sent_at + round_trip + RETRY_DELAY
-    };
-    transfers.contains(&(cell, successor))
-        || unanswered.iter().find(|(to, _)| *to == successor).is_some_and(is_overdue)
+    let Handoffs { successors, transfers, .. } = &*service.publishing.handoffs.borrow();
+    successors.get(&cell).is_some_and(|&(successor, _)| transfers.contains(&(cell, successor)))
 }
 
 /// Stops forwarding the posts of a released `cell` once no more of its notices can arrive. This
@@ -205,14 +194,7 @@ async fn send_batch(
 ) -> Result<(), Error> {
     add_count(&service.publishing.counters.warming_bytes, batch.bodies.get_size_bytes());
     let options = CallOptions { priority: Priority::Bulk, ..CallOptions::default() };
-    let (handoffs, entry) =
-        (&service.publishing.handoffs, (satellite, service.host.get_time().monotonic));
-    handoffs.borrow_mut().unanswered.push(entry);
-    let result =
-        service.call_worker(WorkerAddress { satellite, ..service.address }, batch, options).await;
-    let unanswered = &mut handoffs.borrow_mut().unanswered;
-    unanswered.extract_if(.., |it| *it == entry).next();
-    result
+    service.call_worker(WorkerAddress { satellite, ..service.address }, batch, options).await
 }
 
 pub(super) fn accept_batch(service: &Service, batch: &WarmCache) {

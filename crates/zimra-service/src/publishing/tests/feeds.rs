@@ -266,27 +266,6 @@ fn warming_lasts_until_the_successor_has_acknowledged_every_page() {
 }
 
 #[test]
-fn warming_resumes_while_a_forwarded_post_is_overdue() {
-    for is_reachable in [true, false] {
-        let cluster = TestCluster::new();
-        let [alice, bob, _] = sign_up_users(&cluster);
-        let (cell, successor) = (bob.key.cell, SatelliteId(20));
-        set_following(bob, alice, true).unwrap();
-        load_feed(bob);
-        let holder = cluster.get_holder(cell);
-        holder.prepare_handoff(cell, successor, cluster.get_time().monotonic);
-        wait_for_delivery(&cluster);
-        assert!(!holder.is_warming_successor(cell));
-        cluster.set_reachable(successor, is_reachable);
-        create_post(alice, "0");
-        cluster.advance_time(Duration::from_millis(1400));
-        assert_eq!(holder.is_warming_successor(cell), !is_reachable);
-        cluster.advance_time(Duration::from_secs(3));
-        assert!(!holder.is_warming_successor(cell));
-    }
-}
-
-#[test]
 fn post_in_flight_during_a_prepared_handoff_needs_no_fetch() {
     for delay_ms in (0..1000).step_by(50) {
         let cluster = TestCluster::new();
