@@ -82,3 +82,14 @@ A burst of 13 ms gave every worker a thread. On 11 hosts at scale 0.2, those thr
 A busy thread now gives away half of its workers, and a thread with more workers merges at a proportionally higher load. Its own gain was not measured.
 
 A move now registers each socket with the new thread's epoll instance, 1,024 in a turn. That cost was not measured either.
+
+## Larger loads
+
+`busiest_satellite.toml` ran twice at its full size, with four workers.
+
+| Build | Steal | The holder's cores; MB | Local send p99; feed load p99, ms | Errors | Promises |
+|---|--:|---|---|--:|---|
+| That of machine B, with spread ticks | 0.03 | 6.5; 10,500 | 104; 43 | 0 | kept |
+| cf98c06 | 5.1 | 6.8; 10,602 | 2,777; 1,852 | 569,894 | 771 writes unanswered for 2 s |
+
+The first run's latency is not diagnosed. At scale 0.05, one run of `peak.toml` on cf98c06 failed in its preload without steal, when an import timed out.
