@@ -420,3 +420,85 @@ bound that it replaces, which permitted any record for any time before the final
 
 CI's run of the audit on ad85cfe found a violation of P3 that the first five of these missed: a stream showed a message as
 deleted, and a list showed its text 13 ms later. 989c5ba fixes it. So a passing run is weak evidence against a race that rare.
+
+## The audit of prolonged read leases
+
+Another model, which wrote none of the system, read the changes from cc52f09 to cf98c06 in replication, previews, the outbox and
+calls. It did not read those in the transport, the client, admission or the node's threads. **It found no violation of P1-P6.**
+
+### Promises
+
+Those of the earlier sections still apply, and all their checks ran. The changes put these at risk:
+
+| Promise | Evidence |
+|---|---|
+| P3: a deposed holder does not read, with any grace period | `--starve`, and seeded runs of the engine with clock rates |
+| P1-P4 hold on a machine without CPU time; refusals are retry signals | `--starve` |
+| Deleted text never reappears, and lists never go backward | `check_deletions`, `check_rows`, `check_monotonic_positions`. Every conversation of the workload is active enough to defer its previews. |
+| Deleted text leaves every cell's state | Reading only |
+| No notice is lost | `check_event_streams`, `check_feed_delivery`, `check_reply_lists` |
+| P6, and groups return to three voters | The checks after bad disks. The audit's cells are too small for the repair's pacing, which I only read. |
+
+### Review
+
+| Change | Why it is safe |
+|---|---|
+| Leases of 500 ms + g/3, for a grace period g | The follower binds itself for 700 ms + g/2 and echoes g, so the ratio is at least 1.4; clock rates need 1.33. Both sides only raise an expiry within an epoch, so the order of frames is irrelevant. A restarted replica does not vote, so it needs no waiting time. A transfer uses g = 0. |
+| Deferred previews | A list applies the same rule of sequence number and deletion count to them. I suspected that they skip `restrict_to_spans`, but `Topic::Records` goes only to current members, who get the deletion. |
+| Settlement after 16 entries; retries with one entry | The settled position still passes only finished rounds whose failures are deferred. A later settlement only repeats notices. |
+| Paced repair | Safety has no time limit. But "one fault at a time" now means about 10 s apart for a large cell. The pace also applies to planned handoffs while any peer is unreachable. |
+
+### Findings
+
+85c5b16 fixes the first four.
+
+| Finding | Evidence |
+|---|---|
+| No replication test protected the new lease arithmetic | A lease of g/2, and a promise that a later heartbeat shortens, each passed all 92 tests. The new test fails for both. |
+| guarantees.md had outdated limits | Stale reads after a suspended clock last up to 1.43 s, not 500 ms. A failover is postponed by 2.8 s, not 2.6 s. |
+| An intent's validity became `FAILOVER_TIMEOUT` | At 1.5 s it is exactly 3/4 of the collector's interval, and raising that timeout would have broken P3 silently. |
+| `Notice::Records`, now the common kind, was not prefetched | Reading; speed only |
+| A starved machine completes no sign-in | At a slowdown of 48-133, 31 attempts in a row got a 503 after up to 15 s, while other writes succeeded. Password threads run at niceness 10, which is the likely cause. |
+| Seed 0 of `host-overload` fails | 79% of the best goodput, against a limit of 85%. It passed on cc52f09, whose best goodput was half as high. The only seed in `tests/load.rs` is short of packets, not of CPU time. |
+
+### Can the checks find a stale read?
+
+In a copy of the engine's random test, I added clock rates of 1 or 1.33, queue delays of up to 700 ms, latencies of up to 600 ms, and
+a check that no two nodes can read at once. It passed 3,000 seeds, and found the two defects above at seeds 18 and 21. It is not committed.
+
+My first `--starve` had only pauses and cutoffs. **A build with leases of 500 ms + 4g passed it,** in 24,440 requests and 54 faults. By reading, a
+paused owner receives its successor's frames when it resumes, a cut-off one resigns, and busy terminals have left both. So the final version
+pauses an owner during a cutoff, and reads through idle terminals. That build then failed `check_monotonic_positions` 4 times, all in one of 7 such faults.
+So real clients detect a gross error, and the margin rests on the engine's tests.
+
+### Runs
+
+All on cf98c06, optimized without LTO, each run once, on cores that other jobs shared. "First" runs had no pause during a cutoff, which counts as two faults.
+
+| Options | Slowdown | Requests | Faults | Result |
+|---|--:|--:|--:|---|
+| 240 s | | 89,783 | 40 | Passed |
+| 80 s, from 0.3.0 | | 64,474 | 19 | Passed |
+| First: 180 s, `--starve 0` | 2-5 | 49,699 | 44 | Passed. One core alone hardly prolongs a lease. |
+| First: 180 s, `--starve 4` | 10-32 | 22,218 | 54 | Passed |
+| First: 180 s, `--starve 10` | 16-42 | 15,523 | 50 | Passed |
+| First: 180 s, `--starve 20` | 48-133 | 10,998 | 46 | **Failed:** a sign-in had no result within the driver's 120 s. Without a final read, durability and delivery are unchecked. Order, deletions, leases and monotonic reads had no violation. |
+| First: 90 s, `--starve 20` | 41-103 | 5,485 | 26 | Passed, with 40% `overloaded`. It is shorter so that it reaches the final read. |
+| 180 s, `--starve 4` | 7-17 | 27,490 | 62 | Passed; 16 pauses during a cutoff |
+| 180 s, `--starve 10` | 15-70 | 15,385 | 56 | Passed; 14 pauses during a cutoff |
+
+Two earlier starts crashed in my driver, which had confined the launcher instead of the satellites. The grace period is longest from a slowdown of 39.
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| `queueing_postpones_a_failover*` | **Weaker, and restored** by 85c5b16. The bound of 500 ms had to go, but its replacement required a fixed 200 ms, while clock rates need a third of the lease. |
+| `slow_owner_that_answers_other_calls_gets_the_repeat_alone` | As strict. It counts attempts up to the same time, and the owner now keeps answering, as its name says. A new test covers one that stops. |
+| `optional_attempts_leave_tokens_and_both_answers_and_time_earn_them` | **Removed, and not replaced.** The new test of the rewritten budget has no optional attempt, answer or elapsed time. |
+| compatibility.rs reads again while a row is `unavailable` | As strict for the data. **Weaker for availability,** after a failure: such rows may last 60 s, and the discarded responses are unchecked. The API permits them. I did not reproduce the stated cause. |
+| `Capacity::whole_load` | As strict as at cc52f09. I first judged it weaker: on 2-core hosts it lowers the normal load by 32-59%, and three of six seeds have errors without it. But it is 2,056-2,754 there, and cc52f09's capacity was 2,061-2,537, so the load is the same or higher, and the overload is larger. It equals the goodput in all seven committed seeds. |
+| `busiest_satellite.toml` | **Half the load under the same limits,** but the right load: the schedule's computed maximum is 138,348 sessions. Its results are not comparable with earlier ones, and four workers can hardly exceed its 8 cores. I did not run it. |
+| `goodput.toml` has the default workers, and a nearer neighbour | The criteria are unchanged. I did not verify that both cells share a worker, on which its isolation criteria depend. |
+| The runner's tests of thread splits | As strict. They reach the same final counts, and assert the intermediate one. |
+| The comparison's test | Stricter. |

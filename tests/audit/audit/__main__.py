@@ -21,6 +21,7 @@ from .limits import probe_limits
 from .outage import OUTAGE_PROFILE, probe_outage
 from .recorder import Device
 from .refusals import probe_refusals
+from .starvation import inject_starved_faults
 from .upgrade import probe_upgrade
 from .visibility import probe_visibility
 from .workload import Workload
@@ -35,6 +36,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="the zimra command")
     parser.add_argument("--old-binary", type=Path, help="an earlier release to upgrade from")
     parser.add_argument("--base-port", type=int, default=15000, help="first of 136 ports (15000)")
+    parser.add_argument(
+        "--starve",
+        type=int,
+        metavar="COUNT",
+        help="pause and cut off owners while all satellites share one core with COUNT busy loops",
+    )
     parser.add_argument("--history", type=Path, help="check this file, and start no cluster")
     return parser.parse_args()
 
@@ -53,7 +60,12 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
         refusals = executor.submit(probe_refusals, cluster.terminal_ports, workload.stop_event)
         visibility = executor.submit(probe_visibility, cluster, workload.stop_event)
         users, duration_s = workload.users, arguments.duration
-        workload.run_users(lambda: inject_faults(cluster, history, users, duration_s))
+        if (loop_count := arguments.starve) is None:
+            workload.run_users(lambda: inject_faults(cluster, history, users, duration_s))
+        else:
+            workload.run_users(
+                lambda: inject_starved_faults(cluster, history, users, loop_count, duration_s)
+            )
     violations += refusals.result() + visibility.result()
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:

@@ -41,6 +41,8 @@ class Cluster:
         self.binary, self.base_port = binary, base_port
         self.data_directory = output_directory / "data"
         self.terminal_ports = [base_port + 100 + index for index in range(len(LOCATIONS))]
+        first_idle_port = self.terminal_ports[-1] + 1
+        self.idle_terminal_ports = range(first_idle_port, first_idle_port + IDLE_TERMINAL_COUNT)
         self.log_path = output_directory / "zimra.log"
         self.profile_path = output_directory / "profile.toml"
         self.profile_path.write_text(profile)
@@ -72,8 +74,8 @@ class Cluster:
 
     def start_idle_terminals(self) -> None:
         """They reconnect together, so Lagos's next holder starts its threads for terminals."""
-        for index in range(IDLE_TERMINAL_COUNT):
-            arguments = list_terminal_arguments("Lagos", self.terminal_ports[-1] + 1 + index)
+        for index, port in enumerate(self.idle_terminal_ports):
+            arguments = list_terminal_arguments("Lagos", port)
             self.start_process(f"idle terminal {index}", self.binary, *arguments)
 
     def start_process(self, name: str, binary: Path, *arguments: str) -> None:

@@ -97,10 +97,23 @@ def inject_fault(cluster: Cluster, history: History, fault: str) -> None:
     if fault.startswith(WARMING_FAULT):
         target = max(statuses, key=lambda target: statuses[target]["next_handoff_ms"])
         offset_ms, duration_ms = WARMING_OFFSET_MS, WARMING_DURATION_MS
-    options = target, f"--handoff-offset-ms={offset_ms}", f"--duration-ms={duration_ms}"
+    run_fault(cluster, history, fault, duration_ms, target, f"--handoff-offset-ms={offset_ms}")
+    cluster.wait_until_healthy()
+
+
+def run_fault(
+    cluster: Cluster, history: History, fault: str, duration_ms: int, *options: str
+) -> None:
+    """Starts `fault`, and waits for its end."""
+    start_fault(cluster, history, fault, duration_ms, *options)
+    time.sleep(duration_ms / 1000)
+
+
+def start_fault(
+    cluster: Cluster, history: History, fault: str, duration_ms: int, *options: str
+) -> None:
+    options = *options, f"--duration-ms={duration_ms}"
     result = cluster.run_command("fault", *fault.split(), *options)
     print(f"{time.monotonic():.3f}", fault, *options, result.stderr.strip(), flush=True)
     if result.returncode == 0:
         history.faults.append({"fault": fault, "options": options, "time_s": time.monotonic()})
-    time.sleep(duration_ms / 1000)
-    cluster.wait_until_healthy()
