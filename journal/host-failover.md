@@ -114,3 +114,42 @@ lattice (18.0% after a loss). Twice the usual load plus the worst load after a l
 The search now minimizes the maximum over 400 instants, which also lets it drop a candidate at its first bad instant.
 
 Hand-written strides are validated only when a cluster is created. The key is fixed, so refusing it later would lock a cluster's data.
+
+## Replacement voters saturate the survivors (0.4.0)
+
+Three runs of `gateway_peak.toml` at scale 0.1 on 13 hosts of 8 cores had a real power loss of 20 s, and a partition of 20 s a minute later.
+No run lost a write or gave a wrong answer. All three broke P5's time limits, and I did not keep their histories.
+
+| Build | Struck host | Steal, cores | Stall: power loss; partition, ms | Writes unanswered for 2 s | Errors | Local send p99.9, ms |
+|---|---|--:|--:|--:|--:|--:|
+| cc52f09 | an arbitrary one | 11.3 | 1,760; 2,542 | 4,043, warm-up included | 22,741 | 1,116 |
+| f391a0e | the busiest | 9.6 | 7,721; 8,700 | 2,587 | 56,040 | 3,273 |
+| The same with paced repairs, on the same machines | the busiest | 8.9 | 3,224; 8,065 | 252 | 5,241 | 949 |
+
+The first run missed the busiest host by my mistake: `start_offset_s` changes the strides that `zimra init` selects.
+
+Samples of each host, one a second, showed the cause. A lost host has a voter of 3 in 13 cells, and all their holders staged a
+replacement at once, at up to 64 MiB a second for each worker. In the second of the election, the two hosts that took the largest
+satellite's cells went from 0.5 to 1.8-2.0 Gbit/s, and from 3.5 idle cores to under one. Heartbeat delays do slow checkpoints,
+but only once a queue stands, which is too late for writes that have already waited 0.9 s. Version 0.3.0 postponed this staging, and that
+rule had gone with the other overload rules.
+
+| Option | Verdict |
+|---|---|
+| Postpone the staging by a few seconds | Not built. The same burst follows later. |
+| A lower fixed rate | Not built. It must suit both a worker with 3 MB and one with 750 MB, and a host has dozens. |
+| A random delay for each cell, as scheduled staging has | Not built. Small cells would have two copies for up to 21 s, at any load. |
+| **A rate of a tenth of the worker's held state a second** | Built. Every host's extra load is then in proportion to its own state, at any scale. |
+
+The peak fell to 1.3 Gbit/s. The price is that a large cell has two copies for 10 s instead of about 2. The measured build had a
+least rate of 1 MiB a second. An existing test needs a 2 MiB state restaged in about a second, so it is now 2 MiB.
+
+The partition still stalled writes for 8 s. Before it began, one of the two hosts had 1.2-1.9 idle cores and lost 1.7-2.6 to steal, so scale 0.1
+leaves these machines no spare capacity. In a profile of those two hosts during the 4 s after the power loss, mapping new huge pages took 10% of the
+satellites' time, and loading checkpoints 8%.
+
+Seen and not changed:
+
+- A restarted host has no idle core for about 25 s. It replays 4 GB of logs and receives its replicas again; I did not profile which costs more.
+- Among equal logs the higher satellite id wins an election. That is the successor, except where the slots wrap around. Satellite 289's cells
+  went to 359 and then to 288, which cost 0.3 to 2.6 s more in each of these faults.

@@ -42,8 +42,30 @@ computed, not timed. A send to another cell adds one to its latency. "Local" has
 **No variant meets both limits under both readings.** With the benchmark's traffic, the fitted table halves the load and adds
 0.4 ms to the p99. With traffic to all neighbours, 7% of sends take a round trip of 200-320 ms, so their p99 misses 60 ms. No
 fit that met the load limit came below about 6%. Far sends pay too: 27% of all pairs now have opposite headings, and their mean round
-trip rises by 42 ms. The 17% more owners each add a fixed cost, which I did not measure on a real fleet. I chose the table because
+trip rises by 42 ms. The 17% more owners each add a fixed cost, [measured below](#measured-on-a-fleet). I chose the table because
 the busiest satellite sizes the whole fleet. `phase_offsets = false` turns it off, together with the offsets.
+
+## Measured on a fleet
+
+Commit 5dadae9 ran against the same code with an empty `southbound.csv`, at the same time on two fleets of 13 hosts of 8 cores. The
+fleets then swapped builds. The load was `peak.toml` at scale 0.05 through city gateways, for 85 s. Every run kept every promise and had no error.
+
+| Fleet A; fleet B | All northbound | Fitted headings |
+|---|--:|--:|
+| Steal, cores | 6.7; 5.1 | 4.5; 1.9 |
+| Satellite cores | 24.0; 22.3 | 24.6; 22.5 |
+| Calls an operation; frames | 0.31; 0.62 in both | 0.34; 0.66-0.68 |
+| Handoffs | 16,992; 16,751 | 16,780; 16,820 |
+| Busiest satellite, cores | 1.0; 1.0 | 0.89; 0.60 |
+| Busiest satellite, MB | 1,949; 1,995 | 1,257; 1,328 |
+| Local send p50, ms | 36.3; 36.5 | 37.6; 34.6 |
+| Local send p99, ms | 61; 72 | 189; 52 |
+| Far send p99, ms | 215; 215 | 343; 329 |
+| Delivery p99, ms | 229; 223 | 327; 295 |
+
+The table costs a tenth more calls and 115-130 ms at the far sends' p99, and takes a third off the busiest satellite's memory. The 1-3%
+more CPU time is within what steal changes. In the run with the 189 ms, the feed load p99 was 161 ms too, so routes do not explain it; I did not find what does.
+These local sends are the benchmark's. Sends to all neighbours within 300 km have only the computed figures above.
 
 ## How the fit works
 
