@@ -144,9 +144,73 @@ are 4-8% below those of the second series in all four comparable runs. Those had
 machines, and I did not alternate the versions, so that neither shows nor excludes a regression. The run with larger connections had 504 elections without a
 fault, and one send of 4.8 s, which I did not diagnose. One of its hosts briefly lost 3.9 cores.
 
+## Fourth series (0.4.0)
+
+Every run has city gateways: `zone_resolution = 3`, 4,096 sessions a terminal and batches of 6 ms. Each row is one run. **No run lost a
+write or gave a wrong answer.** "Late" counts violations of P5's time limits, warm-up included. Their histories were discarded with the machines.
+
+| Build | Hosts x cores | Scale; seconds | Steal | Operations per core-second | Local send p99, ms | Errors | Late |
+|---|---|---|--:|--:|--:|--:|--:|
+| cc52f09 | 11 x 8 | 0.1; 120 | 5.2 | 7,884 | 90 | 0 | 0 |
+| cc52f09 | 11 x 8 | 0.2; 120 | 4.3 | 10,491 | 1,579 | 2,165,119 | 22,436 |
+| cc52f09 | 12 x 8 | 0.18; 240 | 4.0 | 9,897 | 435 | 330,652 | 2,251 |
+| cc52f09 | 12 x 8 | 0.15; 146 | 7.4 | 8,520 | 1,343 | 870,328 | 39,500 |
+| With one frame for all workers of a peer | 36 x 8 | 0.25; 80 | 40.0 | 8,477 | 372 | 84,936 | 47 |
+| f391a0e with paced repairs | 296 x 1 | 0.01; 40 | 5.6 | 2,098 | 57 | 0 | 0 |
+| 5dadae9 | 496 x 1 | 0.01; 250 | 8.7 | 2,030 | 94 | 0 | 0 |
+| cf98c06 | 11 x 8 | 0.1; 150 | 2.0 | 7,335 | 173 | 2,552 | 0 |
+| cf98c06 | 11 x 8 | 0.1; 150 | 4.7 | 6,860 | 1,952 | 950,883 | 29,801 |
+| cf98c06 | 11 x 8 | 0.1; 600 | 2.5 | 7,043 | 484 | 536,749 | 9,389 |
+
+The first four rows ran on processors of AMD family 26, and the last three on family 25. I did not alternate the builds, so **these rows
+neither show nor exclude a change between cc52f09 and cf98c06**. In the last three, the generators' clocks had drifted 55-80 ms apart; I did not check the hosts'.
+The 496 hosts also had 24 resets of owners, whose longest stall was 1,281 ms.
+
+The request for 1,000 machines was refused: "clusters of more than 500 nodes are not available now; ask for fewer, or continue without one".
+
+I did not try the whole peak. At scale 0.25 the busiest satellite took 1.9 cores and 6 GB, which extrapolates to 7.6 cores and 24 GB, and
+a cluster's machines have at most 8 cores.
+
+### Where the resources go
+
+These are call stacks of all hosts in the first run, in us for each operation. The satellites take 118.
+
+| us | Work | Each second |
+|--:|---|---|
+| 23.6 | Sockets and TLS | 204,000 frames between satellites; 304 MB to terminals |
+| 18.2 | Tasks of requests, calls and the outbox | 151,000 tasks; 73,000 calls |
+| 13.3 | Replication, without applying | 151,000 proposals |
+| 12.7 | Log thread | 21,200 syncs |
+| 9.7 | Applying commands | |
+| 7.3 | Waiting and waking | 112,000 waits |
+| 3.8 | Archive thread | 4,700 queries |
+| 3.8 | Huge-page and allocator threads | |
+| 3.0 | Feed handler | 200,000 loads |
+| 23 | The rest | |
+
+An account took 27 KB of memory, 13 KB of log and 5.6 KB of archive. The log was still 12 KB after ten minutes, so my guess that it is
+mostly the import's commands was wrong. At scale 0.25, 11 hosts would need about all of their 32 GB of memory and 24 GB of disk.
+
+### What limits a host
+
+I expected a hot worker or the tunnel's packets. But at scale 0.18 no satellite thread used more than 0.4 cores, and the tunnel's thread 0.8.
+
+- **The tunnel and its kernel threads take about one core** of each host at scale 0.1.
+- **Threads wait beside idle cores.** Busy threads spent 40-70% of the time in a run queue while their host had 2-3 idle cores. In a
+  scheduler trace of 0.5 s, 9,486 wake-ups went to a busy core while another was idle, and only 87 of those threads were moved.
+  A host therefore saturates when its satellites use about 4 cores.
+- **Steal is concentrated.** In the cf98c06 run with 29,801 violations, one host lost 2.6-4.3 cores for 100 s while six others had about 4
+  idle. A starved host keeps its leases, because a slow peer is not a dead one. So the worst host's worst minute decides a run.
+- **Owners are uneven.** The busiest of 13 hosts owns 11-17% of the sessions, against a mean of 7.7% (computed).
+
+Phases of 12 s alternated three policies within the run at scale 0.15. `SCHED_BATCH` cut context switches by 7-28%, but changed neither
+CPU time, waiting nor latency beyond the noise. Adding a niceness of 10, which favours the tunnel, did not either.
+
+Moving leases away from a starved host is the most promising step. It is not built.
+
 ## Open problems
 
-- A lost host's load moves to one other host, and writes stall for more than 2 s if that saturates
+- After a host's loss, writes stall for more than 2 s if a host that takes over saturates
   ([host-failover.md](host-failover.md)).
 - A satellite answers a write in 2 s only while the path to it works.
-- The whole peak needs hosts that carry about ten times the packets of these.
+- The whole peak needs hosts on which one satellite can use 8 cores.
