@@ -153,3 +153,29 @@ Seen and not changed:
 - A restarted host has no idle core for about 25 s. It replays 4 GB of logs and receives its replicas again; I did not profile which costs more.
 - Among equal logs the higher satellite id wins an election. That is the successor, except where the slots wrap around. Satellite 289's cells
   went to 359 and then to 288, which cost 0.3 to 2.6 s more in each of these faults.
+
+## With spare capacity: a learner that nobody tells
+
+The same faults struck the busiest of 13 hosts at scale 0.07, after a post to 5 million followers. The five runs of 130 s used the same
+machines, in this order. Only that host's logs were on the disk that drops unsynced writes, not its archive. No run lost a write.
+
+| Build | Steal | Post to the last follower, ms | Longest stall, ms | Errors | Writes unanswered for 2 s | p99.9: local send; feed load, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| cf98c06 | 3.8 | 1,919 | 8,213 | 0 | 0 | 595; 527 |
+| cf98c06 | 5.1 | 1,921 | 8,266 | 0 | 0 | 832; 743 |
+| cf98c06 | 4.6 | 1,426 | 8,233 | 1,006, for 6.5 s | 0 | 864; 757 |
+| With the change below | 5.4 | 1,201 | 1,687 | 0 | **575** | 916; 819 |
+| With the change below | 3.5 | 1,522 | 1,539 | 0 | **42** | 1,153; 1,084 |
+
+So I was probably wrong to blame the earlier stall of 8,065 ms on capacity alone. The second run's history showed that the slow requests were nearly
+all from two gateways, that each attempt timed out after 1.8 s, and that this ended about 10 s after the fault. That is `orphan_timeout`.
+
+A previous owner stays a learner for a few seconds. If the holder fails then, the elected one never contacts it. Each call through
+that satellite first waits for its replica to learn of a holder, and its next attempt needs the resend budget. A simulation reproduces the
+wait. That a gateway then exhausts the budget is from reading the code. The change makes a learner without a holder count as no replica.
+
+The 8 s stalls were gone in both runs with it. **But both broke P5, and I diagnosed neither, so I cannot exclude the change as their cause.**
+
+- In the first, one gateway had no answer for up to 3.5 s, from 3.7 s into the partition. That is about the client's connection timeout.
+  Its cells had no replica on the lost host by the report's account, so the stall metric omits it.
+- In the second, the examples took 2.0-2.1 s, in three distant cells, 11 s after the host's restart. In earlier runs that host had no idle core then.
