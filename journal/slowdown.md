@@ -68,7 +68,7 @@ by arithmetic a call waited 230, 460 and 920 ms before it tried another voter: 1
 ## The simulator's capacity
 
 A saturated host now raises its goodput by shedding writes: 4,827 a second, but 2,754 with all writes. A normal load of 57% of the former was an overload,
-so it is now a share of the latter. The overload and its 85% still refer to the best goodput. Several seeds reach only 81-84%. Their first seconds
+so it is now a share of the latter. The overload and its 85% still refer to the best goodput. Several seeds reach only 78-84%. Their first seconds
 are the worst, when a third of the arrivals are retries. A write batch of 180 instead of 230 failed more seeds (6 of 16 against 5).
 
 Tripling a shed write's retry delay made all 16 seeds of `satellite-overload` pass instead of 13. But 2 of 16 failovers then failed about 30 writes, whose

@@ -54,6 +54,19 @@ impl ResendBudget {
 mod tests {
     use super::*;
 
+    fn take_all(budget: &mut ResendBudget, now: MonotonicTime, is_optional: bool) -> u32 {
+        (0..).take_while(|_| budget.take_token(now, is_optional)).count() as u32
+    }
+
+    #[test]
+    fn optional_attempts_leave_tokens_and_both_answers_and_time_earn_them() {
+        let (budget, now) = (&mut ResendBudget::new(1), MonotonicTime(1_000_000));
+        assert_eq!(take_all(budget, now, true), MAX_TOKEN_COUNT / 4);
+        assert_eq!(take_all(budget, now, false), MAX_TOKEN_COUNT * 3 / 4);
+        (0..3 * ANSWERS_PER_TOKEN).for_each(|_| budget.record_answer());
+        assert_eq!(take_all(budget, now + 2 * TOKEN_INTERVAL, false), 5);
+    }
+
     #[test]
     fn saturation_shrinks_the_budget_and_leaves_no_debt() {
         let mut budget = ResendBudget::new(1);
