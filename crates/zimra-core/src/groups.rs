@@ -130,7 +130,13 @@ impl Groups {
                 let satellite = hint.holder.filter(|holder| *holder != local_satellite)?;
                 Some(Resolution::Remote(Holder { satellite, lease_number: hint.lease_number }))
             })
-            .unwrap_or(Resolution::Pending)
+            .unwrap_or_else(|| {
+                // An elected holder knows no learners, so one may hear nothing until it expires.
+                let is_voter = |group: &GroupId| {
+                    engine.get_status(*group).is_some_and(|it| it.voters.contains(&local_satellite))
+                };
+                if groups.iter().any(is_voter) { Resolution::Pending } else { Resolution::Absent }
+            })
     }
 
     pub(crate) fn get_served_group(&self, cell: CellId) -> Option<GroupId> {

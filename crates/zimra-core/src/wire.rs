@@ -46,7 +46,7 @@ pub(crate) enum Resolution {
     Remote(Holder),
     /// The replica knows no usable holder, but should learn of one soon.
     Pending,
-    /// There is no local replica.
+    /// There is no local replica, or only a learner that knows no usable holder.
     Absent,
 }
 

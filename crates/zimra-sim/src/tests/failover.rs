@@ -5,7 +5,7 @@ use std::time::Duration;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, ClientFrame, Password, Request, ServerFrame};
-use zimra_protocol::{GroupId, SatelliteId, WorkerAddress};
+use zimra_protocol::{CellId, GroupId, SatelliteId, WorkerAddress};
 use zimra_replication::Role;
 
 use super::assert_seeds_pass;
@@ -38,6 +38,17 @@ fn find_directory_holder(cluster: &Cluster) -> Option<SatelliteId> {
         let status = core.get_group_status(GroupId::Directory(0))?;
         (status.role == Role::Holder).then_some(address.satellite)
     })
+}
+
+/// Returns a sign-up, which may be repeated, and its cell.
+fn build_sign_up() -> (CellId, ClientFrame) {
+    let (latitude, longitude) = (6.5, 3.4);
+    let cell = Location::new(latitude, longitude).unwrap().to_cell();
+    let password = Password("password".into());
+    let sign_up =
+        AccountRequest::SignUp { handle: "lagos".into(), password, latitude, longitude, source: 0 };
+    let request = Request { token: None, idempotency_key: None, operation: sign_up.into() };
+    (cell, ClientFrame::Request { id: 0, request, elapsed_ms: 0 })
 }
 
 #[test]
@@ -95,14 +106,8 @@ fn cpu_shortage_causes_no_election_and_postpones_one_in_proportion() {
 #[test]
 fn lease_waits_for_a_successor_that_is_down_at_the_handoff() {
     let cluster = &mut start_cluster();
-    let (latitude, longitude) = (6.5, 3.4);
-    let cell = Location::new(latitude, longitude).unwrap().to_cell();
-    let password = Password("password".into());
-    let sign_up =
-        AccountRequest::SignUp { handle: "lagos".into(), password, latitude, longitude, source: 0 };
-    let request = Request { token: None, idempotency_key: None, operation: sign_up.into() };
+    let (cell, frame) = build_sign_up();
     let satellite = cluster.schedule.get_tenure(cell, cluster.get_time()).owner;
-    let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
     let _connection = cluster.open_connection(WorkerAddress { satellite, worker: 0 }, frame);
     let first_end = cluster.schedule.get_tenure(cell, cluster.get_time()).end;
     let tenure = cluster.schedule.get_tenure(cell, first_end);
@@ -121,6 +126,34 @@ fn lease_waits_for_a_successor_that_is_down_at_the_handoff() {
     assert_eq!(find_holder(cluster), Some(tenure.owner));
     run_for(cluster, Duration::from_secs(2));
     assert_eq!(find_holder(cluster), Some(successor));
+}
+
+#[test]
+fn learner_of_a_failed_holder_delays_no_request() {
+    let cluster = &mut start_cluster();
+    let (cell, frame) = build_sign_up();
+    let first = cluster.schedule.get_tenure(cell, cluster.get_time());
+    let address = WorkerAddress { satellite: first.owner, worker: 0 };
+    let _connection = cluster.open_connection(address, frame);
+    let tenure = cluster.schedule.get_tenure(cell, first.end);
+    let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
+    run_for(cluster, tenure.end - cluster.get_time() + Duration::from_millis(400));
+    cluster.add_condition(successor, Condition::Stopped, FAULT_DURATION);
+    run_for(cluster, Duration::from_secs(2));
+    let learner = cluster.list_cores().find(|(address, core)| {
+        let is_learner = |group| core.get_group_status(group).unwrap().role == Role::Learner;
+        address.satellite == tenure.owner && core.list_groups().into_iter().any(is_learner)
+    });
+    let address = learner.expect("the previous holder is a learner").0;
+
+    // The first request finds out that the scheduled owner has failed.
+    for timeout_ms in [1800, 300] {
+        let (_, mut frames) = cluster.open_connection(address, build_sign_up().1);
+        run_for(cluster, Duration::from_millis(timeout_ms));
+        let is_success =
+            matches!(frames.try_recv(), Ok(ServerFrame::Response { result: Ok(_), .. }));
+        assert!(is_success, "no success within timeout_ms = {timeout_ms}");
+    }
 }
 
 #[test]
