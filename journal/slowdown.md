@@ -38,7 +38,8 @@ At scale 0.0015, with 29,400 operations a second offered. *s* is the thread's ti
 - My first limit was a rate. A queue without quota asked for a turn at once, so workers spun at 3,000 turns a second. Batches are now 20 ms apart.
 - Refusing a cached feed load saves little, so they are exempt. Exempting them from the lag's limit too brought the collapse back (177,448 late writes at scale 0.004).
 
-At scale 0.004, with 78,000 offered, the late writes went from 135,500 (on another machine) to 1, at a goodput of 50,140.
+At scale 0.004, with 78,000 offered, the late writes went from 135,500 (on another machine) to 1, at a goodput of 50,140. Three runs of the final code had 0, 9 and 2, but a goodput
+of only 15,400-40,600, and errors continued afterwards. I did not separate the next section's changes from the machine's speed.
 
 ## Hundreds of light satellites
 
@@ -63,7 +64,7 @@ recovers when the load ends. Forwarded feed loads, remote event polls and failed
 
 Both followed an owner's inbound cutoff. Such an owner still sends: it answers older long polls, and returns its other calls when it resigns. So it counted as slow, and
 by arithmetic a call waited 230, 460 and 920 ms before it tried another voter: 1,610 ms. A doubled wait now ends when the callee falls silent, and
-`NotHolder` is no sign of life. A unit test reproduces the sequence; I have no trace of the real stalls.
+`NotHolder` is no sign of life. A unit test reproduces the sequence; I have no trace of the real stalls. In the next run of `all_faults.toml`, the longest stall after a cutoff was 1,313 ms.
 
 ## The simulator's capacity
 
