@@ -195,9 +195,9 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
         is_draining: satellite.is_draining(),
         restore_generation: satellite.cluster.restore_generation,
         replicas: Vec::new(),
-        metrics: [("full_disks".to_owned(), satellite.is_disk_full().into())].into(),
+        metrics: Default::default(),
     };
-    add_metrics(&mut status, process::list_metrics(path).chain(satellite.wal.list_metrics()));
+    add_metrics(&mut status, process::list_metrics(path).chain(satellite.list_storage_metrics()));
     add_metrics(&mut status, satellite.runner_metrics.list_values());
     status
 }

@@ -27,6 +27,11 @@ use crate::worker::{self, Worker};
 /// The subdirectory of a satellite's disk that holds its archive store.
 pub(crate) const ARCHIVE_DIRECTORY: &str = "archive";
 pub(crate) const NO_EVENT_LOOP: &str = "cannot create the event loop";
+/// The disk is verified about as often as the archive is audited: at this multiple of
+/// `archive_tail_age_s`, within the bounds below.
+const TAIL_AGES_PER_VERIFICATION: u64 = 10;
+const MIN_VERIFICATION_INTERVAL_S: u64 = 10;
+const MAX_VERIFICATION_INTERVAL_S: u64 = 600;
 
 /// The mailbox of a component that starts when it is first needed.
 pub(crate) struct LazyComponent<M> {
@@ -80,14 +85,26 @@ impl Satellite {
         let path = data_directory.get_satellite_directory(id);
         let directory = SatelliteDirectory::open(&path, &cluster.cluster_id, id)?;
         let deleted_text_retention = Duration::from_secs(cluster.deleted_text_retention_s.into());
+        let verification_interval = Duration::from_secs(
+            (TAIL_AGES_PER_VERIFICATION * u64::from(cluster.archive_tail_age_s))
+                .clamp(MIN_VERIFICATION_INTERVAL_S, MAX_VERIFICATION_INTERVAL_S),
+        );
         let archive_path = directory.get_path().join(ARCHIVE_DIRECTORY);
-        let archive = Arc::new(ArchiveStore::open(&archive_path, deleted_text_retention)?);
+        let archive = Arc::new(ArchiveStore::open(
+            &archive_path,
+            deleted_text_retention,
+            verification_interval,
+        )?);
 
         let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyComponent::new()).collect();
         let sync_progress: Arc<[_]> = workers.iter().map(|_| SyncProgress::default()).collect();
         let is_disk_full = Arc::<AtomicBool>::default();
         let layout = cluster.get_worker_layout();
-        let wal_config = WalConfig { deleted_text_retention, may_erase_text: has_log_entries };
+        let wal_config = WalConfig {
+            deleted_text_retention,
+            may_erase_text: has_log_entries,
+            verification_interval,
+        };
         let (wal, replay) = Wal::open(&directory, wal_config, {
             let (workers, is_disk_full, threads) =
                 (workers.clone(), is_disk_full.clone(), threads.clone());
@@ -210,6 +227,13 @@ impl Satellite {
 
     pub(crate) fn is_disk_full(&self) -> bool {
         self.is_disk_full.load(Relaxed)
+    }
+
+    /// Returns the metrics of the disk. The values of equal names are to be added.
+    pub(crate) fn list_storage_metrics(&self) -> Vec<(&'static str, u64)> {
+        let is_full = self.is_disk_full() || self.directory.is_space_low();
+        [vec![("full_disks", is_full.into())], self.wal.list_metrics(), self.archive.list_metrics()]
+            .concat()
     }
 }
 

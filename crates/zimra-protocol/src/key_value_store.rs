@@ -51,6 +51,12 @@ pub trait KeyValueStore: Send + Sync {
         kind: WriteKind,
     ) -> Result<(), StoreError>;
 
+    /// Returns whether the store has found damage, for example in the background, and waits for
+    /// [`Self::reset`]. Unlike the other methods, it never blocks.
+    fn is_corrupt(&self) -> bool {
+        false
+    }
+
     /// Replaces a corrupt store with an empty one.
     fn reset(&self) -> Result<(), StoreError>;
 }

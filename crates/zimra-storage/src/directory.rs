@@ -49,6 +49,11 @@ impl SatelliteDirectory {
         &self.path
     }
 
+    /// Returns whether the free space is below the reserve at this moment.
+    pub fn is_space_low(&self) -> bool {
+        measure_available_bytes(&self.path).is_ok_and(|bytes| bytes < RESERVED_BYTES)
+    }
+
     fn claim_ownership(&self, owner: String) -> Result<(), StorageError> {
         let identity_path = self.path.join("identity");
         let content = match fs::read(&identity_path) {
@@ -98,8 +103,9 @@ fn parse_identity(content: &[u8]) -> Option<(u32, &str)> {
     Some((version.parse().ok()?, owner.trim_end()))
 }
 
-/// Durably creates the private directory at the absolute `path`, and its missing ancestors.
-pub(crate) fn create_directory(path: &Path) -> Result<(), StorageError> {
+/// Durably creates the private directory at `path`, and its missing ancestors.
+pub fn create_directory(path: &Path) -> Result<(), StorageError> {
+    let path = &std::path::absolute(path).describe_error("resolve", path)?;
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     DirBuilder::new().recursive(true).mode(0o700).create(path).describe_error("create", path)?;
     // An earlier process may have ended between creating `path` and syncing its parent.
@@ -127,5 +133,41 @@ pub(crate) fn sync_parent(path: &Path) -> Result<(), StorageError> {
 
 /// Makes every creation and removal of a file in the directory at `path` durable.
 pub(crate) fn sync_directory(path: &Path) -> Result<(), StorageError> {
+    #[cfg(test)]
+    tests::SYNCED_DIRECTORIES.with_borrow_mut(|paths| paths.push(path.into()));
     File::open(path).and_then(|directory| directory.sync_all()).describe_error("sync", path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::time::Duration;
+
+    use zimra_protocol::KeyValueStore;
+
+    use super::*;
+    use crate::ArchiveStore;
+
+    thread_local! {
+        pub(super) static SYNCED_DIRECTORIES: RefCell<Vec<PathBuf>> = const { RefCell::new(Vec::new()) };
+    }
+
+    #[test]
+    fn parent_of_every_new_directory_is_synced() {
+        let root = tempfile::tempdir().unwrap();
+        create_directory(&root.path().join("data/satellites")).unwrap();
+        assert_eq!(SYNCED_DIRECTORIES.take(), [root.path().join("data"), root.path().into()]);
+    }
+
+    #[test]
+    fn parent_of_the_archive_is_synced_by_each_opening() {
+        let (root, day) = (tempfile::tempdir().unwrap(), Duration::from_secs(86_400));
+        for _ in 0..2 {
+            ArchiveStore::open(&root.path().join("archive"), day, day)
+                .unwrap()
+                .get(b"key")
+                .unwrap();
+            assert!(SYNCED_DIRECTORIES.take().contains(&root.path().into()));
+        }
+    }
 }

@@ -9,10 +9,11 @@ mod directory;
 mod error;
 mod log;
 mod purge_timer;
+mod verification;
 mod wal;
 
 pub use archive::{ArchiveFault, ArchiveStore};
-pub use directory::SatelliteDirectory;
+pub use directory::{SatelliteDirectory, create_directory};
 pub use error::StorageError;
 pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent};
 

@@ -157,7 +157,11 @@ mod tests {
         let mut log = SimulatedLog::default();
         for _ in 0..40 {
             let deleted_text_retention = std::time::Duration::from_secs(86_400);
-            let config = WalConfig { deleted_text_retention, may_erase_text: |_| true };
+            let config = WalConfig {
+                deleted_text_retention,
+                may_erase_text: |_| true,
+                verification_interval: deleted_text_retention,
+            };
             let (real_log, replay) = Wal::open(&directory, config, drop).unwrap();
             assert_eq!(
                 Vec::from_iter(log.replay_records().into_values().flatten()),

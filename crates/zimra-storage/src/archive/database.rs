@@ -14,7 +14,7 @@ use serde_bytes::ByteBuf;
 use super::error::Failure;
 use super::tables::{self, LATEST};
 use crate::directory::create_directory;
-use crate::log::SegmentLog;
+use crate::log::{SegmentLog, find_damaged_segment};
 
 pub(super) const TREE_DIRECTORY: &str = "tree";
 /// Compactions write less with a larger memtable, but every satellite keeps one in memory.
@@ -103,7 +103,7 @@ impl Database {
         if entries.is_empty() {
             return Ok(());
         }
-        if self.tree.l0_run_count() >= MAX_UNCOMPACTED_RUN_COUNT {
+        if self.is_compaction_behind() {
             return Err(Failure::Temporary("compaction is too far behind".to_owned()));
         }
         if self.tree.active_memtable().size() > MAX_MEMTABLE_BYTES {
@@ -128,6 +128,10 @@ impl Database {
         Ok(())
     }
 
+    pub(super) fn is_compaction_behind(&self) -> bool {
+        self.tree.l0_run_count() >= MAX_UNCOMPACTED_RUN_COUNT
+    }
+
     pub(super) fn needs_flush(&self) -> bool {
         self.tree.active_memtable().size() > MEMTABLE_BYTES
     }
@@ -145,10 +149,32 @@ impl Database {
         Ok(self.lock_journal().log.start_deletion(end_segment)?)
     }
 
-    /// Removes from the files every value that was overwritten before this call.
-    pub(super) fn purge_overwritten_values(&self) -> Result<(), Failure> {
+    /// Like [`Self::flush_memtable`], and waits until the journal's segments are deleted.
+    fn empty_journal(&self) -> Result<(), Failure> {
         self.flush_memtable()?;
-        self.lock_journal().log.finish_deletion()?;
+        Ok(self.lock_journal().log.finish_deletion()?)
+    }
+
+    /// Verifies the journal's files. If one is damaged, replaces them with a table of the memtable,
+    /// which has all of their batches, and returns true.
+    pub(super) fn repair_journal(&self) -> Result<bool, Failure> {
+        let journal = self.lock_journal();
+        let (directory, segments) =
+            (journal.log.get_directory().to_owned(), journal.log.list_segments());
+        drop(journal);
+        let damaged_segment = find_damaged_segment(&directory, &segments)?;
+        // A segment that a flush has deleted meanwhile is not damaged.
+        let is_damaged = damaged_segment >= Some(self.lock_journal().log.get_oldest_number());
+        if is_damaged {
+            create_directory(&directory)?;
+            self.empty_journal()?;
+        }
+        Ok(is_damaged)
+    }
+
+    /// Leaves no value that was overwritten before this call in the journal or a current table.
+    pub(super) fn purge_overwritten_values(&self) -> Result<(), Failure> {
+        self.empty_journal()?;
         tables::rewrite_tables(&self.tree)
     }
 }

@@ -1,5 +1,4 @@
-//! [`Maintenance`]: the archive store's background thread. It flushes and compacts, and removes
-//! deleted text in time. Without such work it waits, and has no timer.
+//! [`Maintenance`]: starts the archive store's background thread, and tells it which tasks are due.
 //!
 //! A marker file is synced before a batch with an erasure, so that a restart cannot cancel the
 //! purge. A purge first renames the marker, so that an erasure during the purge gets a new one.
@@ -9,25 +8,29 @@ use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use super::database::Database;
+use super::Store;
 use super::error::Failure;
 use super::migration::KEYSPACES_DIRECTORY;
-use super::{Store, tables};
+use super::tasks::{RetryTimes, Task, run_tasks};
 use crate::StorageError;
 use crate::directory::{create_directory, remove_if_present, sync_parent};
 use crate::error::IoContext;
-use crate::purge_timer::PurgeTimer;
+use crate::purge_timer::{PurgeTimer, RetentionDeadline};
+use crate::verification::draw_first_verification_time;
 
 const DUE_MARKER: &str = "purge-due";
 const RUNNING_MARKER: &str = "purge-running";
-const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The subdirectory of `corrupt_directory` that holds the files.
+const CORRUPT_STORE_DIRECTORY: &str = "archive";
 
 pub(super) struct Maintenance {
     directory: PathBuf,
     /// Holds the files of the latest corrupt store for an operator, until they are purged.
     corrupt_directory: PathBuf,
+    pub(super) verification_interval: Duration,
+    retention_deadline: RetentionDeadline,
     state: Mutex<State>,
     has_work: Condvar,
 }
@@ -40,33 +43,43 @@ struct State {
     has_due_marker: bool,
     /// Runs from the first erasure that no purge covers.
     purge_timer: PurgeTimer,
+    /// Has the deadline of the oldest purge that is incomplete.
+    running_purge_timer: PurgeTimer,
     /// Runs while `corrupt_directory` exists.
     corrupt_files_timer: PurgeTimer,
+    /// `None` while the store has no files.
+    next_verification: Option<Instant>,
 }
 
 impl State {
-    fn get_remaining_time(&self) -> Option<Duration> {
-        let timers = [self.purge_timer, self.corrupt_files_timer];
-        timers.iter().filter_map(PurgeTimer::get_remaining_time).min()
+    fn list_timers(&self) -> [PurgeTimer; 3] {
+        [self.purge_timer, self.running_purge_timer, self.corrupt_files_timer]
+    }
+
+    /// Returns how long the thread may wait. An expired timer's task waits for `retry_time`.
+    fn get_timeout(&self, retry_time: Option<Instant>) -> Option<Duration> {
+        let timeouts = self.list_timers().map(|timer| timer.get_timeout());
+        let timeouts =
+            timeouts.into_iter().flatten().filter(|it| retry_time.is_none() || !it.is_zero());
+        let times = self.next_verification.into_iter().chain(retry_time);
+        timeouts.chain(times.map(|time| time.saturating_duration_since(Instant::now()))).min()
     }
 }
 
-/// The work that is due. Each part stays due until it succeeds.
-#[derive(Default, PartialEq)]
-struct Tasks {
-    delete_corrupt_files: bool,
-    flush: bool,
-    purge: bool,
-}
-
 impl Maintenance {
-    pub(super) fn new(directory: &Path, deleted_text_retention: Duration) -> Self {
+    pub(super) fn new(
+        directory: &Path,
+        deleted_text_retention: Duration,
+        verification_interval: Duration,
+    ) -> Self {
         let corrupt_directory = directory.with_extension("corrupt");
-        let [mut purge_timer, mut corrupt_files_timer] =
-            [PurgeTimer::new(deleted_text_retention); 2];
+        let [mut purge_timer, running_purge_timer, mut corrupt_files_timer] =
+            [PurgeTimer::new(deleted_text_retention); 3];
         // No store of an earlier format has ever been purged.
         for name in [DUE_MARKER, RUNNING_MARKER, KEYSPACES_DIRECTORY] {
             purge_timer.resume_from_file(&directory.join(name));
+            corrupt_files_timer
+                .resume_from_file(&corrupt_directory.join(CORRUPT_STORE_DIRECTORY).join(name));
         }
         corrupt_files_timer.resume_from_file(&corrupt_directory);
         let state = Mutex::new(State {
@@ -75,9 +88,24 @@ impl Maintenance {
             is_flush_requested: false,
             has_due_marker: false,
             purge_timer,
+            running_purge_timer,
             corrupt_files_timer,
+            next_verification: directory
+                .exists()
+                .then(|| draw_first_verification_time(verification_interval)),
         });
-        Self { directory: directory.into(), corrupt_directory, state, has_work: Condvar::new() }
+        Self {
+            directory: directory.into(),
+            corrupt_directory,
+            verification_interval,
+            retention_deadline: RetentionDeadline::default(),
+            state,
+            has_work: Condvar::new(),
+        }
+    }
+
+    pub(super) fn is_purge_overdue(&self) -> bool {
+        self.retention_deadline.has_passed()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -88,9 +116,10 @@ impl Maintenance {
     pub(super) fn wake_thread(store: &Arc<Store>) -> Result<(), StorageError> {
         let maintenance = &store.maintenance;
         let mut state = maintenance.lock_state();
-        if state.thread.is_some() {
+        maintenance.retention_deadline.update_from(&state.list_timers());
+        if state.thread.is_some() || state.is_closed {
             maintenance.has_work.notify_one();
-        } else if state.is_flush_requested || state.get_remaining_time().is_some() {
+        } else if state.is_flush_requested || state.get_timeout(None).is_some() {
             let (builder, store) = (thread::Builder::new(), store.clone());
             let thread = builder.name("archive-tables".into()).spawn(move || run_tasks(&store));
             state.thread = Some(
@@ -117,6 +146,17 @@ impl Maintenance {
         self.lock_state().is_flush_requested = true;
     }
 
+    pub(super) fn schedule_verification(&self) {
+        let draw_time = || draw_first_verification_time(self.verification_interval);
+        self.lock_state().next_verification.get_or_insert_with(draw_time);
+    }
+
+    /// Has the files of a corrupt store deleted now, if there are any.
+    pub(super) fn expire_corrupt_files(&self) {
+        self.lock_state().corrupt_files_timer.expire_early();
+        self.has_work.notify_one();
+    }
+
     /// Durably schedules a purge that starts after `erase` has returned.
     pub(super) fn run_erasure<T>(
         &self,
@@ -135,90 +175,85 @@ impl Maintenance {
     }
 
     /// Moves the closed store's files out of the way, in place of those of an earlier corrupt store.
+    /// They are deleted no later than they would have been purged.
     pub(super) fn move_corrupt_files(&self) -> Result<(), StorageError> {
         let mut state = self.lock_state();
-        state.has_due_marker = false;
+        (state.has_due_marker, state.next_verification) = (false, None);
+        let timers = state.list_timers();
+        timers.into_iter().for_each(|timer| state.corrupt_files_timer.merge_deadline(timer));
+        state.purge_timer.stop();
+        state.running_purge_timer.stop();
         if !self.directory.try_exists().describe_error("find", &self.directory)? {
             return Ok(());
         }
         state.corrupt_files_timer.start();
         remove_if_present(&self.corrupt_directory)?;
         create_directory(&self.corrupt_directory)?;
-        fs::rename(&self.directory, self.corrupt_directory.join("archive"))
+        fs::rename(&self.directory, self.corrupt_directory.join(CORRUPT_STORE_DIRECTORY))
             .describe_error("rename", &self.directory)?;
         sync_parent(&self.directory)
     }
 
-    /// Waits until work is due, and adds it to `tasks`. Returns false once the store is closed.
-    fn wait_for_tasks(&self, tasks: &mut Tasks) -> bool {
-        let mut state = self.lock_state();
-        if *tasks != Tasks::default() {
-            let result =
-                self.has_work.wait_timeout_while(state, RETRY_INTERVAL, |it| !it.is_closed);
-            state = result.unwrap_or_else(PoisonError::into_inner).0;
-        }
-        loop {
-            tasks.delete_corrupt_files |= state.corrupt_files_timer.take_expiry();
-            tasks.flush |= mem::take(&mut state.is_flush_requested);
-            tasks.purge |= state.purge_timer.take_expiry();
-            if state.is_closed || *tasks != Tasks::default() {
-                return !state.is_closed;
+    /// Waits until tasks are due, and returns them, or `None` once the store is closed. A task in
+    /// `retry_times` is due at its time there, and is then removed.
+    pub(super) fn wait_for_tasks(&self, retry_times: &mut RetryTimes) -> Option<Vec<Task>> {
+        let mut guard = self.lock_state();
+        while !guard.is_closed {
+            let (state, now) = (&mut *guard, Instant::now());
+            state.purge_timer.transfer_expiry(&mut state.running_purge_timer);
+            self.retention_deadline.update_from(&state.list_timers());
+            let is_verification_due = state.next_verification.is_some_and(|time| time <= now);
+            if is_verification_due {
+                state.next_verification = Some(now + self.verification_interval);
             }
-            let timeout = state.get_remaining_time().unwrap_or(Duration::MAX);
-            let result = self.has_work.wait_timeout(state, timeout);
-            state = result.unwrap_or_else(PoisonError::into_inner).0;
+            let requests = [
+                (Task::DeleteCorruptFiles, state.corrupt_files_timer.has_expired()),
+                (Task::Verify, is_verification_due),
+                (Task::Flush, mem::take(&mut state.is_flush_requested)),
+                (Task::Purge, state.running_purge_timer.is_running()),
+            ];
+            let tasks = Vec::from_iter(requests.into_iter().filter_map(|(task, is_requested)| {
+                retry_times.get(&task).map_or(is_requested, |time| *time <= now).then_some(task)
+            }));
+            if !tasks.is_empty() {
+                retry_times.retain(|task, _| !tasks.contains(task));
+                return Some(tasks);
+            }
+            let timeout = state.get_timeout(retry_times.values().min().copied());
+            let result = self.has_work.wait_timeout(guard, timeout.unwrap_or(Duration::MAX));
+            guard = result.unwrap_or_else(PoisonError::into_inner).0;
         }
+        None
     }
 
-    fn purge_deleted_text(&self, database: &Database) -> Result<(), Failure> {
+    pub(super) fn delete_corrupt_files(&self) -> Result<(), StorageError> {
+        let mut state = self.lock_state();
+        remove_if_present(&self.corrupt_directory)?;
+        sync_parent(&self.corrupt_directory)?;
+        state.corrupt_files_timer.stop();
+        Ok(())
+    }
+
+    pub(super) fn start_purge(&self) -> Result<(), StorageError> {
         let [due_path, running_path] =
             [DUE_MARKER, RUNNING_MARKER].map(|name| self.directory.join(name));
-        {
-            let mut state = self.lock_state();
-            state.has_due_marker = false;
-            if due_path.exists() && !running_path.exists() {
-                fs::rename(&due_path, &running_path).describe_error("rename", &due_path)?;
-            }
+        let mut state = self.lock_state();
+        state.has_due_marker = false;
+        if due_path.exists() && !running_path.exists() {
+            fs::rename(&due_path, &running_path).describe_error("rename", &due_path)?;
         }
-        database.purge_overwritten_values()?;
+        Ok(())
+    }
+
+    pub(super) fn finish_purge(&self) -> Result<(), StorageError> {
+        let (mut state, running_path) = (self.lock_state(), self.directory.join(RUNNING_MARKER));
         remove_if_present(&running_path)?;
-        Ok(sync_parent(&running_path)?)
-    }
-}
-
-fn run_tasks(store: &Store) {
-    let mut tasks = Tasks::default();
-    while store.maintenance.wait_for_tasks(&mut tasks) {
-        if let Err(error) = run_due_tasks(store, &mut tasks) {
-            tracing::warn!(%error, "the maintenance of the archive store failed");
-            // The next opening deletes the files of an incomplete flush or compaction.
-            store.close_database();
+        // After a failed attempt, the erasures that the last one covered still have their marker.
+        if !state.purge_timer.is_running() {
+            remove_if_present(&self.directory.join(DUE_MARKER))?;
         }
+        sync_parent(&running_path)?;
+        state.running_purge_timer.stop();
+        Ok(())
     }
-}
-
-fn run_due_tasks(store: &Store, tasks: &mut Tasks) -> Result<(), Box<dyn std::error::Error>> {
-    let maintenance = &store.maintenance;
-    if tasks.delete_corrupt_files {
-        let _state = maintenance.lock_state();
-        remove_if_present(&maintenance.corrupt_directory)?;
-        sync_parent(&maintenance.corrupt_directory)?;
-        tasks.delete_corrupt_files = false;
-    }
-    if tasks.flush {
-        store.run_operation(|database| {
-            // Compactions stop for the next flush, which resumes them.
-            if database.needs_flush() {
-                database.flush_memtable()?;
-            }
-            while tables::compact_next_level(&database.tree)? && !database.needs_flush() {}
-            Ok(())
-        })?;
-        tasks.flush = false;
-    }
-    if tasks.purge {
-        store.run_operation(|database| maintenance.purge_deleted_text(database))?;
-        tasks.purge = false;
-    }
-    Ok(())
 }

@@ -8,8 +8,10 @@ mod error;
 mod maintenance;
 mod migration;
 mod tables;
+mod tasks;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
@@ -22,7 +24,11 @@ use self::error::Failure;
 use self::maintenance::Maintenance;
 use self::tables::LATEST;
 use crate::StorageError;
+use crate::directory::{RESERVED_BYTES, measure_available_bytes};
 use crate::error::IoContext;
+
+/// The store is reported as unwritable for this long after a failed write, unless a later one succeeds.
+const WRITE_FAILURE_REPORT_DURATION: Duration = Duration::from_secs(60);
 
 /// An emulated fault of the archive's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,10 +37,12 @@ pub enum ArchiveFault {
     FailingSync,
     /// Every read of the present files fails with `EIO`.
     FailingRead,
+    /// The store measures at most this many bytes of free space.
+    LimitedSpace(u64),
 }
 
 /// A satellite's archive shards. It opens no file and starts no thread until it is used, or until
-/// deleted text is due to be purged.
+/// its files are due to be verified or purged.
 pub struct ArchiveStore(Arc<Store>);
 
 struct Store {
@@ -43,14 +51,19 @@ struct Store {
     database: RwLock<Option<Database>>,
     health: Mutex<Health>,
     maintenance: Maintenance,
+    /// How often the journal or the list of tables was repaired from memory.
+    repair_count: AtomicU64,
 }
 
 #[derive(Default)]
 struct Health {
     damage: Option<String>,
+    unwritable_until: Option<Instant>,
     /// The times at which the emulated faults end.
     failing_sync_until: Option<Instant>,
     failing_read_until: Option<Instant>,
+    limited_space_until: Option<Instant>,
+    space_limit_bytes: u64,
 }
 
 fn is_active(fault_end: Option<Instant>) -> bool {
@@ -59,13 +72,19 @@ fn is_active(fault_end: Option<Instant>) -> bool {
 
 impl ArchiveStore {
     /// Returns the store in the absolute `directory`, which is created on first use. An erased
-    /// value leaves its files within `deleted_text_retention`.
-    pub fn open(directory: &Path, deleted_text_retention: Duration) -> Result<Self, StorageError> {
+    /// value leaves its files within `deleted_text_retention`. Its files are verified every
+    /// `verification_interval`.
+    pub fn open(
+        directory: &Path,
+        deleted_text_retention: Duration,
+        verification_interval: Duration,
+    ) -> Result<Self, StorageError> {
         let store = Arc::new(Store {
             directory: directory.into(),
             database: RwLock::default(),
             health: Mutex::default(),
-            maintenance: Maintenance::new(directory, deleted_text_retention),
+            maintenance: Maintenance::new(directory, deleted_text_retention, verification_interval),
+            repair_count: AtomicU64::new(0),
         });
         Maintenance::wake_thread(&store)?;
         Ok(Self(store))
@@ -77,7 +96,21 @@ impl ArchiveStore {
         match fault {
             ArchiveFault::FailingSync => health.failing_sync_until = end,
             ArchiveFault::FailingRead => health.failing_read_until = end,
+            ArchiveFault::LimitedSpace(bytes) => {
+                (health.limited_space_until, health.space_limit_bytes) = (end, bytes);
+            }
         }
+    }
+
+    /// Returns the store's metrics by name. It never waits for the disk.
+    pub fn list_metrics(&self) -> Vec<(&'static str, u64)> {
+        let is_unwritable = is_active(self.0.lock_health().unwritable_until);
+        vec![
+            ("damaged_stores", self.is_corrupt().into()),
+            ("unwritable_archive_stores", is_unwritable.into()),
+            ("repaired_logs_total", self.0.repair_count.load(Relaxed)),
+            ("overdue_purges", self.0.maintenance.is_purge_overdue().into()),
+        ]
     }
 
     fn run_read<T>(
@@ -112,20 +145,76 @@ impl Store {
         *self.lock_database() = None;
     }
 
+    fn is_corrupt(&self) -> bool {
+        self.lock_health().damage.is_some()
+    }
+
+    /// Fails unless `size_bytes` are free beside the reserve of the write-ahead log. The files of a
+    /// corrupt store are deleted early if they keep the disk from having that, or count as full.
+    fn require_space(&self, size_bytes: u64) -> Result<(), Failure> {
+        let mut available_bytes = measure_available_bytes(&self.directory)?;
+        let health = self.lock_health();
+        if is_active(health.limited_space_until) {
+            available_bytes = available_bytes.min(health.space_limit_bytes);
+        }
+        drop(health);
+        let required_bytes = RESERVED_BYTES + size_bytes;
+        if available_bytes < required_bytes + RESERVED_BYTES {
+            self.maintenance.expire_corrupt_files();
+        }
+        if available_bytes < required_bytes {
+            return Err(Failure::Temporary(format!(
+                "the disk has {available_bytes} bytes free, expected at least {required_bytes}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Closes the corrupt store, and moves its files away. It stays corrupt until it is reset.
+    fn discard_corrupt_files(
+        self: &Arc<Self>,
+        database: &mut Option<Database>,
+    ) -> Result<(), StorageError> {
+        *database = None;
+        self.maintenance.move_corrupt_files()?;
+        Maintenance::wake_thread(self)
+    }
+
+    /// Opens the database unless it is open, and returns its exclusive lock.
+    fn lock_open_database(
+        self: &Arc<Self>,
+    ) -> Result<RwLockWriteGuard<'_, Option<Database>>, StoreError> {
+        let mut database = self.lock_database();
+        if database.is_none() {
+            *database = Some(self.run_unless_damaged(|| {
+                let database = self.open_database()?;
+                self.maintenance.schedule_verification();
+                Maintenance::wake_thread(self)?;
+                Ok(database)
+            })?);
+        }
+        Ok(database)
+    }
+
     fn run_operation<T>(
-        &self,
+        self: &Arc<Self>,
         operation: impl FnOnce(&Database) -> Result<T, Failure>,
     ) -> Result<T, StoreError> {
         // Damage is recorded under the lock, so that it never refers to files that were replaced.
         let mut guard = self.database.read().unwrap_or_else(PoisonError::into_inner);
         if guard.is_none() {
             drop(guard);
-            let mut database = self.lock_database();
-            if database.is_none() {
-                *database = Some(self.run_unless_damaged(|| self.open_database())?);
-            }
-            guard = RwLockWriteGuard::downgrade(database);
+            guard = RwLockWriteGuard::downgrade(self.lock_open_database()?);
         }
+        self.run_unless_damaged(|| operation(guard.as_ref().expect("the database is open")))
+    }
+
+    /// Like [`Self::run_operation`], while no other operation runs.
+    fn run_exclusive_operation(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Database) -> Result<(), Failure>,
+    ) -> Result<(), StoreError> {
+        let guard = self.lock_open_database()?;
         self.run_unless_damaged(|| operation(guard.as_ref().expect("the database is open")))
     }
 
@@ -191,12 +280,14 @@ impl KeyValueStore for ArchiveStore {
         kind: WriteKind,
     ) -> Result<(), StoreError> {
         let Store { maintenance, .. } = &*self.0;
-        self.0.run_operation(|database| {
+        let size_bytes = entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+        let result = self.0.run_operation(|database| {
+            self.0.require_space(size_bytes)?;
             let is_sync_failing = is_active(self.0.lock_health().failing_sync_until);
             let write = || database.write_batch(entries, is_sync_failing);
             let is_erasure = kind == WriteKind::Erasure;
             let result = if is_erasure { maintenance.run_erasure(write) } else { write() };
-            let needs_flush = database.needs_flush();
+            let needs_flush = database.needs_flush() || database.is_compaction_behind();
             if needs_flush {
                 maintenance.request_flush();
             }
@@ -204,20 +295,26 @@ impl KeyValueStore for ArchiveStore {
                 Maintenance::wake_thread(&self.0)?;
             }
             result
-        })
+        });
+        self.0.lock_health().unwritable_until = matches!(result, Err(StoreError::Unavailable(_)))
+            .then(|| Instant::now() + WRITE_FAILURE_REPORT_DURATION);
+        result
+    }
+
+    fn is_corrupt(&self) -> bool {
+        self.0.is_corrupt()
     }
 
     /// Does nothing unless the store is corrupt, so that two reports of one fault reset it once.
     fn reset(&self) -> Result<(), StoreError> {
         let store = &self.0;
-        if store.lock_health().damage.is_none() {
+        if !store.is_corrupt() {
             return Ok(());
         }
         let mut database = store.lock_database();
-        if store.lock_health().damage.is_some() {
-            *database = None;
-            (store.maintenance.move_corrupt_files())
-                .and_then(|()| Maintenance::wake_thread(store))
+        if store.is_corrupt() {
+            store
+                .discard_corrupt_files(&mut database)
                 .map_err(|error| StoreError::Unavailable(error.to_string()))?;
             let mut health = store.lock_health();
             (health.damage, health.failing_read_until) = (None, None);

@@ -2,17 +2,19 @@
 //! numbers of the journal's batches.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, SeqNo};
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::error::Failure;
-use crate::directory::{RESERVED_BYTES, create_directory, measure_available_bytes, sync_directory};
+use crate::directory::{create_directory, remove_if_present, sync_directory};
 use crate::error::IoContext;
+use crate::verification::read_from_disk;
 
 /// Every read sees the latest batch, so no older value of a key is kept for a snapshot.
 pub(super) const LATEST: SeqNo = SeqNo::MAX;
@@ -21,11 +23,17 @@ const BLOCK_CACHE_BYTES: u64 = 256 * 1024;
 /// Every fourth flush rewrites the first level, which holds four tables.
 const TABLE_BYTES: u64 = 8 * 1024 * 1024;
 const MAX_OPEN_FILES: usize = 64;
+const TABLES_DIRECTORY: &str = "tables";
+const POINTER_FILE: &str = "current";
 
 /// Opens or creates the tables in `directory`.
 pub(super) fn open_tables(directory: &Path) -> Result<AnyTree, Failure> {
     create_directory(directory)?;
-    verify_table_list(directory)?;
+    // Without a pointer `lsm_tree` creates an empty tree, and never deletes the tables that it finds.
+    let has_tables = fs::read_dir(directory.join(TABLES_DIRECTORY)).is_ok_and(|it| it.count() > 0);
+    if has_tables || directory.join(POINTER_FILE).symlink_metadata().is_ok() {
+        verify_table_list(directory)?;
+    }
     let [plain, lz4] = [CompressionType::None, CompressionType::Lz4];
     // Every read visits the two small upper levels, so their filters and indexes stay in memory. Of
     // a deeper table, only the index of their partitions does.
@@ -44,19 +52,53 @@ pub(super) fn open_tables(directory: &Path) -> Result<AnyTree, Failure> {
 /// `lsm_tree` stores the number and checksum of its list of tables in `current`, but never verifies
 /// the checksum. A flipped bit in that list can reorder a key's values.
 fn verify_table_list(directory: &Path) -> Result<(), Failure> {
-    let pointer_path = directory.join("current");
-    let pointer = match fs::read(&pointer_path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        result => result.describe_error("read", &pointer_path)?,
+    let read_file = |name: &str| {
+        let mut content = Vec::<u8>::new();
+        read_from_disk(&directory.join(name), u64::MAX, |chunk| content.extend(chunk))
+            .map(|()| content)
     };
-    if let Some((number, checksum)) = pointer.split_first_chunk() {
-        let path = directory.join(format!("v{}", u64::from_le_bytes(*number)));
-        let table_list = fs::read(&path).describe_error("read", &path)?;
-        if checksum.starts_with(&xxhash_rust::xxh3::xxh3_128(&table_list).to_le_bytes()) {
+    if let Some((number, checksum)) = read_file(POINTER_FILE)?.split_first_chunk() {
+        let table_list = read_file(&format!("v{}", u64::from_le_bytes(*number)))?;
+        // The last byte is the type of the checksum.
+        if checksum.strip_suffix(&[0]) == Some(&xxh3_128(&table_list).to_le_bytes()) {
             return Ok(());
         }
     }
-    Err(Failure::Damage("the list of tables does not match its checksum".to_owned()))
+    Err(Failure::Damage("the list of tables is missing, or does not match its checksum".to_owned()))
+}
+
+/// Verifies the list of tables of the open `tree`, and writes it again from memory if it is damaged.
+/// Returns whether it was. No compaction may be running.
+pub(super) fn repair_table_list(tree: &AnyTree) -> Result<bool, Failure> {
+    let (directory, _flush_lock) = (&tree.tree_config().path, tree.get_flush_lock());
+    match verify_table_list(directory) {
+        Err(Failure::Damage(_)) => {
+            // No key is empty, so this drops no table. It only writes a new list.
+            tree.drop_range::<&[u8], _>(&[][..]..=&[][..])?;
+            verify_table_list(directory).map(|()| true)
+        }
+        result => result.map(|()| false),
+    }
+}
+
+/// Verifies the whole file of the newest table whose id is below `end_id`. Returns its id and size,
+/// or `None` if there is no such table.
+pub(super) fn verify_next_table(
+    tree: &AnyTree,
+    end_id: u64,
+) -> Result<Option<(u64, u64)>, Failure> {
+    let version = tree.current_version();
+    let tables = version.iter_tables().filter(|table| table.id() < end_id);
+    let Some(table) = tables.max_by_key(|table| table.id()) else { return Ok(None) };
+    let (mut hasher, mut size_bytes) = (Xxh3::new(), 0);
+    read_from_disk(&table.path, u64::MAX, |chunk| {
+        hasher.update(chunk);
+        size_bytes += chunk.len() as u64;
+    })?;
+    if hasher.digest128() != table.checksum().into_u128() {
+        return Err(Failure::Damage(format!("table {} does not match its checksum", table.id())));
+    }
+    Ok(Some((table.id(), size_bytes)))
 }
 
 /// Runs one compaction if one is due, and returns whether it did.
@@ -66,16 +108,25 @@ pub(super) fn compact_next_level(tree: &AnyTree) -> Result<bool, Failure> {
     Ok(tree.current_version().id() != version)
 }
 
-/// Rewrites all tables without their overwritten values, and deletes the old files.
+/// Rewrites all tables without their overwritten values. That needs their size in free space.
 pub(super) fn rewrite_tables(tree: &AnyTree) -> Result<(), Failure> {
-    let (directory, required_bytes) = (&tree.tree_config().path, tree.disk_space());
-    if measure_available_bytes(directory)? < required_bytes + RESERVED_BYTES {
-        let detail =
-            format!("purging deleted text needs {required_bytes} more bytes of free space");
-        return Err(Failure::Temporary(detail));
-    }
     if tree.table_count() > 0 {
         tree.major_compact(TABLE_BYTES, LATEST)?;
     }
-    Ok(sync_directory(&directory.join("tables"))?)
+    Ok(())
+}
+
+/// Durably deletes the files that are not tables of `tree`, which no other thread may be using.
+/// `lsm_tree` deletes a replaced table only after its last read, and ignores a failure.
+pub(super) fn delete_replaced_tables(tree: &AnyTree) -> Result<(), Failure> {
+    let (directory, version) =
+        (tree.tree_config().path.join(TABLES_DIRECTORY), tree.current_version());
+    let names = FxHashSet::from_iter(version.iter_tables().map(|table| table.id().to_string()));
+    for entry in fs::read_dir(&directory).describe_error("list", &directory)? {
+        let entry = entry.describe_error("list", &directory)?;
+        if !names.contains(&*entry.file_name().to_string_lossy()) {
+            remove_if_present(&entry.path())?;
+        }
+    }
+    Ok(sync_directory(&directory)?)
 }

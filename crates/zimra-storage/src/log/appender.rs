@@ -9,9 +9,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::fs::{OFlags, fcntl_setfl};
-
-use super::format::BLOCK_BYTES;
+use crate::verification::{BLOCK_BYTES, enable_direct_io};
 
 const MAX_WRITE_BYTES: usize = 512 * 1024;
 const ZERO_FILL_BYTES: usize = 128 * 1024;
@@ -31,9 +29,7 @@ pub(super) struct Appender {
 impl Appender {
     pub(super) fn create(path: &Path) -> io::Result<Self> {
         let file = File::create_new(path)?;
-        if let Err(error) = fcntl_setfl(&file, OFlags::DIRECT) {
-            tracing::debug!(%error, "the file system has no direct I/O; using the page cache");
-        }
+        enable_direct_io(&file);
         let buffer = vec![0; MAX_WRITE_BYTES + BLOCK_BYTES].into();
         Ok(Self { file, buffer, length: 0, file_length: 0 })
     }

@@ -8,8 +8,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::codec;
 
-/// Each batch is padded to the largest unit that a disk writes, and may garble, as a whole.
-pub(super) const BLOCK_BYTES: usize = 4096;
+use crate::verification::BLOCK_BYTES;
+
 const MAGIC: &[u8; 8] = b"ZIMRAWAL";
 /// The version of directory formats 1 to 3, whose batches have no padding.
 const UNPADDED_VERSION: u32 = 1;

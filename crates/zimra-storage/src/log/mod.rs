@@ -8,6 +8,7 @@
 mod appender;
 mod format;
 mod recovery;
+mod sync_marker;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -19,10 +20,12 @@ use rustix::io::Errno;
 use serde::Serialize;
 
 use self::appender::Appender;
-use self::format::{BLOCK_BYTES, Checksum};
+use self::format::Checksum;
+use self::sync_marker::SyncMarker;
 use crate::StorageError;
 use crate::directory::{remove_if_present, sync_parent};
 use crate::error::IoContext;
+use crate::verification::{BLOCK_BYTES, read_from_disk};
 
 const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const RETAINED_BUFFER_BYTES: usize = 256 * 1024;
@@ -33,6 +36,26 @@ pub(crate) struct Segment {
     pub(crate) length_bytes: u64,
     /// The part of `length_bytes` that is not padding.
     unpadded_bytes: u64,
+    /// The CRC-32 of the first `length_bytes` of the file.
+    content_checksum: u32,
+}
+
+impl Segment {
+    fn new(number: u64) -> Self {
+        Self { number, length_bytes: 0, unpadded_bytes: 0, content_checksum: 0 }
+    }
+
+    /// Records that `batch` and its padding were appended, and returns their size.
+    fn add_batch(&mut self, batch: &[u8]) -> u64 {
+        let padded_bytes = batch.len().next_multiple_of(BLOCK_BYTES);
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.content_checksum);
+        hasher.update(batch);
+        hasher.update(&[0; BLOCK_BYTES][..padded_bytes - batch.len()]);
+        self.content_checksum = hasher.finalize();
+        self.length_bytes += padded_bytes as u64;
+        self.unpadded_bytes += batch.len() as u64;
+        padded_bytes as u64
+    }
 }
 
 pub(crate) struct SegmentLog {
@@ -44,6 +67,7 @@ pub(crate) struct SegmentLog {
     appender: Option<(Appender, PathBuf)>,
     /// The checksum of the last batch that was synced.
     last_checksum: Checksum,
+    sync_marker: SyncMarker,
     total_bytes: u64,
     encoded_batch: Vec<u8>,
     encoded_checksum: Checksum,
@@ -58,7 +82,8 @@ impl SegmentLog {
             directory: directory.to_owned(),
             total_bytes: sealed.iter().map(|segment| segment.length_bytes).sum(),
             sealed,
-            current: Segment { number, length_bytes: 0, unpadded_bytes: 0 },
+            current: Segment::new(number),
+            sync_marker: SyncMarker::new(directory),
             appender: None,
             last_checksum,
             encoded_batch: Vec::new(),
@@ -90,7 +115,17 @@ impl SegmentLog {
 
     /// Returns the path of the oldest segment, which does not exist in an empty log.
     pub(crate) fn get_oldest_path(&self) -> PathBuf {
-        get_segment_path(&self.directory, self.sealed.front().unwrap_or(&self.current).number)
+        get_segment_path(&self.directory, self.get_oldest_number())
+    }
+
+    pub(crate) fn get_oldest_number(&self) -> u64 {
+        self.sealed.front().unwrap_or(&self.current).number
+    }
+
+    /// Returns the segments that have a batch, oldest first.
+    pub(crate) fn list_segments(&self) -> Vec<Segment> {
+        let segments = self.sealed.iter().chain([&self.current]);
+        segments.filter(|segment| segment.length_bytes > 0).copied().collect()
     }
 
     /// Encodes the next batch, and returns its length in bytes.
@@ -127,11 +162,11 @@ impl SegmentLog {
     ) -> Result<(), StorageError> {
         let result = self.write_and_sync(should_wait_for_space);
         if result.is_ok() {
-            let padded_bytes = self.encoded_batch.len().next_multiple_of(BLOCK_BYTES) as u64;
-            self.current.length_bytes += padded_bytes;
-            self.current.unpadded_bytes += self.encoded_batch.len() as u64;
-            self.total_bytes += padded_bytes;
+            self.total_bytes += self.current.add_batch(&self.encoded_batch);
             self.last_checksum = self.encoded_checksum;
+            if !self.encoded_batch.is_empty() {
+                self.sync_marker.record_batch(self.current.number, self.last_checksum);
+            }
         } else {
             self.seal_current();
         }
@@ -177,8 +212,7 @@ impl SegmentLog {
     pub(crate) fn seal_current(&mut self) {
         if self.appender.take().is_some() && self.current.length_bytes > 0 {
             self.sealed.push_back(self.current);
-            self.current =
-                Segment { number: self.current.number + 1, length_bytes: 0, unpadded_bytes: 0 };
+            self.current = Segment::new(self.current.number + 1);
         }
     }
 
@@ -214,6 +248,23 @@ impl SegmentLog {
             .take()
             .map_or(Ok(()), |thread| thread.join().expect("deletion does not panic"))
     }
+}
+
+/// Reads `segments` from the disk, and returns the number of the newest whose file in `directory`
+/// differs from what was written.
+pub(crate) fn find_damaged_segment(
+    directory: &Path,
+    segments: &[Segment],
+) -> Result<Option<u64>, StorageError> {
+    for segment in segments.iter().rev() {
+        let path = get_segment_path(directory, segment.number);
+        let mut hasher = crc32fast::Hasher::new();
+        read_from_disk(&path, segment.length_bytes, |chunk| hasher.update(chunk))?;
+        if hasher.finalize() != segment.content_checksum {
+            return Ok(Some(segment.number));
+        }
+    }
+    Ok(None)
 }
 
 /// Repeats `operation` while it fails for lack of space and `should_wait` returns true.
@@ -252,6 +303,6 @@ fn list_segment_numbers(directory: &Path) -> Result<Vec<u64>, StorageError> {
 
 fn delete_segment(directory: &Path, number: u64) -> Result<(), StorageError> {
     let path = get_segment_path(directory, number);
-    fs::remove_file(&path).describe_error("delete", &path)?;
+    remove_if_present(&path)?;
     sync_parent(&path)
 }

@@ -5,7 +5,8 @@
 //! supersedes whatever follows that batch there.
 //!
 //! The sync of the last batch may have failed. A cache then still returns the batch, and a second
-//! sync succeeds without writing it. So that batch is written again, to a new segment.
+//! sync succeeds without writing it. So that batch is written again, to a new segment,
+//! unless the sync marker shows that its sync succeeded.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -62,11 +63,15 @@ impl SegmentLog {
         };
         let last_index = batches.len() - 1;
         let mut log = Self::new(directory, segments, checksums[last_index]);
-        log.encode_batch(&batches[last_index]);
-        log.write_batch(should_wait_for_space)?;
-        if last_index == 0 {
-            // If this segment were lost later, recovery would take the gap for damage.
-            log.delete_newest_sealed()?;
+        if log.sync_marker.has_batch(number, checksums[last_index + 1]) {
+            log.last_checksum = checksums[last_index + 1];
+        } else {
+            log.encode_batch(&batches[last_index]);
+            log.write_batch(should_wait_for_space)?;
+            if last_index == 0 {
+                // If this segment were lost later, recovery would take the gap for damage.
+                log.delete_newest_sealed()?;
+            }
         }
         batches.into_iter().for_each(|batch| visit_batch(number, batch));
         Ok((log, discarded_bytes))
@@ -105,7 +110,13 @@ impl<B: DeserializeOwned, F: FnMut(u64, B)> LogReader<B, F> {
             remainder = &content[segment.end_offset..];
             let length_bytes = content.len() as u64;
             let unpadded_bytes = (segment.end_offset - segment.padding_bytes) as u64;
-            self.segments.push_back(Segment { number, length_bytes, unpadded_bytes });
+            let content_checksum = crc32fast::hash(content);
+            self.segments.push_back(Segment {
+                number,
+                length_bytes,
+                unpadded_bytes,
+                content_checksum,
+            });
             self.last_segment = Some((number, segment));
             // The log continues here, so the previous segment's tail was never part of it.
             self.discarded_bytes = 0;

@@ -7,6 +7,7 @@
 mod queue;
 mod replay;
 mod retention;
+mod verifier;
 mod writer;
 
 use std::sync::Arc;
@@ -29,7 +30,7 @@ pub enum WalEvent {
     /// The submissions of `worker` up to `batch_number` are durable.
     Synced { worker: u8, batch_number: u64 },
     /// The group's oldest records prevent the deletion of segments that are mostly garbage, or that
-    /// may hold deleted text.
+    /// may hold deleted text, or that are damaged.
     CheckpointRequested(GroupId),
     /// The disk became nearly full, or stopped being so.
     DiskFull(bool),
@@ -50,13 +51,15 @@ pub enum DiskFault {
     FailingSync,
 }
 
-/// How long the log may keep deleted text.
+/// How long the log may keep deleted text, and undetected damage.
 #[derive(Clone, Copy, Debug)]
 pub struct WalConfig {
     /// The time after which the log's files hold nothing that was discarded or overwritten.
     pub deleted_text_retention: Duration,
     /// Returns whether a record's payload may overwrite text of its group's earlier records.
     pub may_erase_text: fn(&[u8]) -> bool,
+    /// The time between two verifications of all of the log's files.
+    pub verification_interval: Duration,
 }
 
 /// The handle of a running log. Dropping it waits until everything submitted is written.

@@ -97,7 +97,7 @@ impl Queue {
     pub(super) fn take_submissions(
         &self,
         submissions: &mut Vec<Submission>,
-        timeout: Option<Duration>,
+        timeout: Duration,
     ) -> Option<Faults> {
         let mut state = self.emulate_slow_disk(self.wait_for_work(timeout));
         mem::swap(&mut state.submissions, submissions);
@@ -108,19 +108,13 @@ impl Queue {
         (!state.is_closed || !submissions.is_empty()).then_some(state.faults)
     }
 
-    fn wait_for_work(&self, timeout: Option<Duration>) -> MutexGuard<'_, State> {
+    fn wait_for_work(&self, timeout: Duration) -> MutexGuard<'_, State> {
         let is_idle = |state: &mut State| {
             state.is_writer_waiting =
                 state.submissions.is_empty() && !state.has_new_fault && !state.is_closed;
             state.is_writer_waiting
         };
-        let state = self.lock_state();
-        match timeout {
-            Some(timeout) => {
-                self.has_work.wait_timeout_while(state, timeout, is_idle).expect(NOT_POISONED).0
-            }
-            None => self.has_work.wait_while(state, is_idle).expect(NOT_POISONED),
-        }
+        self.has_work.wait_timeout_while(self.lock_state(), timeout, is_idle).expect(NOT_POISONED).0
     }
 
     /// Waits before the write, not after it, so that a kill during the delay loses the batch.

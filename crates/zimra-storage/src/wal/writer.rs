@@ -5,9 +5,11 @@
 //! A purge removes deleted text: it seals the current segment, and asks every group with a record
 //! in a sealed one for a checkpoint. Only a record that may erase text, or garbage in a later
 //! segment, starts the timer again, so an idle log is purged once.
+//!
+//! A purge also repairs a damaged segment, because checkpoints are written from memory.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
@@ -15,11 +17,12 @@ use zimra_protocol::GroupId;
 
 use super::queue::{Faults, Queue, Submission};
 use super::retention::{Entry, Retention};
+use super::verifier::Verifier;
 use super::{WalConfig, WalEvent};
 use crate::StorageError;
 use crate::directory::{RESERVED_BYTES, measure_available_bytes};
 use crate::log::SegmentLog;
-use crate::purge_timer::PurgeTimer;
+use crate::purge_timer::{PurgeTimer, RetentionDeadline};
 
 const MIB: u64 = 1024 * 1024;
 /// A segment is sealed at a quarter of the live bytes, within these bounds.
@@ -35,6 +38,8 @@ const UNCOUNTED_PADDING_BYTES: u64 = 7 * MIB;
 const MAX_REQUESTED_BYTES: u64 = 4 * MIB;
 const CHECKPOINT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The archive store and other programs fill the disk while the log is idle too.
+const IDLE_SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -45,6 +50,9 @@ pub(super) struct Metrics {
     checkpoint_request_count: AtomicU64,
     total_bytes: AtomicU64,
     live_bytes: AtomicU64,
+    is_damaged: AtomicBool,
+    repair_count: AtomicU64,
+    retention_deadline: RetentionDeadline,
 }
 
 impl Metrics {
@@ -56,6 +64,9 @@ impl Metrics {
             ("wal_checkpoint_requests_total", self.checkpoint_request_count.load(Relaxed)),
             ("wal_bytes", self.total_bytes.load(Relaxed)),
             ("wal_live_bytes", self.live_bytes.load(Relaxed)),
+            ("damaged_stores", self.is_damaged.load(Relaxed).into()),
+            ("repaired_logs_total", self.repair_count.load(Relaxed)),
+            ("overdue_purges", self.retention_deadline.has_passed().into()),
         ]
     }
 }
@@ -72,6 +83,11 @@ pub(super) struct Writer {
     checkpoint_requests: FxHashMap<GroupId, Instant>,
     may_erase_text: fn(&[u8]) -> bool,
     purge_timer: PurgeTimer,
+    /// Has the deadline of the oldest purge that is incomplete.
+    running_purge_timer: PurgeTimer,
+    verifier: Verifier,
+    /// The newest segment that is damaged and not yet deleted.
+    damaged_segment: Option<u64>,
     /// The latest purge deletes the segments below this number.
     purge_end_segment: u64,
     next_space_check: Instant,
@@ -100,6 +116,9 @@ impl Writer {
             checkpoint_requests: FxHashMap::default(),
             may_erase_text: config.may_erase_text,
             purge_timer,
+            running_purge_timer: PurgeTimer::new(config.deleted_text_retention),
+            verifier: Verifier::new(config.verification_interval),
+            damaged_segment: None,
             purge_end_segment: 0,
             next_space_check: Instant::now(),
             is_space_low: false,
@@ -118,22 +137,49 @@ impl Writer {
         while let Some(faults) = self.queue.take_submissions(&mut submissions, self.get_timeout()) {
             self.commit_submissions(&mut submissions, faults)?;
             submissions.clear();
+            self.repair_damage();
             self.reclaim_space()?;
             self.check_free_space(faults)?;
             self.metrics.total_bytes.store(self.log.get_total_bytes(), Relaxed);
             self.metrics.live_bytes.store(self.retention.get_live_bytes(), Relaxed);
+            self.metrics
+                .retention_deadline
+                .update_from(&[self.purge_timer, self.running_purge_timer]);
         }
         Ok(())
     }
 
-    fn get_timeout(&self) -> Option<Duration> {
+    fn get_timeout(&self) -> Duration {
         let timeouts = [
             self.may_have_garbage.then_some(DELETION_POLL_INTERVAL),
             self.is_reported_full.then_some(SPACE_CHECK_INTERVAL),
             self.is_purging().then_some(CHECKPOINT_REQUEST_TIMEOUT),
-            self.purge_timer.get_remaining_time(),
+            self.purge_timer.get_timeout(),
+            Some(self.verifier.get_timeout()),
         ];
-        timeouts.into_iter().flatten().min()
+        timeouts.into_iter().flatten().fold(IDLE_SPACE_CHECK_INTERVAL, Duration::min)
+    }
+
+    fn start_purge(&mut self) {
+        self.log.seal_current();
+        self.purge_end_segment = self.log.get_current().number;
+    }
+
+    fn repair_damage(&mut self) {
+        let oldest_number = self.log.get_oldest_number();
+        if !self.log.is_deleting()
+            && self.damaged_segment.take_if(|number| *number < oldest_number).is_some()
+        {
+            self.metrics.repair_count.fetch_add(1, Relaxed);
+        }
+        let damaged_segment = self.verifier.poll_damage(&self.log);
+        if damaged_segment > self.damaged_segment {
+            let directory = self.log.get_directory().display();
+            tracing::warn!(%directory, damaged_segment, "the log is damaged; rewriting it from memory");
+            self.damaged_segment = damaged_segment;
+            self.start_purge();
+        }
+        self.metrics.is_damaged.store(self.damaged_segment.is_some(), Relaxed);
     }
 
     fn is_purging(&self) -> bool {
@@ -210,9 +256,11 @@ impl Writer {
             self.log.seal_current();
             self.may_have_garbage = true;
         }
-        if self.purge_timer.take_expiry() {
-            self.log.seal_current();
-            self.purge_end_segment = self.log.get_current().number;
+        if self.purge_timer.transfer_expiry(&mut self.running_purge_timer) {
+            self.start_purge();
+        }
+        if !self.is_purging() {
+            self.running_purge_timer.stop();
         }
         self.may_have_garbage |= self.is_purging();
         if self.log.is_deleting() || !std::mem::take(&mut self.may_have_garbage) {

@@ -15,6 +15,7 @@ pub(crate) struct Fixture {
     store: Option<ArchiveStore>,
     pub(crate) directory: PathBuf,
     pub(crate) retention: Duration,
+    pub(crate) verification_interval: Duration,
     pub(crate) root: TempDir,
 }
 
@@ -22,7 +23,13 @@ impl Fixture {
     pub(crate) fn new() -> Self {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("archive");
-        let mut fixture = Self { store: None, directory, retention: DAY, root };
+        let mut fixture = Self {
+            store: None,
+            directory,
+            retention: DAY,
+            verification_interval: Duration::from_secs(1 << 40),
+            root,
+        };
         fixture.restart_store();
         fixture
     }
@@ -34,7 +41,10 @@ impl Fixture {
     /// The new store opens its files when it is first used.
     pub(crate) fn restart_store(&mut self) {
         self.store = None;
-        self.store = Some(ArchiveStore::open(&self.directory, self.retention).unwrap());
+        self.store = Some(
+            ArchiveStore::open(&self.directory, self.retention, self.verification_interval)
+                .unwrap(),
+        );
     }
 
     pub(crate) fn write_value(&self, key: &str, value: &str) -> Result<(), StoreError> {
@@ -61,6 +71,18 @@ impl Fixture {
     pub(crate) fn fill_table(&self, round: usize) {
         self.write_filler(round).unwrap();
         wait_until(|| Snapshot::take(&self.directory.join("journal")).0.is_empty());
+    }
+
+    pub(crate) fn wait_for_metric(&self, name: &str, value: u64) {
+        wait_until(|| self.get_store().list_metrics().contains(&(name, value)));
+    }
+
+    /// Waits for a whole pass over the tables, which must take more than one verification.
+    pub(crate) fn wait_for_complete_verification(&self) {
+        let cursor_path = self.directory.join("verification-cursor");
+        for is_present in [false, true, false] {
+            wait_until(|| cursor_path.exists() == is_present);
+        }
     }
 
     pub(crate) fn take_snapshot(&self) -> Snapshot {

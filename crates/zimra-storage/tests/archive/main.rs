@@ -6,6 +6,8 @@ mod files;
 mod harness;
 mod migration;
 mod purge;
+mod space;
+mod verification;
 
 use std::ops::ControlFlow;
 

@@ -1,9 +1,11 @@
 //! Stores of directory formats 1 to 3, which fjall wrote.
 
 use std::fs;
+use std::time::Duration;
 
 use fjall::{Database, KeyspaceCreateOptions, PersistMode};
 
+use crate::files::Snapshot;
 use crate::harness::Fixture;
 use crate::purge::{SHORT_RETENTION, wait_for_purge};
 
@@ -65,5 +67,46 @@ fn flipped_bit_in_an_old_sequence_number_restores_no_erased_text() {
         journal[offset] ^= 1 << bit_index;
         fs::write(path, journal).unwrap();
         check_values(&fixture);
+    }
+}
+
+#[test]
+fn converted_tables_pass_verification() {
+    let mut fixture = Fixture::new();
+    write_old_store(&fixture);
+    fixture.verification_interval = Duration::from_micros(100);
+    fixture.restart_store();
+    fixture.wait_for_complete_verification();
+    check_values(&fixture);
+}
+
+/// A kill or an error, such as that of a full disk, leaves the old files that were not yet deleted.
+#[test]
+fn conversion_resumes_after_each_of_its_rename_and_delete_steps() {
+    let old_names = ["0.jnl", "version", "lock", "keyspaces"];
+    for completed_step_count in 0..=old_names.len() {
+        let mut fixture = Fixture::new();
+        write_old_store(&fixture);
+        // fjall preallocates its journal.
+        let journal = fs::File::options().write(true).open(fixture.directory.join("0.jnl"));
+        journal.unwrap().set_len(4096).unwrap();
+        let old_files = Snapshot::take(&fixture.directory).0;
+        check_values(&fixture);
+        fixture.restart_store();
+        let get_path = |name: &str| fixture.directory.join(name);
+        if completed_step_count == 0 {
+            fs::create_dir(get_path("keyspaces")).unwrap();
+            fs::rename(get_path("tree"), get_path("keyspaces/1")).unwrap();
+        }
+        let remaining_names = &old_names[completed_step_count.saturating_sub(1)..];
+        for (path, content) in old_files {
+            let is_remaining = remaining_names.iter().any(|name| path.starts_with(get_path(name)));
+            if is_remaining && !path.starts_with(get_path("keyspaces/1")) {
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, content).unwrap();
+            }
+        }
+        check_values(&fixture);
+        assert!(old_names.iter().all(|name| !get_path(name).exists()));
     }
 }

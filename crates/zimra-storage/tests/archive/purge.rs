@@ -1,11 +1,12 @@
 //! Erased values leave the store's files.
 
-use std::time::Duration;
+use std::fs::{self, File};
+use std::time::{Duration, SystemTime};
 
 use zimra_protocol::KeyValueStore;
 use zimra_storage::ArchiveFault;
 
-use crate::files::wait_until;
+use crate::files::{Snapshot, flip_bit, wait_until};
 use crate::harness::{DAY, Fixture};
 
 pub(crate) const SHORT_RETENTION: Duration = Duration::from_millis(200);
@@ -66,4 +67,35 @@ fn files_of_a_corrupt_store_are_deleted_in_time() {
         }
         wait_for_purge(&fixture);
     }
+}
+
+#[test]
+fn purge_that_meets_a_corrupt_table_deletes_the_files_without_a_reset() {
+    let mut fixture = Fixture::new();
+    fixture.write_value("key", "secret").unwrap();
+    fixture.fill_table(0);
+    fixture.erase_value("key");
+    let (path, _) = Snapshot::take(&fixture.directory.join("tree/tables")).0.pop_first().unwrap();
+    flip_bit(&path, 500_000);
+    // The purge is due, so a new timer for the corrupt files would take half a day.
+    let marker = File::open(fixture.directory.join("purge-due")).unwrap();
+    marker.set_modified(SystemTime::now() - DAY).unwrap();
+    fixture.restart_store();
+    wait_until(|| {
+        !fixture.directory.exists() && !fixture.directory.with_extension("corrupt").exists()
+    });
+    assert!(fixture.get_store().is_corrupt());
+    fixture.get_store().reset().unwrap();
+    assert_eq!(fixture.read_value("key"), Ok(None));
+}
+
+#[test]
+fn purge_deletes_a_replaced_table_whose_deletion_failed() {
+    let mut fixture = Fixture::new();
+    fixture.retention = SHORT_RETENTION;
+    fixture.restart_store();
+    fixture.write_value("key", "secret").unwrap();
+    fs::write(fixture.directory.join("tree/tables/999"), "secret").unwrap();
+    fixture.erase_value("key");
+    wait_for_purge(&fixture);
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -55,4 +56,11 @@ pub(crate) fn wait_until(mut condition: impl FnMut() -> bool) {
         assert!(start.elapsed() < TIMEOUT, "the condition is still false after {TIMEOUT:?}");
         std::thread::sleep(Duration::from_millis(2));
     }
+}
+
+/// Inverts one bit of the byte at `offset`, in place.
+pub(crate) fn flip_bit(path: &Path, offset: usize) {
+    let byte = fs::read(path).unwrap()[offset] ^ 1;
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[byte], offset as u64).unwrap();
 }

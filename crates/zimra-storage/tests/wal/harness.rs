@@ -29,10 +29,18 @@ impl TestLog {
         Self::open_with_retention(path, Duration::from_secs(86_400))
     }
 
-    /// Opens a log in which a record erases text if its payload starts with "entry".
     pub(crate) fn open_with_retention(path: &Path, deleted_text_retention: Duration) -> Self {
+        Self::open_with_intervals(path, deleted_text_retention, Duration::from_secs(1 << 40))
+    }
+
+    /// Opens a log in which a record erases text if its payload starts with "entry".
+    pub(crate) fn open_with_intervals(
+        path: &Path,
+        deleted_text_retention: Duration,
+        verification_interval: Duration,
+    ) -> Self {
         let may_erase_text = |payload: &[u8]| payload.starts_with(b"entry");
-        let config = WalConfig { deleted_text_retention, may_erase_text };
+        let config = WalConfig { deleted_text_retention, may_erase_text, verification_interval };
         let directory = SatelliteDirectory::open(path, "test", SatelliteId(0)).unwrap();
         let (sender, events) = mpsc::channel();
         let (wal, replay) =

@@ -8,3 +8,4 @@ mod files;
 mod harness;
 mod purge;
 mod retention;
+mod verification;
