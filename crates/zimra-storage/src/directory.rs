@@ -105,9 +105,14 @@ fn parse_identity(content: &[u8]) -> Option<(u32, &str)> {
 
 /// Durably creates the private directory at `path`, and its missing ancestors.
 pub fn create_directory(path: &Path) -> Result<(), StorageError> {
+    create_directory_with_mode(path, 0o700)
+}
+
+/// Like [`create_directory`], with the permissions `mode`, less the umask.
+pub fn create_directory_with_mode(path: &Path, mode: u32) -> Result<(), StorageError> {
     let path = &std::path::absolute(path).describe_error("resolve", path)?;
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(path).describe_error("create", path)?;
+    DirBuilder::new().recursive(true).mode(mode).create(path).describe_error("create", path)?;
     // An earlier process may have ended between creating `path` and syncing its parent.
     path.ancestors().take(missing_count.max(1)).try_for_each(sync_parent)
 }
@@ -143,7 +148,7 @@ mod tests {
     use std::cell::RefCell;
     use std::time::Duration;
 
-    use zimra_protocol::KeyValueStore;
+    use zimra_protocol::{KeyValueStore, WriteKind};
 
     use super::*;
     use crate::ArchiveStore;
@@ -165,7 +170,7 @@ mod tests {
         for _ in 0..2 {
             ArchiveStore::open(&root.path().join("archive"), day, day)
                 .unwrap()
-                .get(b"key")
+                .write_batch(Vec::new(), WriteKind::Update)
                 .unwrap();
             assert!(SYNCED_DIRECTORIES.take().contains(&root.path().into()));
         }

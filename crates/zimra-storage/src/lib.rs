@@ -13,7 +13,7 @@ mod verification;
 mod wal;
 
 pub use archive::{ArchiveFault, ArchiveStore};
-pub use directory::{SatelliteDirectory, create_directory};
+pub use directory::{SatelliteDirectory, create_directory, create_directory_with_mode};
 pub use error::StorageError;
 pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent};
 

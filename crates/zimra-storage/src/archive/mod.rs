@@ -10,6 +10,7 @@ mod migration;
 mod tables;
 mod tasks;
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard};
@@ -71,7 +72,7 @@ fn is_active(fault_end: Option<Instant>) -> bool {
 }
 
 impl ArchiveStore {
-    /// Returns the store in the absolute `directory`, which is created on first use. An erased
+    /// Returns the store in the absolute `directory`, which is created by the first write. An erased
     /// value leaves its files within `deleted_text_retention`. Its files are verified every
     /// `verification_interval`.
     pub fn open(
@@ -113,10 +114,14 @@ impl ArchiveStore {
         ]
     }
 
-    fn run_read<T>(
+    /// Returns the default value, and creates no file, if nothing was ever written.
+    fn run_read<T: Default>(
         &self,
         read: impl FnOnce(&Database) -> lsm_tree::Result<T>,
     ) -> Result<T, StoreError> {
+        if self.0.is_absent() {
+            return Ok(T::default());
+        }
         self.0.run_operation(|database| {
             if is_active(self.0.lock_health().failing_read_until) {
                 return Err(lsm_tree::Error::Io(Errno::IO.into()).into());
@@ -147,6 +152,13 @@ impl Store {
 
     fn is_corrupt(&self) -> bool {
         self.lock_health().damage.is_some()
+    }
+
+    fn is_absent(&self) -> bool {
+        let database = self.database.read().unwrap_or_else(PoisonError::into_inner);
+        database.is_none()
+            && !self.is_corrupt()
+            && self.directory.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
     }
 
     /// Fails unless `size_bytes` are free beside the reserve of the write-ahead log. The files of a

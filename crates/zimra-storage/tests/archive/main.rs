@@ -20,6 +20,7 @@ use crate::harness::{DAY, Fixture};
 #[test]
 fn store_opens_lazily_and_keeps_entries_across_restarts() {
     let mut fixture = Fixture::new();
+    assert_eq!(fixture.read_value("a"), Ok(None));
     assert!(!fixture.directory.exists());
     ["a", "b", "c", "d"].iter().for_each(|key| fixture.write_value(key, &key.repeat(3)).unwrap());
     fixture.restart_store();
