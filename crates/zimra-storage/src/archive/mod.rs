@@ -292,9 +292,9 @@ impl KeyValueStore for ArchiveStore {
         kind: WriteKind,
     ) -> Result<(), StoreError> {
         let Store { maintenance, .. } = &*self.0;
-        let size_bytes = entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
         let result = self.0.run_operation(|database| {
-            self.0.require_space(size_bytes)?;
+            // The last batch may enter the reserve, so that a disk that refuses one counts as full.
+            self.0.require_space(0)?;
             let is_sync_failing = is_active(self.0.lock_health().failing_sync_until);
             let write = || database.write_batch(entries, is_sync_failing);
             let is_erasure = kind == WriteKind::Erasure;

@@ -23,6 +23,8 @@ fn check_reset(fixture: &Fixture) {
 /// Returns a store whose last sync failed, and its files before and after that write.
 fn fail_sync(has_synced_batch: bool) -> (Fixture, Snapshot, Snapshot) {
     let fixture = Fixture::new();
+    // An empty batch creates the store's files.
+    fixture.get_store().write_batch(Vec::new(), zimra_protocol::WriteKind::Update).unwrap();
     assert_eq!(fixture.read_value("key"), Ok(None));
     if has_synced_batch {
         fixture.write_value("other", "synced").unwrap();
