@@ -19,7 +19,7 @@ use crate::proposals::{ProposalResult, Proposals};
 use crate::wire::{Holder, Resolution, Target};
 use crate::worker::Worker;
 
-/// A cell takes no new write while its outbox has this many entries, about 50 MB.
+/// A cell takes no new write while its outbox has this many unsettled entries, about 50 MB.
 const MAX_OUTBOX_LENGTH: usize = 1024 * 1024;
 
 #[derive(Default)]
@@ -167,7 +167,9 @@ impl Groups {
         let is_backlogged = |&(group, _): &_| {
             let state = engine.get_state(group).and_then(GroupState::as_cell);
             engine.is_backlogged(group)
-                || state.is_some_and(|state| state.outbox.count_entries() >= MAX_OUTBOX_LENGTH)
+                || state.is_some_and(|state| {
+                    state.outbox.count_unsettled_entries() >= MAX_OUTBOX_LENGTH
+                })
         };
         !self.is_disk_full.get()
             && !self.replicas.borrow().served.get(&target).is_some_and(is_backlogged)

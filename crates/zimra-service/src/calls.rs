@@ -57,7 +57,7 @@ impl WorkerReply {
     /// Returns whether no user waits for this reply, so that it can wait for a shared frame.
     pub fn is_deferrable(&self) -> bool {
         use outbox::WorkerReply::{CommitNow, RelayOnTick};
-        matches!(self, Self::Outbox(CommitNow(failed) | RelayOnTick(failed)) if failed.is_empty())
+        matches!(self, Self::Outbox(CommitNow(it) | RelayOnTick(it)) if it.is_deferrable())
     }
 }
 

@@ -9,6 +9,8 @@
 //! across any change of holder, and an unreachable cell holds back no other. Notices may be
 //! duplicated and reordered: applying them must be idempotent and commutative.
 
+use std::ops::Bound;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, Timestamp};
 
@@ -53,6 +55,18 @@ pub enum Notice {
     DeletionV2(Box<messaging::DeletionNoticeV2>),
     Conversation(messaging::ConversationNotice),
     Names(AccountKey, messaging::VersionedNames),
+}
+
+impl Notice {
+    /// Returns the number of inboxes that the notice updates.
+    pub fn count_recipients(&self) -> usize {
+        match self {
+            Self::Records(notice) => notice.count_recipients(),
+            Self::DeletionV2(it) => it.get_notice().count_recipients(),
+            Self::Conversation(it) => it.notice.count_recipients(),
+            Self::Publishing(_) | Self::Names(..) => 0,
+        }
+    }
 }
 
 /// How soon the notices of a topic are sent. Each class has its own queue.
@@ -157,6 +171,11 @@ impl Outbox {
         queues.iter().map(|queue| queue.entries.len() + queue.backlog.len()).sum()
     }
 
+    /// Counts the unsettled entries of all classes. An unreachable cell holds none of them back.
+    pub fn count_unsettled_entries(&self) -> usize {
+        self.interactive.entries.len() + self.bulk.entries.len()
+    }
+
     /// Returns the queue of `class`.
     pub fn get_queue(&self, class: DeliveryClass) -> &Queue {
         match class {
@@ -216,6 +235,23 @@ impl Queue {
             .range((destination, None)..)
             .take_while(move |((cell, _), _)| *cell == destination)
             .filter_map(|(&(_, topic), &entry)| Some((topic?, entry)))
+    }
+
+    /// Returns the backlog entry of `topic` for `destination`.
+    pub fn get_backlog_entry(&self, destination: CellId, topic: Topic) -> Option<BacklogEntry> {
+        self.backlog.get(&(destination, Some(topic))).copied()
+    }
+
+    /// Counts the backlog entries of all destinations.
+    pub fn count_backlog(&self) -> usize {
+        self.backlog.len()
+    }
+
+    /// Counts the backlog entries of `destination`.
+    pub fn count_destination_backlog(&self, destination: CellId) -> usize {
+        let next_cell = destination.0.checked_add(1).map(CellId);
+        let end = next_cell.map_or(Bound::Unbounded, |cell| Bound::Excluded((cell, None)));
+        self.backlog.count_range((Bound::Included((destination, None)), end))
     }
 
     /// Returns the first topic from `lowest` on in the backlog of `destination`.

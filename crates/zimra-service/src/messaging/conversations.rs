@@ -12,6 +12,7 @@ use zimra_social::messaging::{
     CreateGroup, MarkRead, OpenDirect, ReadState, Row, Summary, check_member_count,
     is_live_message, locate_group,
 };
+use zimra_social::outbox::DeliveryClass;
 
 use super::Membership;
 use super::groups::normalize_title;
@@ -20,6 +21,7 @@ use super::messages::build_message;
 use super::pages::{PageQuery, read_page};
 use crate::Service;
 use crate::accounts::GetSummaries;
+use crate::outbox::{check_backlog, check_wait};
 use crate::validation::{create_field_error, require_key};
 
 /// Asks an account's home cell which records of a conversation are unread.
@@ -62,8 +64,11 @@ pub(super) async fn create_conversation(
             let title = title.unwrap_or_default();
             let write = WriteFingerprint::new(require_key(request)?, &(), &(&members, &title));
             let command = CreateGroup { index, members, title, write, now: now.wall };
-            let (_, is_repeat) = locate_group(&*service.host.read_cell(cell)?, &command)?;
+            let (group, is_repeat) = locate_group(&*service.host.read_cell(cell)?, &command)?;
             if !is_repeat {
+                check_wait(service, group)?;
+                let cells = command.members.iter().map(|member| member.cell);
+                check_backlog(service, cell, DeliveryClass::Interactive, cells)?;
                 take_token()?;
             }
             service.propose_write(cell, caller, Some(write), command).await?

@@ -10,6 +10,7 @@ use super::conversations::get_conversation;
 use super::{Membership, commit_view};
 use crate::Service;
 use crate::names::normalize_name;
+use crate::outbox::check_capacity;
 
 /// Returns `title` without surrounding whitespace.
 pub(super) fn normalize_title(title: &str) -> Result<String, Error> {
@@ -57,6 +58,7 @@ pub(super) async fn commit_change(
 ) -> Result<(View, Vec<u64>), Error> {
     let ChangeGroup { conversation, actor, write, .. } = *command;
     let (cell, now) = (conversation.get_home_cell(), service.host.get_time().wall);
+    check_capacity(service, conversation)?;
     let identity = write.map(|write| (write, conversation));
     service.propose_write(cell, actor, identity, ChangeGroup { now, ..command.clone() }).await?;
     let state = service.host.read_cell(cell)?;

@@ -31,17 +31,19 @@ pub(crate) fn build_envelopes(
     state: &CellState,
     topic: Topic,
     versions: Versions,
+    destination: Option<CellId>,
     envelopes: &mut Vec<outbox::Envelope>,
 ) {
-    if let Topic::Names(index, destination) = topic {
-        let (notice, cells) = build_names_notice(state, index, destination);
+    if let Topic::Names(index, cell) = topic {
+        let (notice, cells) = build_names_notice(state, index, cell);
         envelopes.push(outbox::Envelope { notice, attachment: None, destinations: cells.into() });
     }
     let Some(conversation) = topic.get_conversation() else { return };
     let preview = Preview::from_state(state, conversation);
     let attachment = build_attachment(state, conversation, preview.clone(), versions);
     let mut attachment = outbox::Attachment::Messaging(attachment);
-    envelopes.extend(build_notices(state, topic, versions.last, preview).map(|(cell, notice)| {
+    let notices = build_notices(state, topic, versions.last, destination, preview);
+    envelopes.extend(notices.map(|(cell, notice)| {
         let attachment = Some(std::mem::replace(&mut attachment, outbox::Attachment::Shared));
         outbox::Envelope { notice, attachment, destinations: smallvec![cell] }
     }));

@@ -1,13 +1,15 @@
 //! Groups notices by the worker that receives them, and sends them in calls of bounded size.
+//!
+//! The *index* of a notice is its position in [`list_destinations`] of the envelopes that have it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, SatelliteId, WorkerAddress, codec};
 use zimra_social::TypedRequest;
 
+use super::receiver::Report;
 use super::{Attachment, Envelope};
 use crate::steps::STEP_BYTES;
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
@@ -19,9 +21,11 @@ pub(super) struct Batches {
 }
 
 #[derive(Default)]
-struct Batch {
+pub(super) struct Batch {
     envelopes: Vec<Envelope>,
-    size_bytes: usize,
+    /// For each notice, its index in the source envelopes.
+    notice_indexes: Vec<u32>,
+    pub(super) size_bytes: usize,
     /// The index of the source envelope whose attachment was added last.
     attachment_index: Option<usize>,
 }
@@ -40,18 +44,21 @@ impl Batches {
         let mut routes = FxHashMap::default();
         let mut entry_workers = FxHashMap::default();
         let mut routed_cells = Vec::new();
-        let mut attachment_index = 0;
+        let (mut attachment_index, mut notice_indexes) = (0, 0..);
         for (index, Envelope { notice, attachment, destinations }) in envelopes.iter().enumerate() {
             if !matches!(attachment, Some(Attachment::Shared)) {
                 attachment_index = index;
                 entry_workers.clear();
             }
             routed_cells.clear();
-            routed_cells.extend(destinations.iter().map(|&cell| {
-                let address = *routes.entry(cell).or_insert_with(|| route_cell(cell));
-                let entry_address = *entry_workers.entry(address.satellite).or_insert(address);
-                (if address.satellite == local_satellite { address } else { entry_address }, cell)
-            }));
+            routed_cells.extend(destinations.iter().zip(&mut notice_indexes).map(
+                |(&cell, notice_index)| {
+                    let address = *routes.entry(cell).or_insert_with(|| route_cell(cell));
+                    let entry_address = *entry_workers.entry(address.satellite).or_insert(address);
+                    let is_local = address.satellite == local_satellite;
+                    (if is_local { address } else { entry_address }, cell, notice_index)
+                },
+            ));
             routed_cells.sort_unstable();
             for group in routed_cells.chunk_by(|first, second| first.0 == second.0) {
                 let batch = result.get_open_batch(group[0].0);
@@ -64,10 +71,11 @@ impl Batches {
                     } else {
                         envelopes[attachment_index].attachment.clone()
                     },
-                    destinations: group.iter().map(|&(_, cell)| cell).collect(),
+                    destinations: group.iter().map(|&(_, cell, _)| cell).collect(),
                 };
                 batch.size_bytes += codec::measure_size(&envelope);
                 batch.envelopes.push(envelope);
+                batch.notice_indexes.extend(group.iter().map(|&(.., index)| index));
             }
         }
         result
@@ -81,31 +89,27 @@ impl Batches {
         batches.last_mut().expect("there is at least one batch")
     }
 
-    /// Returns the number of calls and their total size in bytes.
-    pub(super) fn measure_calls(&self) -> (u64, usize) {
-        let batches = self.batches.values().flatten();
-        batches.fold((0, 0), |(count, bytes), batch| (count + 1, bytes + batch.size_bytes))
+    pub(super) fn into_calls(self) -> impl Iterator<Item = (WorkerAddress, Batch)> {
+        let batches = self.batches.into_iter();
+        batches.flat_map(|(address, batches)| batches.into_iter().map(move |it| (address, it)))
     }
+}
 
-    /// Sends all calls at once, and returns the cells that may not have committed their notices.
-    pub(super) async fn send_calls<C>(
+impl Batch {
+    /// Returns each notice's index in the source envelopes, and whether it is known to have committed.
+    pub(super) async fn send_call<C: TypedRequest<WorkerCall, WorkerReply, Output = Report>>(
         self,
         service: &Service,
-        build_call: fn(Vec<Envelope>) -> C,
+        to: WorkerAddress,
+        build_call: impl FnOnce(Vec<Envelope>) -> C,
         timeout: Duration,
-    ) -> FxHashSet<CellId>
-    where
-        C: TypedRequest<WorkerCall, WorkerReply, Output = Vec<CellId>>,
-    {
+    ) -> Vec<(u32, bool)> {
         let options = CallOptions { timeout, ..CallOptions::default() };
-        let calls = self.batches.into_iter().flat_map(|(address, batches)| {
-            batches.into_iter().map(move |Batch { envelopes, .. }| async move {
-                let destinations = list_destinations(&envelopes).collect();
-                let reply = service.call_worker(address, build_call(envelopes), options);
-                reply.await.unwrap_or(destinations)
-            })
-        });
-        join_all(calls).await.into_iter().flatten().collect()
+        let report = service.call_worker(to, build_call(self.envelopes), options).await;
+        let is_committed = |index| {
+            report.as_ref().is_ok_and(|it| it.failed_indexes.binary_search(&index).is_err())
+        };
+        self.notice_indexes.into_iter().zip((0..).map(is_committed)).collect()
     }
 }
 

@@ -31,30 +31,34 @@ pub(crate) enum Attachment {
     Shared,
 }
 
-/// Appends the envelopes that cover `versions` of `topic`, built from the current state.
+/// Appends the envelopes that cover `versions` of `topic`, built from the current state. With a
+/// `destination`, they have at most one notice for that cell, and usually none for another.
 pub(super) fn build_envelopes(
     service: &Service,
     state: &CellState,
     topic: Topic,
     versions: Versions,
+    destination: Option<CellId>,
     envelopes: &mut Vec<Envelope>,
 ) {
     match topic {
         Topic::Messaging(topic) => {
-            messaging::build_envelopes(state, topic, versions, envelopes);
+            messaging::build_envelopes(state, topic, versions, destination, envelopes);
         }
         Topic::Publishing(topic) => {
-            publishing::build_envelopes(service, state, topic, versions, envelopes);
+            publishing::build_envelopes(service, state, topic, versions, destination, envelopes);
         }
     }
 }
 
-/// Accepts the attachments of `envelopes`, and returns the notices that each destination commits.
+/// Accepts the attachments of `envelopes`, and returns the notices that each destination commits,
+/// with their indexes.
 pub(super) fn open_envelopes(
     service: &Service,
     envelopes: &[Envelope],
-) -> BTreeMap<CellId, Vec<Notice>> {
+) -> BTreeMap<CellId, Vec<(u32, Notice)>> {
     let (mut notices, mut records) = (BTreeMap::<_, Vec<_>>::new(), None);
+    let mut indexes = 0..;
     for Envelope { notice, attachment, destinations } in envelopes {
         records = match attachment {
             Some(Attachment::Messaging(attachment)) => {
@@ -68,11 +72,12 @@ pub(super) fn open_envelopes(
             Some(Attachment::Shared) => records,
             None => None,
         };
-        for &cell in destinations {
-            notices.entry(cell).or_default().push(match records {
+        for (&cell, index) in destinations.iter().zip(&mut indexes) {
+            let notice = match records {
                 Some(records) => messaging::complete_notice(service, cell, notice.clone(), records),
                 None => notice.clone(),
-            });
+            };
+            notices.entry(cell).or_default().push((index, notice));
         }
     }
     notices

@@ -1,14 +1,22 @@
 //! Delivers the notices of the cells' outboxes. `zimra_social::outbox` has the safety argument.
 //!
-//! On each tick, a worker's `pump` turns the new entries of all its cells into one round of
-//! envelopes, batched by destination. The `receiver` commits them and reports the cells that
-//! failed. Each `source` cell tracks its rounds in memory, and settles them lazily.
+//! On each tick, a worker's `pump` turns the waiting entries of all its cells into `step`s of
+//! envelopes, batched by destination. The `receiver` commits them and reports the notices that
+//! failed. Each `source` cell tracks its unanswered notices in memory, within a `budget`, and
+//! settles them lazily.
 
+#[cfg(test)]
+mod backlog_tests;
 mod batches;
+mod budget;
+mod capacity;
 mod envelope;
+mod fair_queue;
 mod pump;
 mod receiver;
+mod retries;
 mod source;
+mod step;
 #[cfg(test)]
 mod tests;
 mod ticker;
@@ -18,6 +26,7 @@ use std::time::Duration;
 use zimra_protocol::CellId;
 use zimra_social::outbox::DeliveryClass;
 
+pub(crate) use capacity::{check_backlog, check_capacity, check_wait};
 pub(crate) use envelope::{Attachment, Envelope};
 pub(crate) use pump::handle_new_entries;
 pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
@@ -74,7 +83,11 @@ pub(crate) fn get_backlog_age(service: &Service, cell: CellId) -> Duration {
     let Some(state) = service.host.peek_cell(cell) else { return Duration::ZERO };
     let queues = DeliveryClass::ALL.map(|class| state.outbox.get_queue(class));
     let oldest_time = queues.iter().filter_map(|queue| queue.find_oldest_deferral()).min();
-    oldest_time.map_or(Duration::ZERO, |time| service.get_cell_time(&state) - time)
+    let stored_age =
+        oldest_time.map_or(Duration::ZERO, |time| service.get_cell_time(&state) - time);
+    let sources = service.outbox.pumps.iter().filter_map(|pump| pump.get_source(cell));
+    let read_times = sources.filter_map(|source| source.borrow().find_oldest_time());
+    read_times.map(|time| service.host.get_time().monotonic - time).fold(stored_age, Duration::max)
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {

@@ -1,24 +1,26 @@
 //! [`Pump`]: the sending side of the outbox, for one delivery class and all cells of a worker.
 //!
-//! A round never waits for an earlier one, so a slow destination delays nothing but settlement.
+//! A round is divided into steps of bounded cost, one a turn. It never waits for an earlier one, and
+//! each call's results count as soon as they arrive, so a slow destination delays no other.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, WorkerAddress};
 use zimra_social::outbox::{DeliveryClass, Settle, Topic};
 use zimra_social::streams::Streams;
 use zimra_social::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
 
 use super::MAX_BUFFERED_BYTES;
-use super::batches::{Batches, list_destinations};
-use super::envelope::{Envelope, build_envelopes};
+use super::batches::{Batch, Batches};
+use super::budget::get_step_cost;
 use super::receiver::{CommitNow, RelayOnTick, get_call_timeout};
-use super::source::{Delivery, SettleTrigger, Source};
+use super::source::{SettleTrigger, Source};
+use super::step::Step;
 use super::ticker::{BULK_INTERVAL, INTERACTIVE_INTERVAL, Ticker};
 use crate::{RETRY_DELAY, Service};
 
@@ -42,15 +44,6 @@ pub(super) struct Pump {
     delayed_cells: RefCell<BTreeSet<CellId>>,
     in_flight_bytes: Cell<usize>,
     counters: RefCell<Counters>,
-}
-
-/// One cell's part of a round.
-struct Contribution {
-    cell: CellId,
-    source: Weak<RefCell<Source>>,
-    start_position: Option<u64>,
-    /// Each delivery with the indexes of its envelopes.
-    deliveries: Vec<(Delivery, Range<usize>)>,
 }
 
 /// Includes `cell` in the next round of `class`.
@@ -88,11 +81,15 @@ impl Pump {
     }
 
     pub(super) fn add_source(&self, cell: CellId) {
-        self.sources.borrow_mut().insert(cell, Rc::default());
+        self.sources.borrow_mut().insert(cell, Rc::new(RefCell::new(Source::new(self.class))));
     }
 
     pub(super) fn remove_source(&self, cell: CellId) {
         self.sources.borrow_mut().remove(&cell);
+    }
+
+    pub(super) fn get_source(&self, cell: CellId) -> Option<Rc<RefCell<Source>>> {
+        self.sources.borrow().get(&cell).cloned()
     }
 
     pub(super) fn get_counters(&self) -> Counters {
@@ -100,24 +97,24 @@ impl Pump {
     }
 
     async fn run_round(&self, service: &Service) {
-        let mut envelopes = Vec::new();
-        let mut contributions = Vec::new();
+        let mut step = Step::default();
         for cells in Vec::from_iter(self.ready_cells.take()).chunks(PREFETCH_BATCH_LENGTH) {
             self.prefetch_records(service, cells);
-            let collect = |&cell| self.collect_envelopes(service, cell, &mut envelopes);
-            contributions.extend(cells.iter().filter_map(collect));
+            for &cell in cells {
+                if step.cost >= get_step_cost(self.class) {
+                    self.send_step(service, std::mem::take(&mut step));
+                    service.sleep_for(Duration::ZERO).await;
+                }
+                self.add_cell(service, cell, &mut step);
+            }
         }
-        let failed_cells = self.send_envelopes(service, &envelopes).await;
-        for contribution in contributions {
-            contribution.record_results(service, &envelopes, &failed_cells);
-            self.settle_if_due(service, contribution.cell, SettleTrigger::Progress);
-        }
+        self.send_step(service, step);
     }
 
     /// Starts loading the messages that the next round of `cells` attaches.
     fn prefetch_records(&self, service: &Service, cells: &[CellId]) {
         let states = PrefetchBatch::from_iter(cells.iter().filter_map(|cell| {
-            let position = self.sources.borrow().get(cell)?.borrow().get_sent_position();
+            let position = self.sources.borrow().get(cell)?.borrow().get_read_position();
             Some((service.host.peek_cell(*cell)?, position))
         }));
         Streams::prefetch_tails(states.iter().flat_map(|(state, position)| {
@@ -129,66 +126,70 @@ impl Pump {
         }));
     }
 
-    fn collect_envelopes(
-        &self,
-        service: &Service,
-        cell: CellId,
-        envelopes: &mut Vec<Envelope>,
-    ) -> Option<Contribution> {
-        let source = self.sources.borrow().get(&cell)?.clone();
-        if self.in_flight_bytes.get() >= MAX_BUFFERED_BYTES {
-            self.delay_cell(service, cell);
-            return None;
-        }
+    fn add_cell(&self, service: &Service, cell: CellId, step: &mut Step) {
         // Any committed state gives valid notices, so no read lease is needed.
-        let state = service.host.peek_cell(cell)?;
+        let Some((source, state)) = self.get_source(cell).zip(service.host.peek_cell(cell)) else {
+            return;
+        };
         let queue = state.outbox.get_queue(self.class);
-        let (deliveries, start_position) =
-            source.borrow_mut().start_round(queue, service.host.get_time().monotonic);
-        if source.borrow().has_unsent_entries(queue) {
+        source.borrow_mut().start_step(queue, service.host.get_time().monotonic);
+        if self.in_flight_bytes.get() < MAX_BUFFERED_BYTES
+            && step.add_source(service, &state, self.class, &source)
+        {
+            handle_new_entries(service, cell, self.class);
+        } else if source.borrow().has_unsent_entries(queue) || queue.count_backlog() > 0 {
             self.delay_cell(service, cell);
         }
-        let deliveries = deliveries.into_iter().map(|delivery| {
-            let start = envelopes.len();
-            build_envelopes(service, &state, delivery.topic, delivery.versions, envelopes);
-            if let Some((destination, _)) = delivery.backlog_entry {
-                for envelope in &mut envelopes[start..] {
-                    envelope.destinations.retain(|cell| *cell == destination);
-                }
-            }
-            (delivery, start..envelopes.len())
-        });
-        let deliveries = deliveries.collect();
-        Some(Contribution { cell, source: Rc::downgrade(&source), start_position, deliveries })
+        self.settle_if_due(service, cell, SettleTrigger::Progress);
     }
 
-    /// Returns the cells that may not have committed their notices.
-    async fn send_envelopes(&self, service: &Service, envelopes: &[Envelope]) -> FxHashSet<CellId> {
-        let batches = Batches::new(envelopes, service.address.satellite, |cell| WorkerAddress {
-            satellite: service.host.locate_cell(cell),
-            worker: match self.class {
+    fn send_step(&self, service: &Service, mut step: Step) {
+        let (class, envelopes) = (self.class, std::mem::take(&mut step.envelopes));
+        let holders = std::mem::take(&mut step.holders);
+        let batches = Batches::new(&envelopes, service.address.satellite, |cell| WorkerAddress {
+            satellite: holders[&cell],
+            worker: match class {
                 DeliveryClass::Interactive => {
                     cell.select_worker(service.cluster.get_worker_layout())
                 }
                 DeliveryClass::Bulk => 0,
             },
         });
-        let (call_count, size_bytes) = batches.measure_calls();
+        let batches = Vec::from_iter(batches.into_calls());
+        let size_bytes: usize = batches.iter().map(|(_, batch)| batch.size_bytes).sum();
         self.in_flight_bytes.update(|bytes| bytes + size_bytes);
-        let timeout = get_call_timeout(self.class);
-        let failed_cells = match self.class {
-            DeliveryClass::Interactive => batches.send_calls(service, CommitNow, timeout).await,
-            DeliveryClass::Bulk => batches.send_calls(service, RelayOnTick, timeout).await,
+        service.spawn_task(async move |service| {
+            let pump = service.outbox.get_pump(class);
+            let calls = batches.into_iter();
+            join_all(calls.map(|(to, batch)| pump.send_batch(&service, &step, to, batch))).await;
+        });
+    }
+
+    async fn send_batch(&self, service: &Service, step: &Step, to: WorkerAddress, batch: Batch) {
+        let (size_bytes, timeout) = (batch.size_bytes, get_call_timeout(self.class));
+        let results = match self.class {
+            DeliveryClass::Interactive => {
+                batch.send_call(service, to, |it| CommitNow(it, step.is_awaited), timeout).await
+            }
+            DeliveryClass::Bulk => {
+                batch.send_call(service, to, |it| RelayOnTick(it, step.is_awaited), timeout).await
+            }
         };
         self.in_flight_bytes.update(|bytes| bytes - size_bytes);
-        let mut counters = self.counters.borrow_mut();
-        counters.call_count += call_count;
-        counters.sent_bytes += size_bytes as u64;
-        for cell in list_destinations(envelopes) {
-            counters.notice_count += 1;
-            counters.failure_count += u64::from(failed_cells.contains(&cell));
+        {
+            let mut counters = self.counters.borrow_mut();
+            counters.call_count += 1;
+            counters.sent_bytes += size_bytes as u64;
+            counters.notice_count += results.len() as u64;
+            counters.failure_count += results.iter().filter(|it| !it.1).count() as u64;
         }
-        failed_cells
+        for cell in step.record_results(results.into_iter(), service.host.get_time().monotonic) {
+            self.settle_if_due(service, cell, SettleTrigger::Progress);
+            if self.delayed_cells.borrow().contains(&cell) {
+                // The results have made room in its windows.
+                handle_new_entries(service, cell, self.class);
+            }
+        }
     }
 
     fn delay_cell(&self, service: &Service, cell: CellId) {
@@ -206,7 +207,7 @@ impl Pump {
     pub(super) fn settle_if_due(&self, service: &Service, cell: CellId, trigger: SettleTrigger) {
         if let Some(source) = self.sources.borrow().get(&cell)
             && let Some(command) =
-                source.borrow_mut().start_settlement(self.class, trigger, service.host.get_time())
+                source.borrow_mut().start_settlement(trigger, service.host.get_time())
         {
             let source = Rc::downgrade(source);
             service.spawn_task(async move |service| {
@@ -233,32 +234,6 @@ async fn commit_settlement(
         service.sleep_for(RETRY_DELAY).await;
     }
     let Some(source) = source.upgrade() else { return };
-    source.borrow_mut().finish_settlement(&command, service.host.get_time().monotonic);
+    source.borrow_mut().finish_settlement(&command);
     service.outbox.get_pump(command.class).settle_if_due(service, cell, SettleTrigger::Progress);
-}
-
-impl Contribution {
-    fn record_results(
-        &self,
-        service: &Service,
-        envelopes: &[Envelope],
-        failed_cells: &FxHashSet<CellId>,
-    ) {
-        let Some(source) = self.source.upgrade() else { return };
-        let mut source = source.borrow_mut();
-        for (delivery, indexes) in &self.deliveries {
-            match delivery.backlog_entry {
-                Some((cell, _)) if failed_cells.contains(&cell) => {
-                    source.postpone_retry(cell, service.host.get_time().monotonic);
-                }
-                Some((cell, position)) => source.confirm_retry(cell, delivery.topic, position),
-                None => list_destinations(&envelopes[indexes.clone()])
-                    .filter(|cell| failed_cells.contains(cell))
-                    .for_each(|cell| source.defer_delivery(cell, delivery)),
-            }
-        }
-        if let Some(start_position) = self.start_position {
-            source.finish_round(start_position);
-        }
-    }
 }

@@ -1,4 +1,4 @@
-//! The receiving side of the outbox. Each call returns the cells that may not have committed.
+//! The receiving side of the outbox. Each call returns the notices that may not have committed.
 //!
 //! Interactive envelopes go straight to the worker of their cells, except that one worker relays
 //! those that share an attachment. Bulk envelopes cross once to the satellite's first worker, which
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Error, ErrorCode, WorkerAddress, codec};
 use zimra_social::define_requests;
@@ -21,11 +21,14 @@ use super::MAX_BUFFERED_BYTES;
 use super::batches::{Batches, list_destinations};
 use super::envelope::{Envelope, open_envelopes};
 use super::ticker::{BULK_INTERVAL, Ticker};
-use crate::steps::{Pacer, STEP_ITEM_COUNT};
+use crate::steps::{Pacer, STEP_INTERVAL, STEP_ITEM_COUNT};
 use crate::{CallOptions, Service};
 
-/// The time for which a notice follows a cell that has left its worker. It outlasts most failovers.
+/// The time for which a notice waits for room in its cell's log, or follows a cell that has left its
+/// worker. It outlasts most failovers.
 const CELL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The notices that a cell has uncommitted. Its users' writes are refused only at four times as much.
+const MAX_UNCOMMITTED_BYTES: usize = 512 * 1024;
 
 /// Returns the timeout of the call that sends notices of `class`. It allows one interval each for
 /// the route, for the steps of the commit and for the relay's tick, so that a cell's timeout comes
@@ -37,18 +40,34 @@ pub(crate) fn get_call_timeout(class: DeliveryClass) -> Duration {
     }
 }
 
-/// Envelopes for the cells of the receiving satellite, usually all of one worker.
+/// Envelopes for the cells of the receiving satellite, usually all of one worker, and
+/// [`Report::is_awaited`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommitNow(pub(super) Vec<Envelope>);
+pub struct CommitNow(pub(super) Vec<Envelope>, pub(super) bool);
 
-/// Bulk envelopes for the cells of the receiving satellite.
+/// Like [`CommitNow`], for bulk envelopes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RelayOnTick(pub(super) Vec<Envelope>);
+pub struct RelayOnTick(pub(super) Vec<Envelope>, pub(super) bool);
+
+/// The result of a call's notices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// Those that may not have committed, in ascending order.
+    pub(super) failed_indexes: Vec<u32>,
+    /// Whether the sender has further notices that wait for this report.
+    is_awaited: bool,
+}
+
+impl Report {
+    pub(crate) fn is_deferrable(&self) -> bool {
+        self.failed_indexes.is_empty() && !self.is_awaited
+    }
+}
 
 define_requests! {
     Outbox: WorkerCall -> WorkerReply {
-        CommitNow -> Vec<CellId>,
-        RelayOnTick -> Vec<CellId>,
+        CommitNow -> Report,
+        RelayOnTick -> Report,
     }
 }
 
@@ -61,12 +80,18 @@ define_requests! {
 pub(super) struct Receiver {
     ticker: Ticker,
     pending: RefCell<PendingCalls>,
+    /// The size of each cell's proposed notices. It has no entry for 0.
+    uncommitted_bytes: RefCell<FxHashMap<CellId, usize>>,
 }
 
 impl Default for Receiver {
     fn default() -> Self {
         // Half an interval after the senders' tick allows for the longest route and clock offsets.
-        Self { ticker: Ticker::new(BULK_INTERVAL, BULK_INTERVAL / 2), pending: RefCell::default() }
+        Self {
+            ticker: Ticker::new(BULK_INTERVAL, BULK_INTERVAL / 2),
+            pending: RefCell::default(),
+            uncommitted_bytes: RefCell::default(),
+        }
     }
 }
 
@@ -74,25 +99,27 @@ impl Default for Receiver {
 struct PendingCalls {
     envelopes: Vec<Envelope>,
     size_bytes: usize,
-    waiters: Vec<oneshot::Sender<Rc<FxHashSet<CellId>>>>,
+    notice_count: u32,
+    waiters: Vec<oneshot::Sender<Rc<[u32]>>>,
 }
 
 pub(crate) async fn handle_worker_call(
     service: &Service,
     call: &WorkerCall,
 ) -> Result<WorkerReply, Error> {
-    match call {
-        WorkerCall::CommitNow(CommitNow(envelopes)) => {
+    match *call {
+        WorkerCall::CommitNow(CommitNow(ref envelopes, is_awaited)) => {
             let is_local = |cell| locate_worker(service, cell) == service.address;
-            let failed_cells = if list_destinations(envelopes).all(is_local) {
+            let failed_indexes = if list_destinations(envelopes).all(is_local) {
                 commit_envelopes(service, envelopes).await
             } else {
                 relay_envelopes(service, envelopes).await
             };
-            Ok(WorkerReply::CommitNow(select_failed(envelopes, &failed_cells)))
+            Ok(WorkerReply::CommitNow(Report { failed_indexes, is_awaited }))
         }
-        WorkerCall::RelayOnTick(RelayOnTick(envelopes)) => {
-            relay_on_tick(service, envelopes).await.map(WorkerReply::RelayOnTick)
+        WorkerCall::RelayOnTick(RelayOnTick(ref envelopes, is_awaited)) => {
+            let failed_indexes = relay_on_tick(service, envelopes).await?;
+            Ok(WorkerReply::RelayOnTick(Report { failed_indexes, is_awaited }))
         }
     }
 }
@@ -102,13 +129,13 @@ pub(crate) async fn handle_cell_call(
     cell: CellId,
     CellCall::ApplyNotices(command): &CellCall,
 ) -> Result<CellReply, Error> {
-    service.propose_in_background(cell, command.clone()).await.map(CellReply::ApplyNotices)
+    propose_notices(service, cell, command.clone()).await.map(CellReply::ApplyNotices)
 }
 
 /// Relays `envelopes` together with those of the other calls of this tick.
-async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<CellId>, Error> {
-    let (waiter, failed_cells) = oneshot::channel();
-    let is_first_call = {
+async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<u32>, Error> {
+    let (waiter, failed_indexes) = oneshot::channel();
+    let (is_first_call, indexes) = {
         let mut pending = service.outbox.receiver.pending.borrow_mut();
         if pending.size_bytes >= MAX_BUFFERED_BYTES {
             return Err(Error::new(ErrorCode::Overloaded, "the buffer of bulk notices is full"));
@@ -116,32 +143,43 @@ async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<
         pending.size_bytes += codec::measure_size(envelopes) + size_of_val(envelopes);
         pending.envelopes.extend_from_slice(envelopes);
         pending.waiters.push(waiter);
-        pending.waiters.len() == 1
+        let start = pending.notice_count;
+        pending.notice_count += list_destinations(envelopes).count() as u32;
+        (pending.waiters.len() == 1, start..pending.notice_count)
     };
     if is_first_call {
         service.spawn_task(async move |service| {
             let buffer = &service.outbox.receiver;
             buffer.ticker.wait_for_tick(&service).await;
             let PendingCalls { envelopes, waiters, .. } = buffer.pending.take();
-            let failed_cells = Rc::new(relay_envelopes(&service, &envelopes).await);
+            let failed_indexes = Rc::<[_]>::from(relay_envelopes(&service, &envelopes).await);
             for waiter in waiters {
                 // A call that was cancelled needs no result.
-                let _ = waiter.send(failed_cells.clone());
+                let _ = waiter.send(failed_indexes.clone());
             }
         });
     }
-    let failed_cells = failed_cells.await.map_err(|_| ErrorCode::OutcomeUnknown)?;
-    Ok(select_failed(envelopes, &failed_cells))
+    let failed_indexes = failed_indexes.await.map_err(|_| ErrorCode::OutcomeUnknown)?;
+    let [start, end] =
+        [indexes.start, indexes.end].map(|bound| failed_indexes.partition_point(|&it| it < bound));
+    Ok(failed_indexes[start..end].iter().map(|index| index - indexes.start).collect())
 }
 
-fn select_failed(envelopes: &[Envelope], failed_cells: &FxHashSet<CellId>) -> Vec<CellId> {
-    list_destinations(envelopes).filter(|cell| failed_cells.contains(cell)).collect()
-}
-
-async fn relay_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSet<CellId> {
+/// Returns the [`Report::failed_indexes`].
+async fn relay_envelopes(service: &Service, envelopes: &[Envelope]) -> Vec<u32> {
     let batches =
         Batches::new(envelopes, service.address.satellite, |cell| locate_worker(service, cell));
-    batches.send_calls(service, CommitNow, get_call_timeout(DeliveryClass::Interactive)).await
+    let timeout = get_call_timeout(DeliveryClass::Interactive);
+    let calls = (batches.into_calls())
+        .map(|(to, batch)| batch.send_call(service, to, |it| CommitNow(it, true), timeout));
+    list_failed_indexes(join_all(calls).await.into_iter().flatten())
+}
+
+fn list_failed_indexes(results: impl Iterator<Item = (u32, bool)>) -> Vec<u32> {
+    let failures = results.filter(|(_, is_committed)| !is_committed);
+    let mut indexes = Vec::from_iter(failures.map(|(index, _)| index));
+    indexes.sort_unstable();
+    indexes
 }
 
 /// Returns the worker of `cell` on this satellite.
@@ -152,8 +190,9 @@ fn locate_worker(service: &Service, cell: CellId) -> WorkerAddress {
     }
 }
 
-/// Commits each notice in its destinations, and follows those that have left this worker.
-async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSet<CellId> {
+/// Commits each notice in its destinations, and follows those that have left this worker. Returns
+/// the [`Report::failed_indexes`].
+async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> Vec<u32> {
     let notices_by_cell = open_envelopes(service, envelopes);
     let (mut commands, mut notice_count) = (Vec::new(), 0);
     for (&cell, notices) in &notices_by_cell {
@@ -168,16 +207,60 @@ async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> FxHashSe
         join_all(step.iter().map(|&(_, cell, notices)| commit_notices(service, cell, notices)))
             .await
     });
-    join_all(steps).await.into_iter().flatten().filter_map(Result::err).collect()
+    let results = join_all(steps).await.into_iter().flatten();
+    list_failed_indexes(commands.iter().zip(results).flat_map(|((.., notices), result)| {
+        notices.iter().map(move |&(index, _)| (index, result.is_ok()))
+    }))
 }
 
-async fn commit_notices(service: &Service, cell: CellId, notices: &[Notice]) -> Result<(), CellId> {
-    let build_command = || ApplyNotices(notices.to_vec());
+async fn commit_notices(
+    service: &Service,
+    cell: CellId,
+    notices: &[(u32, Notice)],
+) -> Result<(), Error> {
+    let build_command = || ApplyNotices(notices.iter().map(|(_, notice)| notice.clone()).collect());
     // A call costs more than its command, and is needed only if the lease has moved.
-    match service.propose_in_background(cell, build_command()).await {
+    match propose_notices(service, cell, build_command()).await {
         Err(error) if error.code == ErrorCode::NotHolder => {}
-        result => return result.map_err(|_| cell),
+        result => return result,
     }
     let options = CallOptions { timeout: CELL_TIMEOUT, ..CallOptions::default() };
-    service.call_cell_with(cell, build_command(), options).await.map_err(|_| cell)
+    service.call_cell_with(cell, build_command(), options).await
+}
+
+/// Proposes `command` once it fits within [`MAX_UNCOMMITTED_BYTES`], or returns `Overloaded` after
+/// [`CELL_TIMEOUT`]. So the notices of any number of senders leave room for the cell's users.
+async fn propose_notices(
+    service: &Service,
+    cell: CellId,
+    command: ApplyNotices,
+) -> Result<(), Error> {
+    let deadline = service.host.get_time().monotonic + CELL_TIMEOUT;
+    let size_bytes = codec::measure_size(&command);
+    let sizes = &service.outbox.receiver.uncommitted_bytes;
+    while sizes.borrow().get(&cell).is_some_and(|it| it + size_bytes > MAX_UNCOMMITTED_BYTES) {
+        if service.host.get_time().monotonic >= deadline {
+            return Err(ErrorCode::Overloaded.into());
+        }
+        service.sleep_for(STEP_INTERVAL).await;
+    }
+    *sizes.borrow_mut().entry(cell).or_default() += size_bytes;
+    let _reservation = Reservation { sizes, cell, size_bytes };
+    service.propose_in_background(cell, command).await
+}
+
+/// One command's part of [`Receiver::uncommitted_bytes`], which also ends if its call is cancelled.
+struct Reservation<'a> {
+    sizes: &'a RefCell<FxHashMap<CellId, usize>>,
+    cell: CellId,
+    size_bytes: usize,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let mut sizes = self.sizes.borrow_mut();
+        if let Some(total_bytes) = sizes.remove(&self.cell).filter(|&it| it > self.size_bytes) {
+            sizes.insert(self.cell, total_bytes - self.size_bytes);
+        }
+    }
 }

@@ -1,159 +1,221 @@
 //! [`Source`]: a holder's volatile progress through one outbox queue of one cell.
 //!
-//! Rounds finish in any order, but the settled position passes an entry only after its round has
-//! finished, and only in a command that also defers that round's failures or follows the command
-//! that did. That is why one settlement is proposed at a time, until it is applied.
+//! Notices are answered in any order, but the settled position passes an entry only after each of
+//! its notices has committed, or is deferred by the same command or an earlier one. That is why one
+//! settlement is proposed at a time, until it is applied.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::FxHashMap;
-use zimra_protocol::{CellId, MonotonicTime, Now};
+use zimra_protocol::{CellId, ConversationKey, MonotonicTime, Now};
 use zimra_social::outbox::{DeliveryClass, Queue, Settle, Topic, Versions};
 
-use crate::RETRY_DELAY;
+use super::budget::{NOTICE_COST, get_step_cost, get_window_cost};
+use super::fair_queue::FairQueue;
+use super::retries::{Retries, Retry};
 
-/// The new entries of one round, its retries, and the failures or retries of one settlement.
-const MAX_ROUND_ENTRIES: usize = 4096;
+/// The failures, and the retries, of one settlement.
+const MAX_SETTLED_ENTRIES: usize = 4096;
 /// The delivered entries that are worth a command. After a failover, all unsettled ones are sent again.
 const SETTLE_ENTRY_COUNT: u64 = 16;
 
 /// The occasion on which a source may settle.
 #[derive(Clone, Copy)]
 pub(super) enum SettleTrigger {
-    /// A round or a settlement finished.
+    /// A step, a call or a settlement finished.
     Progress,
     /// The lease is about to move.
     Handoff,
 }
 
-/// One topic to send in a round.
+/// One topic to send in a step.
 #[derive(Clone, Copy)]
-pub(super) struct Delivery {
-    pub(super) topic: Topic,
-    pub(super) versions: Versions,
-    /// For a backlog entry, its only destination and its position.
-    pub(super) backlog_entry: Option<(CellId, u64)>,
+pub(super) enum Delivery {
+    /// For all destinations. `position` is that of its first entry.
+    FirstAttempt {
+        position: u64,
+        topic: Topic,
+        versions: Versions,
+    },
+    Retry(Retry),
 }
 
-/// The retries of one destination's backlog.
-struct Retry {
-    /// `None` from the start of an attempt until it has failed or its success is settled.
-    due_time: Option<MonotonicTime>,
-    /// After a failure, one entry probes the destination, so an unreachable cell costs little.
-    has_failed: bool,
+/// An entry that has been read, but that the settled position may not pass yet.
+struct OpenEntry {
+    /// Its unsent topics, and its notices that have neither committed nor been deferred.
+    part_count: usize,
+    read_at: MonotonicTime,
 }
 
-#[derive(Default)]
+/// A failed first attempt. It counts as unanswered until a settlement takes it.
+struct Failure {
+    deferral: (CellId, Topic, Versions),
+    position: u64,
+    cost: usize,
+}
+
 pub(super) struct Source {
-    /// The entries below this position have been sent.
-    sent_position: u64,
-    /// The start positions of the rounds that have not finished.
-    open_rounds: BTreeSet<u64>,
+    class: DeliveryClass,
+    /// The entries below this position have been read.
+    read_position: u64,
+    waiting_topics: FairQueue,
+    open_entries: BTreeMap<u64, OpenEntry>,
+    /// That of the first attempts.
+    unanswered_cost: usize,
     settled_position: u64,
-    /// The position after the last sent entry whose settlement is awaited.
+    /// The position after the last read entry whose settlement is awaited.
     awaited_position: u64,
     is_settling: bool,
-    deferred: Vec<(CellId, Topic, Versions)>,
-    redelivered: Vec<(CellId, Topic, u64)>,
-    retries: FxHashMap<CellId, Retry>,
+    failures: VecDeque<Failure>,
+    redelivered: VecDeque<(CellId, Topic, u64)>,
+    retries: Retries,
 }
 
 impl Source {
-    pub(super) fn get_sent_position(&self) -> u64 {
-        self.sent_position
+    pub(super) fn new(class: DeliveryClass) -> Self {
+        Self {
+            class,
+            read_position: 0,
+            waiting_topics: FairQueue::default(),
+            open_entries: BTreeMap::new(),
+            unanswered_cost: 0,
+            settled_position: 0,
+            awaited_position: 0,
+            is_settling: false,
+            failures: VecDeque::new(),
+            redelivered: VecDeque::new(),
+            retries: Retries::default(),
+        }
     }
 
-    /// Returns the deliveries of the next round, and its start position if it has new entries.
-    pub(super) fn start_round(
+    pub(super) fn get_read_position(&self) -> u64 {
+        self.read_position
+    }
+
+    pub(super) fn is_unreachable(&self, destination: CellId) -> bool {
+        self.retries.is_unreachable(destination)
+    }
+
+    /// Returns whether a first attempt to `destination` is deferred without being sent. Attempts that
+    /// are bound to time out may occupy only a part of the window that all destinations share.
+    pub(super) fn is_deferred_at_once(&self, destination: CellId) -> bool {
+        self.unanswered_cost > get_step_cost(self.class) && self.is_unreachable(destination)
+    }
+
+    /// Returns when this holder read the oldest entry that is neither delivered nor deferred.
+    pub(super) fn find_oldest_time(&self) -> Option<MonotonicTime> {
+        self.open_entries.first_key_value().map(|(_, entry)| entry.read_at)
+    }
+
+    /// Returns since when the topics wait that a new one of `conversation` would follow.
+    pub(super) fn find_wait_start(&self, conversation: ConversationKey) -> Option<MonotonicTime> {
+        let position = self.waiting_topics.find_oldest_position(conversation)?;
+        Some(self.open_entries.get(&position)?.read_at)
+    }
+
+    /// Reads the new entries of `queue`, as far as one step could send them.
+    pub(super) fn start_step(&mut self, queue: &Queue, now: MonotonicTime) {
+        let entry_count = get_step_cost(self.class) / NOTICE_COST;
+        for (position, topic, version) in queue.list_entries(self.read_position).take(entry_count) {
+            if self.waiting_topics.push_entry(position, topic, version) {
+                self.open_entries.insert(position, OpenEntry { part_count: 1, read_at: now });
+            }
+            self.read_position = position + 1;
+            if topic.is_settlement_awaited() {
+                self.awaited_position = self.read_position;
+            }
+        }
+        self.retries.start_pass(queue);
+    }
+
+    /// Returns whether `queue` has entries that no step has sent.
+    pub(super) fn has_unsent_entries(&self, queue: &Queue) -> bool {
+        !self.waiting_topics.is_empty() || queue.list_entries(self.read_position).next().is_some()
+    }
+
+    /// Returns the next topic, unless the window is full. [`Self::record_sending`] must follow.
+    pub(super) fn take_first_attempt(&mut self) -> Option<Delivery> {
+        if self.unanswered_cost >= get_window_cost(self.class) {
+            return None;
+        }
+        let (position, topic, versions) = self.waiting_topics.pop_topic()?;
+        Some(Delivery::FirstAttempt { position, topic, versions })
+    }
+
+    /// Like [`Self::take_first_attempt`], with a window of its own. It adds its work to `step_cost`.
+    pub(super) fn take_retry(
         &mut self,
         queue: &Queue,
         now: MonotonicTime,
-    ) -> (Vec<Delivery>, Option<u64>) {
-        let mut topics = BTreeMap::new();
-        let mut start_position = None;
-        for (position, topic, version) in
-            queue.list_entries(self.sent_position).take(MAX_ROUND_ENTRIES)
-        {
-            let versions = Versions { first: version, last: version };
-            topics.entry(topic).or_insert(versions).merge(versions);
-            start_position.get_or_insert(position);
-            self.sent_position = position + 1;
-            if topic.is_settlement_awaited() {
-                self.awaited_position = self.sent_position;
+        step_cost: &mut usize,
+    ) -> Option<Delivery> {
+        if self.retries.get_unanswered_cost() >= get_window_cost(self.class) {
+            return None;
+        }
+        self.retries.take_retry(queue, now, step_cost).map(Delivery::Retry)
+    }
+
+    /// Records that `delivery` has `notice_count` notices of `cost` each, which is at most one for a
+    /// retry. [`Self::record_result`] must follow for each.
+    pub(super) fn record_sending(&mut self, delivery: &Delivery, notice_count: usize, cost: usize) {
+        match *delivery {
+            Delivery::FirstAttempt { position, .. } => {
+                self.unanswered_cost += notice_count * cost;
+                self.open_entries.entry(position).and_modify(|it| it.part_count += notice_count);
+                self.close_part(position, 0);
             }
-        }
-        self.open_rounds.extend(start_position);
-        let mut deliveries = self.list_due_retries(queue, now);
-        deliveries.extend(topics.into_iter().map(|(topic, versions)| Delivery {
-            topic,
-            versions,
-            backlog_entry: None,
-        }));
-        (deliveries, start_position)
-    }
-
-    /// Returns whether `queue` has a backlog, or entries that no round has taken.
-    pub(super) fn has_unsent_entries(&self, queue: &Queue) -> bool {
-        queue.list_entries(self.sent_position).next().is_some()
-            || queue.list_backlog_destinations().next().is_some()
-    }
-
-    fn list_due_retries(&mut self, queue: &Queue, now: MonotonicTime) -> Vec<Delivery> {
-        let mut deliveries = Vec::new();
-        for cell in queue.list_backlog_destinations() {
-            let retry = self
-                .retries
-                .entry(cell)
-                .or_insert(Retry { due_time: Some(now), has_failed: false });
-            let free_count = MAX_ROUND_ENTRIES - deliveries.len();
-            if retry.due_time.take_if(|due_time| *due_time <= now && free_count > 0).is_some() {
-                let entry_count = if retry.has_failed { 1 } else { free_count };
-                deliveries.extend(queue.list_backlog(cell).take(entry_count).map(
-                    |(topic, entry)| Delivery {
-                        topic,
-                        versions: entry.versions,
-                        backlog_entry: Some((cell, entry.position)),
-                    },
-                ));
+            Delivery::Retry(Retry { destination, topic, entry }) if notice_count == 0 => {
+                self.redelivered.push_back((destination, topic, entry.position));
             }
-        }
-        deliveries
-    }
-
-    /// Records that the first attempt to send `delivery` to `destination` failed.
-    pub(super) fn defer_delivery(&mut self, destination: CellId, delivery: &Delivery) {
-        self.deferred.push((destination, delivery.topic, delivery.versions));
-    }
-
-    pub(super) fn confirm_retry(&mut self, destination: CellId, topic: Topic, position: u64) {
-        self.redelivered.push((destination, topic, position));
-    }
-
-    pub(super) fn postpone_retry(&mut self, destination: CellId, now: MonotonicTime) {
-        if let Some(retry) = self.get_open_retry(destination) {
-            *retry = Retry { due_time: Some(now + RETRY_DELAY), has_failed: true };
+            Delivery::Retry(retry) => self.retries.record_sending(retry.destination, cost),
         }
     }
 
-    /// Closes a round, all of whose failures have been deferred.
-    pub(super) fn finish_round(&mut self, start_position: u64) {
-        self.open_rounds.remove(&start_position);
+    /// Records the result of the notice of `delivery` to `destination`.
+    pub(super) fn record_result(
+        &mut self,
+        delivery: &Delivery,
+        destination: CellId,
+        cost: usize,
+        is_committed: bool,
+        now: MonotonicTime,
+    ) {
+        match *delivery {
+            Delivery::FirstAttempt { position, .. } if is_committed => {
+                self.close_part(position, cost)
+            }
+            Delivery::FirstAttempt { position, topic, versions } => {
+                let deferral = (destination, topic, versions);
+                self.failures.push_back(Failure { deferral, position, cost });
+            }
+            Delivery::Retry(Retry { topic, entry, .. }) if is_committed => {
+                self.retries.record_success(destination, cost);
+                self.redelivered.push_back((destination, topic, entry.position));
+            }
+            Delivery::Retry(ref retry) => self.retries.record_failure(retry, cost, now),
+        }
+    }
+
+    fn close_part(&mut self, position: u64, cost: usize) {
+        self.unanswered_cost -= cost;
+        let entry = self.open_entries.get_mut(&position).expect("an entry with a part is open");
+        entry.part_count -= 1;
+        if entry.part_count == 0 {
+            self.open_entries.remove(&position);
+        }
+    }
+
+    fn get_delivered_position(&self) -> u64 {
+        self.open_entries.first_key_value().map_or(self.read_position, |(&position, _)| position)
     }
 
     /// Returns a command if one is due. [`Self::finish_settlement`] must follow once it is applied.
-    pub(super) fn start_settlement(
-        &mut self,
-        class: DeliveryClass,
-        trigger: SettleTrigger,
-        now: Now,
-    ) -> Option<Settle> {
-        let end_position = self.open_rounds.first().copied().unwrap_or(self.sent_position);
-        let delivered_count = end_position - self.settled_position;
+    pub(super) fn start_settlement(&mut self, trigger: SettleTrigger, now: Now) -> Option<Settle> {
+        let delivered_count = self.get_delivered_position() - self.settled_position;
         let is_due = match trigger {
             SettleTrigger::Progress => {
                 delivered_count >= SETTLE_ENTRY_COUNT
                     || (delivered_count > 0 && self.settled_position < self.awaited_position)
-                    || !self.deferred.is_empty()
+                    || !self.failures.is_empty()
                     || !self.redelivered.is_empty()
             }
             SettleTrigger::Handoff => delivered_count > 0,
@@ -161,37 +223,29 @@ impl Source {
         if self.is_settling || !is_due {
             return None;
         }
-        let deferred = take_prefix(&mut self.deferred);
-        if self.deferred.is_empty() {
-            self.settled_position = end_position;
-        }
+        let mut failures = take_prefix(&mut self.failures);
+        failures.sort_by_key(|failure| failure.position);
+        failures.iter().for_each(|failure| self.close_part(failure.position, failure.cost));
+        self.settled_position = self.get_delivered_position();
         self.is_settling = true;
-        let redelivered = take_prefix(&mut self.redelivered);
         Some(Settle {
-            class,
+            class: self.class,
             end_position: self.settled_position,
-            deferred,
-            redelivered,
+            deferred: failures.into_iter().map(|failure| failure.deferral).collect(),
+            redelivered: take_prefix(&mut self.redelivered),
             now: now.wall,
         })
     }
 
-    pub(super) fn finish_settlement(&mut self, command: &Settle, now: MonotonicTime) {
+    pub(super) fn finish_settlement(&mut self, command: &Settle) {
         self.is_settling = false;
         for &(destination, ..) in &command.redelivered {
-            if let Some(retry) = self.get_open_retry(destination) {
-                *retry = Retry { due_time: Some(now), has_failed: false };
-            }
+            self.retries.record_settlement(destination);
         }
-    }
-
-    fn get_open_retry(&mut self, destination: CellId) -> Option<&mut Retry> {
-        self.retries.get_mut(&destination).filter(|retry| retry.due_time.is_none())
     }
 }
 
 /// Removes as many of `items` as one command holds.
-fn take_prefix<T>(items: &mut Vec<T>) -> Vec<T> {
-    let remainder = items.split_off(items.len().min(MAX_ROUND_ENTRIES));
-    std::mem::replace(items, remainder)
+fn take_prefix<T>(items: &mut VecDeque<T>) -> Vec<T> {
+    items.drain(..items.len().min(MAX_SETTLED_ENTRIES)).collect()
 }

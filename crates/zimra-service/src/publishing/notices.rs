@@ -22,8 +22,15 @@ pub(crate) fn build_envelopes(
     state: &CellState,
     topic: Topic,
     versions: Versions,
+    destination: Option<CellId>,
     envelopes: &mut Vec<Envelope>,
 ) {
+    let topic = match (topic, destination) {
+        (Topic::Head { author_index }, Some(destination)) => {
+            Topic::MissedHead { author_index, destination }
+        }
+        _ => topic,
+    };
     let (notice, destinations) = build_notice(state, topic, versions.first);
     let bodies = match &notice {
         Notice::Head(author, head) => {

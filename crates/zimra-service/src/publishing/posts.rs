@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Post, Request, Response};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, Error, ErrorCode, PostId, PostKey};
+use zimra_social::outbox::DeliveryClass;
 use zimra_social::publishing::{
     CreatePost, DeletePost, PostContent, PostVersion, ReplyLink, Topic,
 };
@@ -13,6 +14,7 @@ use zimra_social::streams::{Record, StreamKey};
 use super::fetch::{commit_heads, encode_post, fetch_posts, list_heads};
 use super::{cache_posts, notices, warming};
 use crate::Service;
+use crate::outbox::check_backlog;
 use crate::records::{KeyLookup, StoredRecord};
 use crate::validation::{check_text, require_key};
 
@@ -72,6 +74,8 @@ pub(super) async fn store_post(service: &Service, call: &StorePost) -> Result<Re
     let StorePost { ref record, is_parent_missing, ref lookup } = *call;
     let content = PostContent::from_record(record).ok_or(ErrorCode::Internal)?;
     let (author, stream) = (record.sender, StreamKey::Posts(record.sender));
+    let parent_cell = content.reply_to.map(|parent| parent.author.cell);
+    check_backlog(service, author.cell, DeliveryClass::Bulk, parent_cell)?;
     let build_command = |append| CreatePost { append, is_parent_missing };
     let stored =
         service.append_record(stream, record.clone(), lookup.as_ref(), build_command).await?;

@@ -67,10 +67,13 @@ impl Topic {
         self,
         conversations: &Conversations,
         sequence: u64,
+        destination: Option<CellId>,
         mut visit: impl FnMut((AccountKey, &[Span])),
     ) {
         match self {
-            Self::Records(conversation) => conversations.list_members(conversation).for_each(visit),
+            Self::Records(conversation) => {
+                conversations.list_cell_members(conversation, destination).for_each(visit)
+            }
             Self::Departure(conversation, account) => {
                 if let Some(spans) = conversations.get_spans(conversation, account) {
                     visit((account, spans));
@@ -80,7 +83,7 @@ impl Topic {
             | Self::DeletionV2(conversation, _)
             | Self::Deletion(_, conversation)
             | Self::GroupChange(conversation, _) => conversations
-                .list_members(conversation)
+                .list_cell_members(conversation, destination)
                 .chain(conversations.list_former_members(conversation))
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
                 .for_each(visit),
@@ -101,6 +104,31 @@ impl Topic {
     }
 }
 
+impl Conversations {
+    /// Lists the distinct cells of the current members.
+    pub fn list_member_cells(&self, conversation: ConversationKey) -> impl Iterator<Item = CellId> {
+        let mut previous = None;
+        let cells = self.list_members(conversation).map(|(account, _)| account.cell);
+        cells.filter(move |&cell| previous.replace(cell) != Some(cell))
+    }
+
+    /// Like [`Self::list_members`], but searches a group for only those in `cell`.
+    fn list_cell_members(
+        &self,
+        conversation: ConversationKey,
+        cell: Option<CellId>,
+    ) -> impl Iterator<Item = (AccountKey, &[Span])> {
+        let cell_members = cell.zip(self.get_group(conversation)).map(|(cell, group)| {
+            let start = group.members.partition_point(|it| it.account.cell < cell);
+            let members =
+                group.members[start..].iter().take_while(move |it| it.account.cell == cell);
+            members.map(|member| (member.account, member.spans.as_slice()))
+        });
+        let all_members = cell_members.is_none().then(|| self.list_members(conversation));
+        all_members.into_iter().flatten().chain(cell_members.into_iter().flatten())
+    }
+}
+
 /// An update for the inboxes of one cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Notice {
@@ -113,6 +141,10 @@ impl Notice {
     /// Returns the conversation that changed.
     pub fn get_conversation(&self) -> ConversationKey {
         self.update.conversation
+    }
+
+    pub(crate) fn count_recipients(&self) -> usize {
+        self.recipients.len()
     }
 
     /// Returns the index of one recipient.
@@ -142,6 +174,12 @@ impl ConversationNotice {
     }
 }
 
+impl DeletionNoticeV2 {
+    pub(crate) fn get_notice(&self) -> &Notice {
+        &self.notice
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum NoticeKind {
     Records,
@@ -162,7 +200,7 @@ pub(super) fn deliver_topic(
     let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
     let excluded_sequence = matches!(topic, Topic::GroupChange(..)).then_some(sequence);
     let mut has_remote_recipient = false;
-    topic.visit_recipients(conversations, sequence, |(account, spans)| {
+    topic.visit_recipients(conversations, sequence, None, |(account, spans)| {
         if account.cell != state.cell {
             has_remote_recipient = true;
         } else if state.accounts.get(account.index).is_some() {
@@ -183,12 +221,14 @@ pub(super) fn deliver_topic(
     }
 }
 
-/// Returns the notice of a conversation's `topic` up to `sequence` for each other cell that has a recipient.
-/// Those of [`Topic::Records`] lack `preview`, which the caller sends once for all of them.
+/// Returns the notice of a conversation's `topic` up to `sequence` for each other cell that has a recipient,
+/// or only for `destination`. Those of [`Topic::Records`] lack `preview`, which the caller
+/// sends once for all of them.
 pub fn build_notices(
     state: &CellState,
     topic: Topic,
     sequence: u64,
+    destination: Option<CellId>,
     preview: Preview,
 ) -> impl Iterator<Item = (CellId, outbox::Notice)> {
     let conversations = &state.messaging.conversations;
@@ -200,8 +240,8 @@ pub fn build_notices(
     };
     update.sender = record.filter(is_live_message).map(|record| record.sender);
     let mut notices = BTreeMap::new();
-    topic.visit_recipients(conversations, sequence, |(account, spans)| {
-        if account.cell != state.cell {
+    topic.visit_recipients(conversations, sequence, destination, |(account, spans)| {
+        if account.cell != state.cell && destination.is_none_or(|cell| cell == account.cell) {
             let create_notice = || Notice { update, recipients: SmallVec::new() };
             let notice = notices.entry(account.cell).or_insert_with(create_notice);
             notice.recipients.push((

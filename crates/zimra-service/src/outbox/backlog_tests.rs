@@ -1,0 +1,222 @@
+//! Bursts and backlogs of notices for groups of the largest size.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use zimra_protocol::api::{ConversationRequest, PostRequest, Response};
+use zimra_protocol::limits::{MAX_GROUP_MEMBERS, MAX_TEXT_BYTES};
+use zimra_protocol::{ConversationId, ConversationKey, ErrorCode};
+use zimra_social::outbox::DeliveryClass;
+
+use crate::testing::TestCluster;
+use crate::testing::user::{Coordinates, DHAKA, LAGOS, LIMA, TestUser};
+
+const MIB: usize = 1024 * 1024;
+const TICK: Duration = Duration::from_millis(50);
+
+fn create_cluster() -> TestCluster {
+    let cluster = TestCluster::with_config(|config| {
+        config.limits.account_writes.burst = u32::MAX;
+        config.limits.account_new_conversations.burst = u32::MAX;
+        config.limits.terminal_sign_ups.burst = u32::MAX;
+    });
+    cluster.set_background_delay(Duration::from_millis(100));
+    cluster
+}
+
+fn locate_cell(index: usize) -> Coordinates {
+    (LIMA.0 + (index / 32) as f64 * 0.2, LIMA.1 + (index % 32) as f64 * 0.2)
+}
+
+/// Returns the other members of a full group, who live in `cell_count` cells.
+fn create_members(cluster: &TestCluster, cell_count: usize) -> Vec<TestUser<'_>> {
+    let sign_up =
+        |it| TestUser::sign_up(cluster, &format!("member{it}"), locate_cell(it % cell_count));
+    (1..MAX_GROUP_MEMBERS).map(sign_up).collect()
+}
+
+fn create_group(admin: TestUser, members: &[TestUser]) -> ConversationId {
+    let (member_ids, title) = (members.iter().map(|it| it.id).collect(), Some("Group".into()));
+    let result = admin.execute(ConversationRequest::CreateConversation { member_ids, title });
+    let Ok(Response::Conversation(group)) = result else { panic!("got {result:?}") };
+    admin.cluster.advance_time(Duration::from_secs(1));
+    group.conversation_id
+}
+
+/// Renames a group `count` times at once, and returns the first refusal.
+fn rename_group(
+    admin: TestUser,
+    conversation_id: ConversationId,
+    count: usize,
+) -> Result<(), ErrorCode> {
+    let service = admin.cluster.get_access_service();
+    let requests = Vec::from_iter((0..count).map(|_| {
+        let title = format!("{:?}", service.generate_random_bytes::<8>());
+        admin.build_request(ConversationRequest::SetTitle { conversation_id, title })
+    }));
+    let results = requests.iter().map(|request| admin.cluster.send_request(request));
+    let results = admin.cluster.block_on(join_all(results));
+    results.into_iter().try_for_each(|result| result.map(drop).map_err(|error| error.code))
+}
+
+/// Returns the last sequence number and the unread count in the inbox of `member`.
+fn get_row(member: TestUser, conversation_id: ConversationId) -> (u64, usize) {
+    let key = decrypt_conversation(member, conversation_id);
+    let inboxes = &member.cluster.get_state(member.key.cell).messaging.inboxes;
+    let row = inboxes.get_row(member.key, key).unwrap();
+    let (last, state) = (row.progress.last_sequence, inboxes.get_read_state(member.key, row));
+    (last, (1..=last).filter(|&sequence| state.is_unread(sequence)).count())
+}
+
+fn decrypt_conversation(user: TestUser, conversation_id: ConversationId) -> ConversationKey {
+    let service = user.cluster.get_access_service();
+    service.shared.cipher.decrypt_conversation(conversation_id).unwrap()
+}
+
+fn count_backlog(user: TestUser) -> usize {
+    let state = user.cluster.get_state(user.key.cell);
+    let queues = DeliveryClass::ALL.map(|class| state.outbox.get_queue(class));
+    let count_entries = |queue: &zimra_social::outbox::Queue| {
+        queue.list_backlog_destinations().flat_map(|cell| queue.list_backlog(cell)).count()
+    };
+    queues.into_iter().map(count_entries).sum()
+}
+
+fn get_age(user: TestUser) -> Duration {
+    user.cluster.get_holder(user.key.cell).get_outbox_age(user.key.cell)
+}
+
+/// Runs the cluster for `tick_count` ticks, and returns the most bytes that it proposed within one tick.
+fn measure_peak_bytes(cluster: &TestCluster, tick_count: u32) -> usize {
+    let measure_tick = |_| {
+        let previous_bytes = cluster.count_proposed_bytes();
+        cluster.advance_time(TICK);
+        cluster.count_proposed_bytes() - previous_bytes
+    };
+    (0..tick_count).map(measure_tick).max().unwrap()
+}
+
+#[test]
+fn backlog_of_20_mib_drains_oldest_first_beside_the_writes_of_its_destination() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let members = create_members(&cluster, 1);
+    let mut groups = [(); 2].map(|()| create_group(admin, &members));
+    // The older changes are the later ones in the order of their topics.
+    groups.sort_by_key(|&group| std::cmp::Reverse(decrypt_conversation(admin, group)));
+    members[0].set_cell_reachable(false);
+    for group in groups {
+        for _ in 0..20 {
+            rename_group(admin, group, 100).unwrap();
+            cluster.advance_time(Duration::from_secs(1));
+        }
+    }
+    cluster.advance_time(Duration::from_secs(5));
+    assert_eq!(count_backlog(admin), 4000);
+
+    cluster.move_lease(admin.key.cell);
+    members[0].set_cell_reachable(true);
+    for _ in 0..200 {
+        // The log refuses users' writes from 2 MiB, and a commit takes two ticks.
+        assert!(measure_peak_bytes(&cluster, 1) < MIB);
+        let [older, newer] = groups.map(|group| get_row(members[0], group).0);
+        assert!(newer == 0 || older > 1500, "{newer} newer changes overtook all but {older}");
+    }
+    assert_eq!((count_backlog(admin), get_age(admin)), (0, Duration::ZERO));
+    for group in groups {
+        assert!(members.iter().all(|&member| get_row(member, group).0 == 2000));
+    }
+}
+
+#[test]
+fn backlog_drains_although_the_destination_refuses_some_commands() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let members = create_members(&cluster, 1);
+    let group = create_group(admin, &members);
+    members[0].set_cell_reachable(false);
+    rename_group(admin, group, 2000).unwrap();
+    cluster.advance_time(Duration::from_secs(20));
+    members[0].set_cell_reachable(true);
+    cluster.set_refusal_probability(0.1);
+    cluster.advance_time(Duration::from_secs(40));
+    assert_eq!(count_backlog(admin), 0);
+    assert_eq!(get_row(members[0], group), (2000, 0));
+}
+
+#[test]
+fn burst_for_1000_cells_is_paced_and_holds_back_only_its_own_groups() {
+    let cluster = create_cluster();
+    let [admin, other] = ["admin", "other"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let members = create_members(&cluster, 1000);
+    let (group, other_group) = (create_group(admin, &members), create_group(other, &members[..1]));
+    let previous_bytes = cluster.count_proposed_bytes();
+    rename_group(admin, group, 490).unwrap();
+    assert!(cluster.count_proposed_bytes() - previous_bytes < 8 * MIB);
+    assert!(measure_peak_bytes(&cluster, 20) < 4 * MIB);
+
+    assert!(get_age(admin) >= Duration::from_secs(1));
+    assert_eq!(rename_group(admin, group, 1), Err(ErrorCode::Overloaded));
+    rename_group(other, other_group, 1).unwrap();
+    cluster.advance_time(Duration::from_millis(500));
+    assert_eq!(get_row(members[0], other_group), (1, 0));
+
+    cluster.advance_time(Duration::from_secs(8));
+    assert!(members.iter().all(|&member| get_row(member, group) == (490, 0)));
+    rename_group(admin, group, 1).unwrap();
+}
+
+#[test]
+fn unreachable_cells_bound_the_backlog_by_refusing_only_writes_that_concern_them() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let neighbor = TestUser::sign_up(&cluster, "neighbor", DHAKA);
+    let members = create_members(&cluster, 1000);
+    let (group, other_group) = (create_group(admin, &members), create_group(admin, &[neighbor]));
+    let satellite = zimra_protocol::SatelliteId(20);
+    members.iter().for_each(|member| cluster.move_lease_to(member.key.cell, satellite));
+    cluster.set_reachable(satellite, false);
+    let mut accepted_count = 0;
+    for _ in 0..20 {
+        accepted_count += 10 * u64::from(rename_group(admin, group, 10).is_ok());
+        cluster.advance_time(Duration::from_secs(2));
+    }
+    assert_eq!(rename_group(admin, group, 1), Err(ErrorCode::Overloaded));
+    assert!(count_backlog(admin) <= 150_000);
+    rename_group(admin, other_group, 1).unwrap();
+    cluster.advance_time(Duration::from_millis(500));
+    assert_eq!(get_row(neighbor, other_group), (1, 0));
+
+    cluster.set_reachable(satellite, true);
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!(count_backlog(admin), 0);
+    assert!(members.iter().all(|&member| get_row(member, group) == (accepted_count, 0)));
+}
+
+#[test]
+fn backlog_of_long_posts_is_sent_within_the_bound_of_a_link() {
+    let cluster = create_cluster();
+    let follower = TestUser::sign_up(&cluster, "follower", DHAKA);
+    let sign_up = |index| TestUser::sign_up(&cluster, &format!("author{index}"), LAGOS);
+    let authors = Vec::from_iter((0..300).map(sign_up));
+    for author in &authors {
+        let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
+        follower.execute(follow).unwrap();
+    }
+    cluster.advance_time(Duration::from_secs(2));
+    follower.set_cell_reachable(false);
+    for author in authors.iter().flat_map(|author| [author; 8]) {
+        let text = "x".repeat(MAX_TEXT_BYTES);
+        author.execute(PostRequest::CreatePost { text, reply_to: None }).unwrap();
+    }
+    cluster.advance_time(Duration::from_secs(5));
+    follower.set_cell_reachable(true);
+    let holder = cluster.get_holder(authors[0].key.cell);
+    let count_sent_bytes = || holder.outbox.get_pump(DeliveryClass::Bulk).get_counters().sent_bytes;
+    for _ in 0..100 {
+        let previous_bytes = count_sent_bytes();
+        cluster.advance_time(Duration::from_millis(200));
+        assert!(count_sent_bytes() - previous_bytes < 8 * MIB as u64);
+    }
+    assert_eq!(count_backlog(authors[0]), 0);
+}

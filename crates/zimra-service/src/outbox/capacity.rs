@@ -1,0 +1,68 @@
+//! Refuses the writes that would add to what a cell already fails to deliver.
+//!
+//! Entries of one topic merge, so most of a backlog is bounded by the cell's conversations and
+//! follows. Only a write with a topic of its own needs a check: a new group, a change to one, a
+//! deletion or a reply.
+
+use std::time::Duration;
+
+use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
+use zimra_social::outbox::DeliveryClass;
+
+use crate::Service;
+
+/// The time for which the entries before a new one may have waited for their first attempt.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// The backlog that a destination which answers must work off before it is sent more.
+const MAX_DESTINATION_ENTRY_COUNT: usize = 4096;
+/// The backlog, about 12 MB, from which a queue takes no more for any destination that has a part of it.
+const MAX_BACKLOG_ENTRY_COUNT: usize = 128 * 1024;
+
+/// Returns `Overloaded` while the outbox is too far behind to take a new topic of `conversation`.
+/// It runs on the holder of the conversation's home cell.
+pub(crate) fn check_capacity(
+    service: &Service,
+    conversation: ConversationKey,
+) -> Result<(), Error> {
+    check_wait(service, conversation)?;
+    let cell = conversation.get_home_cell();
+    let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+    let destinations = state.messaging.conversations.list_member_cells(conversation);
+    check_backlog(service, cell, DeliveryClass::Interactive, destinations)
+}
+
+/// Returns `Overloaded` while a new topic of `conversation` would follow one that is overdue.
+pub(crate) fn check_wait(service: &Service, conversation: ConversationKey) -> Result<(), Error> {
+    let pump = service.outbox.get_pump(DeliveryClass::Interactive);
+    let source = pump.get_source(conversation.get_home_cell());
+    let wait_start = source.and_then(|source| source.borrow().find_wait_start(conversation));
+    let is_overdue = |time| service.host.get_time().monotonic - time > MAX_WAIT;
+    if wait_start.is_some_and(is_overdue) { Err(create_overloaded_error()) } else { Ok(()) }
+}
+
+/// Returns `Overloaded` while a backlog of `cell` takes no new topic for one of `destinations`.
+pub(crate) fn check_backlog(
+    service: &Service,
+    cell: CellId,
+    class: DeliveryClass,
+    destinations: impl IntoIterator<Item = CellId>,
+) -> Result<(), Error> {
+    let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+    let queue = state.outbox.get_queue(class);
+    let total_count = queue.count_backlog();
+    if total_count < MAX_DESTINATION_ENTRY_COUNT {
+        return Ok(());
+    }
+    let source = service.outbox.get_pump(class).get_source(cell);
+    let is_unreachable = |cell| source.as_ref().is_some_and(|it| it.borrow().is_unreachable(cell));
+    let is_full = |cell| match queue.count_destination_backlog(cell) {
+        0 => false,
+        _ if total_count >= MAX_BACKLOG_ENTRY_COUNT => true,
+        entry_count => entry_count >= MAX_DESTINATION_ENTRY_COUNT && !is_unreachable(cell),
+    };
+    if destinations.into_iter().any(is_full) { Err(create_overloaded_error()) } else { Ok(()) }
+}
+
+fn create_overloaded_error() -> Error {
+    Error::new(ErrorCode::Overloaded, "earlier changes have yet to reach other cells")
+}
