@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time;
+use zimra_config::SharedSettings;
 use zimra_protocol::admin::{AdminFrame, AdminRequest, AdminResponse};
 use zimra_protocol::{Error, ErrorCode, SatelliteId};
 use zimra_transport::{Connector, Role, TransportError};
@@ -26,6 +27,7 @@ type Call = (AdminRequest, oneshot::Sender<CallResult>);
 #[derive(Clone, Debug)]
 pub struct AdminClient {
     pub(crate) cluster: Cluster,
+    pub(crate) settings: Arc<SharedSettings>,
     connector: Connector,
     connections: Arc<Mutex<HashMap<SatelliteId, mpsc::Sender<Call>>>>,
 }
@@ -34,7 +36,8 @@ impl AdminClient {
     /// Loads the admin credential of `cluster`. It opens no connection.
     pub fn new(cluster: &Cluster) -> anyhow::Result<Self> {
         let connector = cluster.create_connector(Role::Admin)?;
-        Ok(Self { cluster: cluster.clone(), connector, connections: Arc::default() })
+        let settings = Arc::new(connector.hash_settings());
+        Ok(Self { cluster: cluster.clone(), settings, connector, connections: Arc::default() })
     }
 
     /// Returns the cluster.

@@ -98,6 +98,14 @@ impl Cluster {
             self.directory.get_config_path().display(),
             self.config.restore_generation
         );
+        for (host, name) in self.config.hosts.iter().enumerate() {
+            ensure!(
+                config.get_host_generation(host) >= self.config.get_host_generation(host),
+                "`host_generations` predates the `zimra replace` that added {name} to {}: use that \
+                 file on every host",
+                self.directory.get_config_path().display()
+            );
+        }
         let updated = Self::new(self.directory.get_root(), config)?;
         updated.save_config()?;
         Ok(updated)
@@ -122,30 +130,6 @@ impl Cluster {
     pub fn list_host_satellites(&self, host: usize) -> Vec<SatelliteId> {
         let satellites = self.config.constellation.list_satellites();
         satellites.filter(|satellite| self.schedule.get_host(*satellite) == host).collect()
-    }
-
-    /// Records the fixed keys beside the satellites' data at the first start, and compares them at
-    /// every later one, which detects an edited or replaced `cluster.toml`.
-    pub fn check_satellite_data(&self) -> Result<()> {
-        let directory = self.directory.get_satellites_directory();
-        let path = directory.join("fixed-keys.json");
-        let keys = FixedKeys::new(&self.config);
-        if path.exists() {
-            let recorded = FixedKeys::from_json(&fs::read(&path)?)
-                .with_context(|| format!("cannot parse {}", path.display()))?;
-            if keys == recorded {
-                return Ok(());
-            }
-            let data = directory.display();
-            recorded.check_unchanged(&keys).with_context(|| {
-                format!(
-                    "cluster.toml does not match the data in {data} (restore it, or use a new \
-                     --data-dir)"
-                )
-            })?;
-        }
-        fs::create_dir_all(directory)?;
-        write_atomically(&path, &serde_json::to_vec(&keys)?)
     }
 
     fn new(root: &Path, config: ClusterConfig) -> Result<Self> {
@@ -181,7 +165,7 @@ impl Cluster {
 }
 
 /// Replaces the file at `path` durably. Only its owner can read the new file.
-fn write_atomically(path: &Path, content: &[u8]) -> Result<()> {
+pub(crate) fn write_atomically(path: &Path, content: &[u8]) -> Result<()> {
     let directory = path.parent().expect("the path is inside a data directory");
     let write_file = || {
         let mut file = NamedTempFile::new_in(directory)?;

@@ -7,10 +7,12 @@
 
 mod client;
 mod cluster;
+mod drain;
 mod fault;
 mod fixed_keys;
 mod launcher;
 mod maintenance;
+mod satellite_data;
 mod status;
 
 pub use client::AdminClient;
@@ -18,5 +20,6 @@ pub use cluster::Cluster;
 pub use fault::{CutoffDirection, FaultKind, FaultStore, FaultTarget};
 pub use launcher::{Launcher, list_pids, raise_descriptor_limit};
 pub use status::{
-    CellState, CellStatus, ClusterStatus, GroupName, GroupStatus, SatelliteStatus, serialize_cell,
+    ArchiveShardStatus, CellState, CellStatus, ClusterStatus, GroupName, GroupStatus,
+    SatelliteFault, SatelliteStatus, serialize_cell,
 };

@@ -1,16 +1,15 @@
-//! Operator procedures: draining and replacing hosts, restores, overriding recovery, suspensions.
+//! Operator procedures: replacing hosts, restores, overriding recovery, suspensions.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{self, Instant};
-use zimra_protocol::SatelliteId;
 use zimra_protocol::admin::{AccountSelector, AdminRequest, CoreRequest, ReplicaFilter};
 
 use crate::{AdminClient, Cluster, ClusterStatus, GroupName, GroupStatus};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The number of satellites that are asked to route a request before it fails.
 const ROUTING_ATTEMPT_COUNT: usize = 5;
@@ -35,40 +34,8 @@ impl AdminClient {
         }
     }
 
-    /// Moves all cells and leases off the host with index `host`, and returns when stopping the
-    /// host would interrupt no group. The drain lasts until it is cancelled or the host restarts.
-    pub async fn drain_host(&self, host: usize, timeout: Duration) -> Result<()> {
-        let satellites = self.cluster.list_host_satellites(host);
-        let start = Instant::now();
-        loop {
-            // This is repeated because a satellite that restarts is no longer draining.
-            self.set_draining(host, true).await?;
-            let status = self.get_cluster_status().await;
-            let mut dependents =
-                status.groups.iter().filter(|group| depends_on(group, &satellites));
-            let Some(first) = dependents.next() else { return Ok(()) };
-            ensure!(
-                start.elapsed() < timeout,
-                "the host is still draining after {timeout:?}: {} and {} other groups depend on it",
-                first.name,
-                dependents.count()
-            );
-            time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Starts or ends the draining of the host with index `host`, without waiting for its effect.
-    pub async fn set_draining(&self, host: usize, is_draining: bool) -> Result<()> {
-        let satellites = self.cluster.list_host_satellites(host);
-        let request = AdminRequest::SetDraining(is_draining);
-        let results = self.broadcast_request(satellites, &request, REQUEST_TIMEOUT).await;
-        let name = &self.cluster.config.hosts[host];
-        ensure!(results.iter().any(|(_, result)| result.is_ok()), "no satellite of {name} answers");
-        Ok(())
-    }
-
     /// Gives the satellites of the stopped host with index `host` to the machine `new_name`, in
-    /// this machine's `cluster.toml`.
+    /// this machine's `cluster.toml`. Hosts that start with that file refuse the old machine.
     pub async fn replace_host(&self, host: usize, new_name: &str) -> Result<Cluster> {
         let reports =
             self.fetch_reports(self.cluster.list_host_satellites(host), ReplicaFilter::None).await;
@@ -79,6 +46,8 @@ impl AdminClient {
             config.hosts[host]
         );
         config.hosts[host] = new_name.trim().to_owned();
+        config.host_generations.resize(config.hosts.len(), 0);
+        config.host_generations[host] = select_next_generation(config.host_generations[host])?;
         self.cluster.update_config(config)
     }
 
@@ -89,14 +58,12 @@ impl AdminClient {
             bail!("satellite {} is running: stop every host first", report.satellite);
         }
         let mut config = (*self.cluster.config).clone();
-        // A counter would repeat a generation when one backup is restored twice.
-        let now_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        config.restore_generation = now_unix_ms.max(config.restore_generation + 1);
+        config.restore_generation = select_next_generation(config.restore_generation)?;
         self.cluster.update_config(config)
     }
 
     /// Recovers the unavailable group `name` from its reachable replicas, which loses the writes
-    /// that only the others have. It returns when the group serves again.
+    /// that only the others have. It returns when the group can commit again.
     pub async fn force_recovery(&self, name: GroupName, timeout: Duration) -> Result<()> {
         let status = self.get_cluster_status().await;
         let group = status.find_group(name);
@@ -114,10 +81,15 @@ impl AdminClient {
         loop {
             // This is repeated because a holder without a quorum ignores it until it has resigned.
             self.send_request(satellite, request.clone(), REQUEST_TIMEOUT).await?;
-            if is_recovered(&self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_recovered).await) {
+            let status = self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_recovered).await;
+            if is_recovered(&status) {
                 return Ok(());
             }
-            ensure!(start.elapsed() < timeout, "{name} is still unavailable after {timeout:?}");
+            ensure!(
+                start.elapsed() < timeout,
+                "{name} is still unavailable after {timeout:?}: `zimra status` lists the satellites \
+                 that it waits for"
+            );
         }
     }
 
@@ -136,16 +108,7 @@ impl AdminClient {
     }
 }
 
-/// Returns whether stopping `satellites` could interrupt `group` or take a voter from a cell.
-/// A directory shard never moves, so it only needs its lease and a quorum elsewhere.
-fn depends_on(group: &GroupStatus, satellites: &[SatelliteId]) -> bool {
-    if !group.voters.iter().any(|voter| satellites.contains(voter)) {
-        return false;
-    }
-    let is_remaining = |voter: &SatelliteId| {
-        ![satellites, &group.unreachable, &group.draining].iter().any(|it| it.contains(voter))
-    };
-    matches!(group.name, GroupName::Cell(_))
-        || !group.holder.as_ref().is_some_and(is_remaining)
-        || group.voters.iter().filter(|voter| is_remaining(voter)).count() <= group.voters.len() / 2
+/// Returns the time, because a counter would repeat a generation after a restore of `cluster.toml`.
+fn select_next_generation(generation: u64) -> Result<u64> {
+    Ok((UNIX_EPOCH.elapsed()?.as_millis() as u64).max(generation + 1))
 }

@@ -25,6 +25,10 @@ pub struct ClusterConfig {
     pub epoch_unix_ms: u64,
     /// The DNS names or IP addresses of the machines that run satellites.
     pub hosts: Vec<String>,
+    /// For each entry of `hosts`, a number that rises when its machine is replaced. Satellites refuse
+    /// a machine with a lower one. A missing entry is 0.
+    #[serde(default)]
+    pub host_generations: Vec<u64>,
     /// The assignment of satellites to `hosts`, selected when the cluster is created. Without it,
     /// they are assigned in rotation.
     #[serde(default)]
@@ -109,6 +113,11 @@ impl ClusterConfig {
             let hosts = self.hosts.join(", ");
             ParameterError(format!("unknown host {name:?}: expected one of {hosts}")).into()
         })
+    }
+
+    /// Returns the generation of the host with index `host`.
+    pub fn get_host_generation(&self, host: usize) -> u64 {
+        self.host_generations.get(host).copied().unwrap_or(0)
     }
 
     /// Returns the host and port of `satellite`, a pair that implements `ToSocketAddrs`.

@@ -107,7 +107,10 @@ pub(crate) async fn get_state(
     let handoffs = poller.read_handoffs(positions.handoffs);
     drop(poller);
     let (schedule, now) = (&console.cluster.schedule, SystemTime::now().into());
-    let cells = status.groups.iter().filter_map(|group| describe_cell(group, schedule, now));
+    let cells = status
+        .groups
+        .iter()
+        .filter_map(|group| describe_cell(group, status.required_host_count, schedule, now));
     Json(MapState {
         started_at_us: console.started_at,
         time_us: now,
@@ -121,19 +124,24 @@ pub(crate) async fn get_state(
     })
 }
 
-fn describe_cell(group: &GroupStatus, schedule: &Schedule, now: Timestamp) -> Option<Cell> {
+fn describe_cell(
+    group: &GroupStatus,
+    required_host_count: usize,
+    schedule: &Schedule,
+    now: Timestamp,
+) -> Option<Cell> {
     let GroupName::Cell(cell) = group.name else { return None };
     let centre = Location::from_cell(cell)?;
     Some(Cell {
         cell,
         latitude: centre.latitude as f32,
         longitude: centre.longitude as f32,
-        owner: group.holder,
+        owner: group.holder.filter(|_| group.is_available()),
         lease_number: group.lease_number,
         voters: group.voters.clone(),
         learners: group.learners.clone(),
         unreachable: group.unreachable.clone(),
-        is_under_replicated: group.is_under_replicated(),
+        is_under_replicated: group.lacks_copies(required_host_count),
         next_handoff_us: schedule.get_tenure(cell, now).end,
     })
 }

@@ -39,7 +39,22 @@ impl Collector for ClusterCollector {
             ("healthy", "Whether `zimra status` succeeds", status.healthy.into()),
             ("cells", "Cells that exist", status.cell_count),
             ("unavailable_groups", "Groups that no satellite serves", status.unavailable.len()),
-            ("under_replicated_groups", "Groups that lack a voter", status.under_replicated.len()),
+            (
+                "under_replicated_groups",
+                "Groups that lack a voter or host",
+                status.under_replicated.len(),
+            ),
+            (
+                "under_replicated_archive_shards",
+                "Archive shards that lack a current copy",
+                status.under_replicated_archive_shards.len(),
+            ),
+            (
+                "misconfigured_satellites",
+                "Satellites with other settings",
+                status.misconfigured.len(),
+            ),
+            ("satellite_faults", "Faults that satellites report", status.faults.len()),
             ("late_handoffs", "Cells whose handoff is overdue", status.late_handoffs.len()),
         ] {
             encode_gauge(name, help, count as f64)?;

@@ -193,7 +193,7 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
         pid: std::process::id(),
         data_directory: path.display().to_string(),
         is_draining: satellite.is_draining(),
-        restore_generation: satellite.cluster.restore_generation,
+        setting_hashes: satellite.network.get_settings().list_hashes(),
         replicas: Vec::new(),
         metrics: Default::default(),
     };

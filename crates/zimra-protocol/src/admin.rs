@@ -121,6 +121,9 @@ pub enum AdminResponse {
     LauncherReply(Vec<u8>),
 }
 
+/// The hash of one setting's value.
+pub type SettingHash = [u8; 6];
+
 /// The status of one satellite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -132,8 +135,8 @@ pub struct NodeStatus {
     pub data_directory: String,
     /// Whether the satellite is giving away its cells.
     pub is_draining: bool,
-    /// The `restore_generation` of the satellite's configuration.
-    pub restore_generation: u64,
+    /// The hashes of the settings that must be equal on all machines.
+    pub setting_hashes: Vec<SettingHash>,
     /// The replicas that the filter selected.
     pub replicas: Vec<ReplicaStatus>,
     /// Metrics by name, summed over workers. A counter's name ends in `_total`.

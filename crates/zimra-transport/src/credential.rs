@@ -24,7 +24,7 @@ use crate::tls::TlsConfig;
 
 const CERTIFICATE_TAG: &str = "CERTIFICATE";
 const PRIVATE_KEY_TAG: &str = "PRIVATE KEY";
-const ID_KEY_TAG: &str = "ZIMRA ID KEY";
+const ID_KEY_TAG: &str = zimra_config::ID_KEY_NAME;
 
 type Cause = Box<dyn error::Error + Send + Sync>;
 

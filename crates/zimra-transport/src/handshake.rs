@@ -7,8 +7,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zimra_orbit::Location;
+use zimra_config::{ClusterConfig, SharedSettings, get_mismatch_advice};
+use zimra_orbit::{Location, Schedule};
 use zimra_protocol::SatelliteId;
+use zimra_protocol::admin::SettingHash;
 
 use crate::Role;
 
@@ -46,7 +48,7 @@ impl Service {
 }
 
 /// The first frame from the connector.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// The satellite that the connector expects to reach.
     pub(crate) satellite: SatelliteId,
@@ -55,24 +57,30 @@ pub(crate) struct Hello {
 }
 
 /// What the connector claims to be.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Origin {
-    Satellite {
-        id: SatelliteId,
-        restore_generation: u64,
-        worker_count: u8,
-        zone_resolution: u8,
-        host_assignment_hash: [u8; 8],
-    },
+    Satellite { id: SatelliteId, host_generation: u64, setting_hashes: Vec<SettingHash> },
     Terminal(Location),
     Admin,
+}
+
+impl Origin {
+    pub(crate) fn from_satellite(
+        id: SatelliteId,
+        cluster: &ClusterConfig,
+        schedule: &Schedule,
+        settings: &SharedSettings,
+    ) -> Self {
+        let host_generation = cluster.get_host_generation(schedule.get_host(id));
+        Self::Satellite { id, host_generation, setting_hashes: settings.list_hashes() }
+    }
 }
 
 /// The first frame from the satellite.
 pub(crate) type HelloReply = Result<(), Refusal>;
 
 /// Why a satellite refused an authenticated connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     /// The certificate has this role, which does not permit the connection.
     #[error("the {0} credential does not permit this kind of connection")]
@@ -86,20 +94,15 @@ pub enum Refusal {
     /// The satellite keeps its remaining file descriptors for other satellites and its disk.
     #[error("the satellite has too many connections")]
     TooManyConnections,
-    /// The satellite has this `restore_generation`, so it issues other ids than the connector.
-    #[error("its `restore_generation` is {0}; use the newest cluster.toml on every host")]
-    OtherRestoreGeneration(u64),
-    /// The satellite has this `worker_count`, so the connector would ask the wrong worker for a
-    /// replica, and mistake its answer for an empty disk.
-    #[error("its `worker_count` is {0}; use the same cluster.toml on every host")]
-    OtherWorkerCount(u8),
-    /// The satellite assigns satellites to other hosts than the connector does, so the two would
-    /// place shards differently, and some satellites would run twice.
+    /// The satellite has another value for this setting, so the two would place data differently or
+    /// issue other ids.
+    #[error("it has another `{0}`: {advice}", advice = get_mismatch_advice(.0))]
+    OtherSetting(String),
+    /// The connector's entry of `host_generations` is lower than the satellite's, so another machine
+    /// has taken over its satellites.
     #[error(
-        "it assigns satellites to other hosts; use the same `hosts` and `host_strides` on every host"
+        "`zimra replace` gave this host's satellites to another machine: stop this host and keep it \
+         stopped or, if it is the new machine, restart it with the cluster.toml that `replace` wrote"
     )]
-    OtherHostAssignment,
-    /// The satellite has this `zone_resolution`, so it assigns cells to other workers and owners.
-    #[error("its `zone_resolution` is {0}; use the same cluster.toml on every host")]
-    OtherZoneResolution(u8),
+    ReplacedHost,
 }

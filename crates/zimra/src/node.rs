@@ -33,7 +33,7 @@ impl Arguments {
             ensure!(parent_id() == parent_pid, "--parent-pid {parent_pid} is no longer the parent");
         }
         let (cluster, satellite) = (self.cluster.open_cluster()?, self.get_satellite());
-        cluster.check_satellite_data()?;
+        cluster.check_satellite_data(cluster.schedule.get_host(satellite))?;
         crate::huge_pages::start_thread()?;
         zimra_node::run(&cluster.directory, satellite, || println!("ready"))
             .with_context(|| format!("satellite {satellite}"))

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 use zimra_admin::{CellState, CellStatus, ClusterStatus, GroupStatus, SatelliteStatus};
+use zimra_config::get_mismatch_advice;
 use zimra_protocol::SatelliteId;
 
 use crate::arguments::{CellArguments, ClusterArguments};
@@ -88,15 +89,28 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
         .satellites
         .iter()
         .filter_map(|satellite| Some(format!("{}, {}", satellite.host, satellite.error.as_ref()?)));
-    let mismatches = status.misconfigured.iter().map(|id| {
-        format!("satellite {id} has another `restore_generation`: use the newest cluster.toml")
+    let mismatches = status.satellites.iter().filter_map(|satellite| {
+        let (SatelliteStatus { host, id, .. }, name) = (satellite, satellite.mismatched_setting?);
+        Some(format!("{host}, satellite {id} has another `{name}`: {}", get_mismatch_advice(name)))
     });
     let describe_groups = |groups: &[GroupStatus]| groups.iter().map(describe_group).collect();
+    let faults = status.faults.iter().map(|fault| {
+        format!("satellite {} {} (`{}`)", fault.satellite, fault.description, fault.metric)
+    });
+    let archive_shards = status.under_replicated_archive_shards.iter().map(|shard| {
+        let (holders, unconfirmed) = (format_ids(&shard.holders), format_ids(&shard.unconfirmed));
+        format!(
+            "archive shard {}: holders {holders}, unconfirmed {unconfirmed}",
+            shard.archive_shard
+        )
+    });
+    let under_replicated = status.under_replicated.iter().map(describe_group).chain(archive_shards);
     for (label, problems) in [
         ("unreachable", errors.collect::<Vec<_>>()),
         ("misconfigured", mismatches.collect()),
         ("unavailable", describe_groups(&status.unavailable)),
-        ("under-replicated", describe_groups(&status.under_replicated)),
+        ("under-replicated", under_replicated.collect()),
+        ("faults", faults.collect()),
         ("late handoffs", describe_groups(&status.late_handoffs)),
     ] {
         lines.push(format_row(label, problems.len()));
@@ -110,12 +124,13 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
 
 fn describe_group(group: &GroupStatus) -> String {
     format!(
-        "{}: lease {}, holder {}, voters {}, unreachable {}",
+        "{}: lease {}, holder {}, voters {}, unreachable {}, hosts {}",
         group.name,
         group.lease_number,
         format_ids(group.holder.as_slice()),
         format_ids(&group.voters),
-        format_ids(&group.unreachable)
+        format_ids(&group.unreachable),
+        group.host_count
     )
 }
 

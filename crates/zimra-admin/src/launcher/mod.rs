@@ -9,6 +9,7 @@ mod disk;
 mod preflight;
 mod supervisor;
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -18,7 +19,6 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time;
-use zimra_transport::Role;
 
 use self::control::ControlSocket;
 pub(crate) use self::control::control_process;
@@ -44,9 +44,8 @@ impl Launcher {
     /// the data directory, the descriptor limit and the ports. It does not wait for the satellites.
     pub fn start(cluster: &Cluster, host: usize, executable: &Path) -> Result<Self> {
         preflight::check_executable(executable)?;
-        cluster.load_credential(Role::Host)?;
         let socket = ControlSocket::bind(cluster, host)?;
-        cluster.check_satellite_data()?;
+        cluster.check_satellite_data(host)?;
         raise_descriptor_limit(cluster)?;
         preflight::check_ports(cluster, host)?;
         let (stop_sender, stop) = oneshot::channel();
@@ -62,6 +61,13 @@ impl Launcher {
     /// Fails if a launcher for the host with index `host` uses the data directory of `cluster`.
     pub fn check_stopped(cluster: &Cluster, host: usize) -> Result<()> {
         control::lock_host(cluster, host).map(drop)
+    }
+
+    /// Returns whether a launcher for the host with index `host` uses the data directory of `cluster`.
+    pub(crate) fn is_running(cluster: &Cluster, host: usize) -> bool {
+        File::open(cluster.directory.get_launcher_directory(host)).is_ok_and(|directory| {
+            matches!(directory.try_lock_shared(), Err(TryLockError::WouldBlock))
+        })
     }
 
     /// Waits until every satellite of the host accepts connections. It needs no credential.

@@ -88,9 +88,9 @@ impl AdminClient {
     }
 
     async fn locate_cell(&self, cell: CellId) -> (Option<GroupStatus>, Reports) {
-        let find_group =
-            |reports: &Reports| summarize_groups(reports).remove(&GroupName::Cell(cell));
         let schedule = &self.cluster.schedule;
+        let find_group =
+            |reports: &Reports| summarize_groups(reports, schedule).remove(&GroupName::Cell(cell));
         let previous_tenure = Timestamp::from(SystemTime::now()) - schedule.get_tenure_length();
         let tenures = schedule.list_tenures(cell, previous_tenure).take(LIKELY_REPLICA_COUNT);
         let likely_replicas = tenures.map(|tenure| tenure.owner).collect();

@@ -8,7 +8,11 @@ use zimra_protocol::admin::ReplicaFilter;
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use super::group::summarize_groups;
-use super::{GroupName, GroupStatus, RECHECK_COUNT, RECHECK_INTERVAL, Reports, SatelliteStatus};
+use super::satellite_faults::{list_archive_shards, list_faults};
+use super::{
+    ArchiveShardStatus, COPY_COUNT, GroupName, GroupStatus, QUORUM_SIZE, RECHECK_COUNT,
+    RECHECK_INTERVAL, Reports, SatelliteFault, SatelliteStatus,
+};
 use crate::AdminClient;
 
 /// A handoff is late when it has not happened this long after its scheduled time.
@@ -17,23 +21,30 @@ const LATE_HANDOFF_THRESHOLD: Duration = Duration::from_secs(2);
 const MAX_HEALTHY_OUTBOX_AGE_MS: u64 = 10_000;
 
 /// The state of all satellites and groups.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct ClusterStatus {
     /// The cluster's identity.
     pub cluster_id: String,
-    /// Whether every satellite answers and none is misconfigured, every group is served and has
-    /// three reachable voters, no disk is full, and no outbox entry is older than 10 s.
+    /// Whether no satellite is unreachable, is misconfigured or has a fault, every group is served,
+    /// no group or archive shard is under-replicated, and no outbox entry is older than 10 s.
     pub healthy: bool,
     /// The number of cells.
     pub cell_count: usize,
     /// The satellites that did not answer.
     pub unreachable: Vec<SatelliteId>,
-    /// The satellites whose `restore_generation` differs from this machine's.
+    /// The satellites that differ from this machine in a setting that must be equal everywhere.
     pub misconfigured: Vec<SatelliteId>,
-    /// The groups that no satellite serves.
+    /// The groups that no satellite serves, or that cannot commit.
     pub unavailable: Vec<GroupStatus>,
-    /// The served groups with fewer than three reachable voters.
+    /// The served groups with fewer than three reachable voters, or with those on fewer than
+    /// `required_host_count` hosts.
     pub under_replicated: Vec<GroupStatus>,
+    /// The number of hosts over which a group's voters can be spread, which is at most three.
+    pub required_host_count: usize,
+    /// The archive shards that are not known to have three current copies.
+    pub under_replicated_archive_shards: Vec<ArchiveShardStatus>,
+    /// The faults that satellites report.
+    pub faults: Vec<SatelliteFault>,
     /// The cells that another satellite than the scheduled owner serves.
     pub late_handoffs: Vec<GroupStatus>,
     /// The age of the oldest undelivered outbox entry.
@@ -49,6 +60,9 @@ pub struct ClusterStatus {
     /// All groups, in order of name.
     #[serde(skip)]
     pub groups: Vec<GroupStatus>,
+    /// All archive shards, in order of index.
+    #[serde(skip)]
+    pub archive_shards: Vec<ArchiveShardStatus>,
 }
 
 impl ClusterStatus {
@@ -74,25 +88,30 @@ impl AdminClient {
             groups.iter().filter(|group| predicate(group)).cloned().collect()
         };
         let unavailable = select_groups(&|group| !group.is_available());
+        let required_host_count = self.count_required_hosts(&reports);
         let under_replicated =
-            select_groups(&|group| group.is_available() && group.is_under_replicated());
+            select_groups(&|group| group.is_available() && group.lacks_copies(required_host_count));
         let unreachable: Vec<_> =
             reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
-        let generation = self.cluster.config.restore_generation;
-        let misconfigured =
-            reports.values().flatten().filter(|report| report.restore_generation != generation);
-        let misconfigured: Vec<_> = misconfigured.map(|report| report.satellite).collect();
+        let satellites: Vec<_> =
+            reports.keys().map(|id| self.describe_satellite(*id, &reports)).collect();
+        let misconfigured = satellites.iter().filter(|it| it.mismatched_setting.is_some());
+        let misconfigured: Vec<_> = misconfigured.map(|satellite| satellite.id).collect();
+        let faults = list_faults(&satellites);
+        let archive_shards = list_archive_shards(&self.cluster.schedule, &satellites);
+        let mut under_replicated_archive_shards = archive_shards.clone();
+        under_replicated_archive_shards.retain(|shard| !shard.unconfirmed.is_empty());
         let outbox_age_ms = groups.iter().map(|group| group.outbox_age_ms).max().unwrap_or(0);
         let metrics = sum_metrics(&reports);
         let get_metric = |name| metrics.get(name).copied().unwrap_or(0);
-        let full_disk_count = get_metric("full_disks");
         ClusterStatus {
             cluster_id: self.cluster.config.cluster_id.clone(),
             healthy: unreachable.is_empty()
                 && misconfigured.is_empty()
                 && unavailable.is_empty()
                 && under_replicated.is_empty()
-                && full_disk_count == 0
+                && under_replicated_archive_shards.is_empty()
+                && faults.is_empty()
                 && outbox_age_ms <= MAX_HEALTHY_OUTBOX_AGE_MS,
             cell_count: groups
                 .iter()
@@ -102,19 +121,34 @@ impl AdminClient {
             misconfigured,
             unavailable,
             under_replicated,
+            required_host_count,
+            under_replicated_archive_shards,
+            faults,
             late_handoffs: select_groups(&|group| self.is_handoff_late(group, start, &reports)),
             outbox_age_ms,
             disk_used_bytes: get_metric("disk_used_bytes"),
-            full_disk_count,
+            full_disk_count: get_metric("full_disks"),
             metrics,
-            satellites: reports.keys().map(|id| self.describe_satellite(*id, &reports)).collect(),
+            satellites,
             groups,
+            archive_shards,
         }
+    }
+
+    /// Counts the hosts that are not draining, up to three. Draining cannot make one host enough
+    /// for a cluster of three or more.
+    fn count_required_hosts(&self, reports: &Reports) -> usize {
+        let accepting =
+            reports.iter().filter(|(_, it)| !it.as_ref().is_ok_and(|it| it.is_draining));
+        let hosts =
+            BTreeSet::from_iter(accepting.map(|(id, _)| self.cluster.schedule.get_host(*id)));
+        hosts.len().clamp(QUORUM_SIZE.min(self.cluster.config.hosts.len() - 1), COPY_COUNT)
     }
 
     /// Summarizes all groups, and asks again about those without a holder.
     async fn collect_groups(&self, reports: &Reports) -> Vec<GroupStatus> {
-        let mut groups = summarize_groups(reports);
+        let schedule = &self.cluster.schedule;
+        let mut groups = summarize_groups(reports, schedule);
         self.add_missing_groups(reports, &mut groups);
         for _ in 0..RECHECK_COUNT {
             let mut satellites = BTreeSet::new();
@@ -126,10 +160,12 @@ impl AdminClient {
                 break;
             }
             tokio::time::sleep(RECHECK_INTERVAL).await;
-            let reports = self.fetch_reports(Vec::from_iter(satellites), ReplicaFilter::All).await;
-            groups.extend(
-                summarize_groups(&reports).into_iter().filter(|(_, group)| group.is_available()),
-            );
+            let mut rechecked =
+                self.fetch_reports(Vec::from_iter(satellites), ReplicaFilter::All).await;
+            let failures = reports.iter().filter(|(_, report)| report.is_err());
+            rechecked.extend(failures.map(|(id, report)| (*id, report.clone())));
+            let rechecked = summarize_groups(&rechecked, schedule).into_iter();
+            groups.extend(rechecked.filter(|(_, group)| group.is_available()));
         }
         groups.into_values().collect()
     }

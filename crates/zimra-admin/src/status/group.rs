@@ -1,15 +1,14 @@
 //! Reduces the reports of a group's replicas to one status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Serialize, Serializer};
+use zimra_orbit::Schedule;
 use zimra_protocol::admin::ReplicaStatus;
 use zimra_protocol::{CellId, GroupId, LeaseNumber, SatelliteId};
 
-use super::Reports;
-
-const VOTER_COUNT: usize = 3;
+use super::{COPY_COUNT, QUORUM_SIZE, Reports};
 
 /// A replication group, as operators name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -52,7 +51,7 @@ pub struct GroupStatus {
     pub name: GroupName,
     /// The number of the current lease.
     pub lease_number: LeaseNumber,
-    /// The satellite that serves the group; `None` if the group is unavailable.
+    /// The satellite that serves the group, if any does.
     pub holder: Option<SatelliteId>,
     /// The voters, including the holder.
     pub voters: Vec<SatelliteId>,
@@ -60,9 +59,8 @@ pub struct GroupStatus {
     pub learners: Vec<SatelliteId>,
     /// The voters that do not answer the other replicas or the operator.
     pub unreachable: Vec<SatelliteId>,
-    /// The voters whose hosts may be stopped at any time.
-    #[serde(skip)]
-    pub draining: Vec<SatelliteId>,
+    /// The number of hosts that have a reachable voter.
+    pub host_count: usize,
     /// The age of the oldest undelivered outbox entry.
     pub outbox_age_ms: u64,
     /// The source of this status.
@@ -71,18 +69,20 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
-    /// Returns whether a satellite serves the group.
+    /// Returns whether a satellite serves the group, and has enough voters to commit a write.
     pub fn is_available(&self) -> bool {
-        self.holder.is_some()
+        self.holder.is_some() && self.voters.len() >= QUORUM_SIZE
     }
 
-    /// Returns whether the group has fewer than three reachable voters.
-    pub fn is_under_replicated(&self) -> bool {
-        self.voters.iter().filter(|voter| !self.unreachable.contains(voter)).count() < VOTER_COUNT
+    /// Returns whether the group has fewer than three reachable voters, or has them on fewer than
+    /// `required_host_count` hosts.
+    pub fn lacks_copies(&self, required_host_count: usize) -> bool {
+        let reachable = self.voters.iter().filter(|voter| !self.unreachable.contains(voter));
+        reachable.count() < COPY_COUNT || self.host_count < required_host_count
     }
 
     /// Describes a group that none of its `voters` reported.
-    pub(super) fn from_missing_voters(name: GroupName, voters: &[SatelliteId]) -> Self {
+    pub(crate) fn from_missing_voters(name: GroupName, voters: &[SatelliteId]) -> Self {
         Self {
             name,
             lease_number: 0,
@@ -90,24 +90,37 @@ impl GroupStatus {
             voters: voters.to_vec(),
             learners: Vec::new(),
             unreachable: voters.to_vec(),
-            draining: Vec::new(),
+            host_count: 0,
             outbox_age_ms: 0,
             newest_replica: None,
         }
     }
 
-    fn from_replica(satellite: SatelliteId, replica: &ReplicaStatus, reports: &Reports) -> Self {
+    fn from_replica(
+        satellite: SatelliteId,
+        replica: &ReplicaStatus,
+        reports: &Reports,
+        schedule: &Schedule,
+    ) -> Self {
+        // A directory shard that has too few voters after a forced recovery waits for its satellites.
+        let awaited = match replica.group {
+            GroupId::Directory(shard) if replica.voters.len() < QUORUM_SIZE => {
+                schedule.get_directory_satellites(shard).to_vec()
+            }
+            _ => Vec::new(),
+        };
+        let awaited = awaited.into_iter().filter(|id| !replica.voters.contains(id));
         let unresponsive_voters =
             replica.voters.iter().filter(|voter| matches!(reports.get(voter), Some(Err(_))));
         // A holder suspects a draining voter, so that it gets no lease. It is still a replica.
         let suspected = (replica.unreachable.iter().copied())
             .filter(|voter| !is_draining_follower(*voter, replica, reports));
-        // A new holder may not know yet that a voter is draining, so the voter's own report decides.
-        let draining = (replica.voters.iter().copied())
-            .filter(|voter| matches!(reports.get(voter), Some(Ok(status)) if status.is_draining));
-        let mut unreachable: Vec<_> = unresponsive_voters.copied().chain(suspected).collect();
+        let mut unreachable: Vec<_> =
+            unresponsive_voters.copied().chain(suspected).chain(awaited).collect();
         unreachable.sort_unstable();
         unreachable.dedup();
+        let reachable = replica.voters.iter().filter(|voter| !unreachable.contains(voter));
+        let hosts = BTreeSet::from_iter(reachable.map(|voter| schedule.get_host(*voter)));
         Self {
             name: replica.group.into(),
             lease_number: replica.lease_number,
@@ -115,7 +128,7 @@ impl GroupStatus {
             voters: replica.voters.clone(),
             learners: replica.learners.clone(),
             unreachable,
-            draining: draining.collect(),
+            host_count: hosts.len(),
             outbox_age_ms: replica.outbox_age_ms,
             newest_replica: Some((satellite, replica.group)),
         }
@@ -132,15 +145,21 @@ fn is_draining_follower(voter: SatelliteId, replica: &ReplicaStatus, reports: &R
 }
 
 /// Returns the status of every group that has a replica in `reports`.
-pub(super) fn summarize_groups(reports: &Reports) -> BTreeMap<GroupName, GroupStatus> {
+pub(super) fn summarize_groups(
+    reports: &Reports,
+    schedule: &Schedule,
+) -> BTreeMap<GroupName, GroupStatus> {
     let mut groups = BTreeMap::<GroupName, GroupStatus>::new();
     for status in reports.values().flatten() {
         for replica in &status.replicas {
             let name = GroupName::from(replica.group);
             let best_rank =
-                groups.get(&name).map(|group| (group.is_available(), group.lease_number));
+                groups.get(&name).map(|group| (group.holder.is_some(), group.lease_number));
             if best_rank < Some((replica.is_serving, replica.lease_number)) {
-                groups.insert(name, GroupStatus::from_replica(status.satellite, replica, reports));
+                groups.insert(
+                    name,
+                    GroupStatus::from_replica(status.satellite, replica, reports, schedule),
+                );
             }
         }
     }
@@ -149,14 +168,18 @@ pub(super) fn summarize_groups(reports: &Reports) -> BTreeMap<GroupName, GroupSt
 
 #[cfg(test)]
 mod tests {
+    use zimra_orbit::ScheduleParameters;
     use zimra_protocol::admin::NodeStatus;
 
     use super::*;
 
-    #[test]
-    fn draining_voter_is_listed_before_its_holder_suspects_it() {
-        let voters = [0, 1, 2].map(SatelliteId);
-        let create_report = |satellite| {
+    fn create_schedule() -> Schedule {
+        Schedule::new(ScheduleParameters { host_count: 3, ..Default::default() }).unwrap()
+    }
+
+    /// Summarizes directory shard 0, which the first of `voters` serves. It suspects the `draining`.
+    fn summarize_shard(voters: &[SatelliteId], draining: &[SatelliteId]) -> GroupStatus {
+        let create_report = |&satellite: &SatelliteId| {
             let replica = ReplicaStatus {
                 group: GroupId::Directory(0),
                 lease_number: 2,
@@ -164,7 +187,7 @@ mod tests {
                 is_serving: satellite == voters[0],
                 voters: voters.to_vec(),
                 learners: Vec::new(),
-                unreachable: Vec::new(),
+                unreachable: draining.to_vec(),
                 outbox_age_ms: 0,
                 registered_cells: Vec::new(),
             };
@@ -172,16 +195,41 @@ mod tests {
                 satellite,
                 pid: 1,
                 data_directory: String::new(),
-                is_draining: satellite == voters[2],
-                restore_generation: 0,
+                is_draining: draining.contains(&satellite),
+                setting_hashes: Vec::new(),
                 replicas: vec![replica],
                 metrics: BTreeMap::new(),
             };
             (satellite, Ok(status))
         };
-        let groups = summarize_groups(&voters.map(create_report).into());
-        let group = &groups[&GroupName::DirectoryShard(0)];
-        assert_eq!(group.draining, [voters[2]]);
-        assert!(!group.is_under_replicated());
+        let reports = voters.iter().map(create_report).collect();
+        summarize_groups(&reports, &create_schedule()).into_values().next().unwrap()
+    }
+
+    #[test]
+    fn draining_voter_counts_as_a_copy() {
+        let voters = create_schedule().get_directory_satellites(0);
+        assert!(!summarize_shard(&voters, &voters[2..]).lacks_copies(3));
+    }
+
+    #[test]
+    fn two_voters_on_one_host_suffice_only_if_two_hosts_are_required() {
+        let schedule = create_schedule();
+        let list_satellites = |host| {
+            let satellites = schedule.get_constellation().list_satellites();
+            Vec::from_iter(satellites.filter(|id| schedule.get_host(*id) == host))
+        };
+        let group =
+            summarize_shard(&[&list_satellites(0)[..2], &list_satellites(1)[..1]].concat(), &[]);
+        assert!(group.lacks_copies(3) && !group.lacks_copies(2));
+    }
+
+    #[test]
+    fn single_voter_is_unavailable_and_waits_for_the_other_satellites() {
+        let mut satellites = create_schedule().get_directory_satellites(0);
+        satellites.sort_unstable();
+        let group = summarize_shard(&satellites[..1], &[]);
+        assert!(!group.is_available());
+        assert_eq!(group.unreachable, satellites[1..]);
     }
 }

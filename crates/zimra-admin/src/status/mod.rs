@@ -3,6 +3,7 @@
 mod cell;
 mod cluster;
 mod group;
+mod satellite_faults;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -14,8 +15,13 @@ use zimra_protocol::{Error, ErrorCode, SatelliteId};
 pub use self::cell::{CellState, CellStatus};
 pub use self::cluster::ClusterStatus;
 pub use self::group::{GroupName, GroupStatus, serialize_cell};
+pub use self::satellite_faults::{ArchiveShardStatus, SatelliteFault};
 use crate::AdminClient;
 
+/// The number of copies of a group or an archive shard.
+pub(crate) const COPY_COUNT: usize = 3;
+/// The number of copies that a write needs.
+pub(crate) const QUORUM_SIZE: usize = 2;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Reports are not simultaneous, so a group in mid-handoff can appear to have no holder. It counts
 /// as unavailable only after this many further reports, [`RECHECK_INTERVAL`] apart.
@@ -45,6 +51,9 @@ pub struct SatelliteStatus {
     pub data_dir: Option<String>,
     /// Whether it is giving away its cells.
     pub is_draining: bool,
+    /// The first setting in which it differs from this machine.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mismatched_setting: Option<&'static str>,
     /// Why it did not answer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
@@ -84,6 +93,8 @@ impl AdminClient {
             pid: status.map(|status| status.pid),
             data_dir: status.map(|status| status.data_directory.clone()),
             is_draining: status.is_some_and(|status| status.is_draining),
+            mismatched_setting: status
+                .and_then(|it| self.settings.find_mismatch(&it.setting_hashes)),
             error: report.and_then(Result::err).map(|error| error.detail.to_string()),
             metrics: status.map(|status| status.metrics.clone()).unwrap_or_default(),
         }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::time;
-use zimra_config::ClusterConfig;
+use zimra_config::{ClusterConfig, SharedSettings};
 use zimra_orbit::{Location, Schedule};
 use zimra_protocol::admin::{AdminFrame, AdminReplyFrame};
 use zimra_protocol::api::{ClientFrame, ServerFrame};
@@ -90,6 +90,24 @@ impl Connector {
     ) -> Result<AdminConnection, TransportError> {
         let hello = Hello { satellite, service: Service::Admin, origin: Origin::Admin };
         self.connect(hello, MAX_FRAME_BYTES, None).await
+    }
+
+    /// Returns the hashed settings of this machine.
+    pub fn hash_settings(&self) -> SharedSettings {
+        SharedSettings::new(&self.cluster, self.credential.get_id_key())
+    }
+
+    /// Asks whether `peer` accepts this machine's satellite `id`, which must not be running. It
+    /// requires the host credential.
+    pub async fn probe_peer(
+        &self,
+        id: SatelliteId,
+        peer: SatelliteId,
+    ) -> Result<(), TransportError> {
+        let origin =
+            Origin::from_satellite(id, &self.cluster, &self.schedule, &self.hash_settings());
+        let hello = Hello { satellite: peer, service: Service::Peers, origin };
+        self.connect::<(), ()>(hello, 0, None).await.map(drop)
     }
 
     /// Waits for DNS only if the satellite's host has never been resolved.

@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use mio::net::TcpStream;
-use zimra_protocol::Timestamp;
+use zimra_protocol::admin::SettingHash;
+use zimra_protocol::{SatelliteId, Timestamp};
 
 use super::Network;
 use crate::handshake::{Hello, Origin};
@@ -23,38 +24,18 @@ pub(super) fn check_hello(
     service: Service,
     socket: &TcpStream,
     role: Role,
-    hello: Hello,
+    hello: &Hello,
     time: Timestamp,
 ) -> Result<Option<Duration>, Refusal> {
     if hello.satellite != network.satellite || hello.service != service {
         return Err(Refusal::WrongAddress(network.satellite));
     }
-    let location = match (role, hello.origin, service) {
+    let location = match (role, &hello.origin, service) {
         (Role::Admin, Origin::Admin, Service::Admin) => return Ok(None),
-        (Role::Host, Origin::Satellite { restore_generation, .. }, _)
-            if restore_generation != network.cluster.restore_generation =>
-        {
-            return Err(Refusal::OtherRestoreGeneration(network.cluster.restore_generation));
+        (Role::Host, Origin::Satellite { id, host_generation, setting_hashes }, Service::Peers) => {
+            return check_peer(network, *id, *host_generation, setting_hashes).map(|()| None);
         }
-        (Role::Host, Origin::Satellite { worker_count, .. }, _)
-            if worker_count != network.cluster.worker_count =>
-        {
-            return Err(Refusal::OtherWorkerCount(network.cluster.worker_count));
-        }
-        (Role::Host, Origin::Satellite { zone_resolution, .. }, _)
-            if zone_resolution != network.cluster.zone_resolution =>
-        {
-            return Err(Refusal::OtherZoneResolution(network.cluster.zone_resolution));
-        }
-        (Role::Host, Origin::Satellite { host_assignment_hash, .. }, _)
-            if host_assignment_hash != network.schedule.hash_host_assignment() =>
-        {
-            return Err(Refusal::OtherHostAssignment);
-        }
-        (Role::Host, Origin::Satellite { id, .. }, Service::Peers) if network.is_peer(id) => {
-            return Ok(None);
-        }
-        (Role::Terminal | Role::Admin, Origin::Terminal(location), Service::Worker(_)) => location,
+        (Role::Terminal | Role::Admin, Origin::Terminal(location), Service::Worker(_)) => *location,
         _ => return Err(Refusal::WrongRole(role)),
     };
     if network.get_descriptor_usage_percent(socket) >= MAX_TERMINAL_DESCRIPTOR_PERCENT {
@@ -67,4 +48,23 @@ pub(super) fn check_hello(
         Duration::ZERO => Err(Refusal::NotVisible),
         remaining => Ok(Some(remaining)),
     }
+}
+
+fn check_peer(
+    network: &Network,
+    id: SatelliteId,
+    host_generation: u64,
+    setting_hashes: &[SettingHash],
+) -> Result<(), Refusal> {
+    if let Some(name) = network.settings.find_peer_mismatch(setting_hashes) {
+        return Err(Refusal::OtherSetting(name.to_owned()));
+    }
+    if !network.is_peer(id) {
+        return Err(Refusal::WrongRole(Role::Host));
+    }
+    // A higher generation is accepted, because a new machine starts before the others learn of it.
+    if host_generation < network.cluster.get_host_generation(network.schedule.get_host(id)) {
+        return Err(Refusal::ReplacedHost);
+    }
+    Ok(())
 }

@@ -167,8 +167,8 @@ impl Connection {
         let mut hasher = DefaultHasher::new();
         (certificate.as_ref(), remote_address).hash(&mut hasher);
 
-        let result = check_hello(network, service, &self.stream.socket, role, hello, time);
-        let reply: HelloReply = result.map(drop);
+        let result = check_hello(network, service, &self.stream.socket, role, &hello, time);
+        let reply: HelloReply = result.clone().map(drop);
         append_frame(&mut self.stream.output, &reply, MAX_HELLO_BYTES)?;
         let lifetime = result?;
         self.is_admin = role == Role::Admin;

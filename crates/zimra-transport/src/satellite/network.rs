@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
-use zimra_config::ClusterConfig;
+use zimra_config::{ClusterConfig, SharedSettings};
 use zimra_orbit::Schedule;
 use zimra_protocol::SatelliteId;
 
@@ -36,6 +36,7 @@ pub struct Network {
     pub(super) satellite: SatelliteId,
     pub(super) cluster: Arc<ClusterConfig>,
     pub(super) schedule: Arc<Schedule>,
+    pub(super) settings: SharedSettings,
     pub(super) tls: TlsConfig,
     pub(super) links: Option<Arc<Links>>,
     resolver: Resolver,
@@ -54,6 +55,7 @@ impl Network {
         Self {
             satellite,
             links: cluster.get_emulation().map(create_links),
+            settings: SharedSettings::new(&cluster, credential.get_id_key()),
             cluster,
             schedule,
             tls: credential.tls.clone(),
@@ -63,6 +65,11 @@ impl Network {
                 .unwrap_or(u64::MAX)
                 .min(MAX_DESCRIPTOR_COUNT),
         }
+    }
+
+    /// Returns the settings that the satellite's peers must share.
+    pub fn get_settings(&self) -> &SharedSettings {
+        &self.settings
     }
 
     /// Emulates `fault` for `duration`. Repeating a fault moves its end, so a zero `duration` ends

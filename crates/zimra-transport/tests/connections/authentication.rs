@@ -151,6 +151,20 @@ fn satellite_with_another_host_assignment_is_refused() {
     assert_peer_is_refused(|config| config.hosts.push("localhost".into()));
 }
 
+#[test]
+fn satellite_with_another_fixed_key_or_orbit_is_refused() {
+    assert_peer_is_refused(|config| config.cluster_id.push('0'));
+    assert_peer_is_refused(|config| config.archive_shard_count += 1);
+    assert_peer_is_refused(|config| config.directory_shard_count += 1);
+    assert_peer_is_refused(|config| config.time_scale = 2.0);
+    assert_peer_is_refused(|config| config.epoch_unix_ms += 1);
+}
+
+#[test]
+fn satellite_of_a_replaced_host_is_refused() {
+    assert_peer_is_refused(|config| config.host_generations = vec![1]);
+}
+
 fn assert_peer_is_refused(change_config: fn(&mut zimra_config::ClusterConfig)) {
     let mut cluster = TestCluster::without_emulation();
     let mut sender = cluster.start_links(FIRST);

@@ -76,6 +76,7 @@ impl HostArguments {
             let profile = ClusterConfig {
                 cluster_id,
                 restore_generation: cluster.config.restore_generation,
+                host_generations: cluster.config.host_generations.clone(),
                 host_strides: profile.host_strides.or(cluster.config.host_strides),
                 epoch_unix_ms,
                 start_offset_s,
@@ -122,9 +123,12 @@ impl HostArguments {
 }
 
 fn check_profile(cluster: &Cluster, profile: &ClusterConfig) -> Result<()> {
+    // In a cluster of several hosts, a new directory would only discard this host's data.
+    let is_only_host = cluster.config.hosts.len() == 1;
+    let advice = if is_only_host { ", or pass a new --data-dir for a new cluster" } else { "" };
     cluster.check_compatible(profile).with_context(|| {
         format!(
-            "--profile does not match the cluster in {} (omit it to resume, or pass a new --data-dir)",
+            "--profile does not match the cluster in {} (omit it to resume{advice})",
             cluster.directory.get_root().display()
         )
     })

@@ -81,6 +81,13 @@ impl Environment {
         self.spawn_server(self.build_command(arguments))
     }
 
+    /// Starts `up` or `terminal` with its standard error in the file `log_name`.
+    pub(crate) fn start_logged_server(&self, arguments: &str, log_name: &str) -> Server {
+        let mut command = self.build_command(arguments);
+        command.env_remove("ZIMRA_LOG").stderr(fs::File::create(self.get_path(log_name)).unwrap());
+        self.spawn_server(command)
+    }
+
     /// Starts a terminal in Lagos that can open `descriptor_limit` files, and logs to `terminal.log`.
     pub(crate) fn start_limited_terminal(&self, descriptor_limit: u64) -> Server {
         let terminal =

@@ -11,6 +11,7 @@ mod faults;
 mod handoffs;
 mod harness;
 mod http;
+mod identity;
 mod isolation;
 mod launcher;
 mod maintenance;

@@ -1,7 +1,7 @@
 //! Clusters on several hosts, and the operator's commands.
 
 use std::collections::BTreeSet;
-use std::{fs, thread};
+use std::{array, fs, thread};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -11,7 +11,7 @@ use crate::harness::{DHAKA, Environment, LAGOS, Server, wait_until};
 use crate::http::{Conversation, User, get_text};
 
 /// Starts the host 127.0.0.`number` with a data directory of its own.
-fn start_host(environment: &Environment, number: u8) -> Server {
+pub(crate) fn start_host(environment: &Environment, number: u8) -> Server {
     environment.start_server(&format!(
         "up --profile zimra-data/cluster.toml --host 127.0.0.{number} --data-dir host-{number}"
     ))
@@ -23,11 +23,26 @@ fn list_voter_hosts(environment: &Environment) -> BTreeSet<String> {
     voters.map(|voter| get_text(voter, "host")).collect()
 }
 
-fn create_three_host_cluster() -> Environment {
+/// Starts the hosts from 127.0.0.1, and waits until the cluster is healthy.
+pub(crate) fn start_healthy_hosts<const COUNT: usize>(
+    environment: &Environment,
+) -> [Server; COUNT] {
+    let hosts = array::from_fn(|index| start_host(environment, index as u8 + 1));
+    environment.expect_success("status --wait-healthy");
+    hosts
+}
+
+fn initialize_cluster(environment: &Environment, host_count: u8) {
+    let hosts: Vec<_> = (1..=host_count).map(|number| format!("127.0.0.{number}")).collect();
+    let hosts = hosts.join(",");
+    environment.expect_success(&format!(
+        "init --profile profile.toml --hosts {hosts} --output zimra-data"
+    ));
+}
+
+pub(crate) fn create_three_host_cluster() -> Environment {
     let environment = Environment::new();
-    environment.expect_success(
-        "init --profile profile.toml --hosts 127.0.0.1,127.0.0.2,127.0.0.3 --output zimra-data",
-    );
+    initialize_cluster(&environment, 3);
     environment
 }
 
@@ -174,6 +189,59 @@ fn second_host_is_not_safe_to_stop_while_a_directory_shard_needs_it() {
     environment.expect_success("status --wait-healthy");
     environment.expect_success("drain --host 127.0.0.3 --timeout 60");
     environment.expect_error("drain --host 127.0.0.2 --timeout 3", "directory shard");
+}
+
+#[test]
+fn second_drain_of_three_hosts_leaves_the_voters_on_two() {
+    let environment = create_three_host_cluster();
+    let hosts = start_healthy_hosts::<3>(&environment);
+    User::sign_up(&hosts[0], "ada");
+    environment.expect_success("drain --host 127.0.0.3 --timeout 60");
+    environment.expect_error("drain --host 127.0.0.2 --timeout 3", "the drain has not started");
+    environment.expect_success("status --wait-healthy");
+    assert_eq!(list_voter_hosts(&environment).len(), 2);
+}
+
+#[test]
+fn second_of_five_hosts_is_not_safe_to_stop_while_an_archive_shard_needs_it() {
+    let environment = Environment::new();
+    initialize_cluster(&environment, 5);
+    let [first, _others @ ..] = start_healthy_hosts::<5>(&environment);
+    environment.expect_success("drain --host 127.0.0.1 --timeout 60");
+    first.stop(Signal::TERM);
+    wait_until("only archive shards depend on the host", || {
+        let output = environment.run_command("drain --host 127.0.0.3 --timeout 1");
+        assert!(!output.status.success(), "the host is reported as safe to stop");
+        String::from_utf8(output.stderr).unwrap().contains("1s: archive shard")
+    });
+}
+
+#[test]
+fn cell_with_two_voters_on_one_host_is_under_replicated_once_the_drain_ends() {
+    let environment = create_three_host_cluster();
+    let hosts = start_healthy_hosts::<3>(&environment);
+    User::sign_up(&hosts[0], "ada");
+    environment.expect_success("drain --host 127.0.0.3 --timeout 60");
+    environment.expect_success("status --wait-healthy");
+    let status = environment.get_status("");
+    // A full disk declines replicas, which prolongs the time before the host has a voter again.
+    let fill_disks = |duration_ms: u32| {
+        let satellites = status["satellites"].as_array().unwrap().iter();
+        for satellite in satellites.filter(|satellite| satellite["host"] == "127.0.0.3") {
+            let target = format!("--satellite {} --duration-ms {duration_ms}", satellite["id"]);
+            environment.expect_success(&format!("fault full-disk {target}"));
+        }
+    };
+    fill_disks(600_000);
+    environment.expect_success("drain --host 127.0.0.3 --undo");
+    wait_until("the cell is listed with three reachable voters", || {
+        let status = environment.get_status("");
+        let mut groups = status["under_replicated"].as_array().unwrap().iter();
+        groups.any(|group| group["cell"].is_string() && group["unreachable"] == json!([]))
+    });
+    fill_disks(0);
+    environment.expect_success("status --wait-healthy");
+    assert_eq!(list_voter_hosts(&environment).len(), 3);
 }
 
 #[test]

@@ -83,4 +83,6 @@ fn restore_keeps_the_backup_and_refuses_every_earlier_cursor_and_id() {
         "up --profile backup/cluster.toml --data-dir zimra-data --no-terminal",
         "`restore_generation` is 0",
     );
+    fs::copy(backup.join("cluster.toml"), data.join("cluster.toml")).unwrap();
+    environment.expect_error("up --no-terminal", "`restore_generation` is 0");
 }

@@ -15,7 +15,7 @@ use crate::satellite::peer::PeerState;
 use crate::satellite::poller::{Poller, encode_token};
 use crate::satellite::stream::Stream;
 use crate::satellite::waiter::MAX_EVENTS_PER_POLL;
-use crate::satellite::{AcceptedSocket, ConnectionId};
+use crate::satellite::{AcceptedSocket, ConnectionId, Network};
 use crate::{TransportError, read_clocks};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(30);
@@ -79,13 +79,8 @@ impl Endpoint {
     fn connect_peer(&mut self, satellite: SatelliteId) -> Result<ConnectionId, TransportError> {
         let socket = self.network.connect_socket(satellite)?;
         let mut stream = Stream::connect(socket, &self.network.tls, self.service)?;
-        let origin = Origin::Satellite {
-            id: self.network.satellite,
-            restore_generation: self.network.cluster.restore_generation,
-            worker_count: self.network.cluster.worker_count,
-            zone_resolution: self.network.cluster.zone_resolution,
-            host_assignment_hash: self.network.schedule.hash_host_assignment(),
-        };
+        let Network { satellite: id, cluster, schedule, settings, .. } = &*self.network;
+        let origin = Origin::from_satellite(*id, cluster, schedule, settings);
         let hello = Hello { satellite, service: self.service, origin };
         append_frame(&mut stream.output, &hello, MAX_HELLO_BYTES)?;
         Ok(self.add_connection(stream, State::Connecting(satellite)))

@@ -1,0 +1,169 @@
+//! Draining a host, and the conditions under which it is safe to stop.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::{self, Instant};
+use zimra_orbit::Schedule;
+use zimra_protocol::SatelliteId;
+use zimra_protocol::admin::AdminRequest;
+
+use crate::maintenance::{POLL_INTERVAL, REQUEST_TIMEOUT};
+use crate::status::{COPY_COUNT, QUORUM_SIZE};
+use crate::{AdminClient, ArchiveShardStatus, ClusterStatus, GroupName, GroupStatus};
+
+impl AdminClient {
+    /// Moves all cells and leases off the host with index `host`, and returns when stopping the
+    /// host would interrupt no group or archive shard. The drain lasts until it is cancelled or the
+    /// host restarts.
+    pub async fn drain_host(&self, host: usize, timeout: Duration) -> Result<()> {
+        let start = Instant::now();
+        // With fewer other hosts, a drain would move all copies of every cell to one host.
+        let required_count = QUORUM_SIZE.min(self.cluster.config.hosts.len() - 1);
+        let can_start = |status: &ClusterStatus| {
+            Drain::new(&self.cluster.schedule, host, status).remaining_hosts.len() >= required_count
+        };
+        ensure!(
+            can_start(&self.wait_for_status(timeout, can_start).await),
+            "the drain has not started after {timeout:?}: every cell, directory shard and archive \
+             shard needs {required_count} other hosts that run and are not draining"
+        );
+        loop {
+            // This is repeated because a satellite that restarts is no longer draining.
+            self.set_draining(host, true).await?;
+            let status = self.get_cluster_status().await;
+            let dependents = Drain::new(&self.cluster.schedule, host, &status).list_dependents();
+            let Some(first) = dependents.first() else { return Ok(()) };
+            ensure!(
+                start.elapsed() < timeout,
+                "the host is still draining after {timeout:?}: {first} and {} other groups or \
+                 shards lack current copies on other hosts",
+                dependents.len() - 1
+            );
+            time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Starts or ends the draining of the host with index `host`, without waiting for its effect.
+    pub async fn set_draining(&self, host: usize, is_draining: bool) -> Result<()> {
+        let satellites = self.cluster.list_host_satellites(host);
+        let request = AdminRequest::SetDraining(is_draining);
+        let results = self.broadcast_request(satellites, &request, REQUEST_TIMEOUT).await;
+        let name = &self.cluster.config.hosts[host];
+        ensure!(results.iter().any(|(_, result)| result.is_ok()), "no satellite of {name} answers");
+        Ok(())
+    }
+}
+
+/// The state of the drain of one host.
+struct Drain<'a> {
+    status: &'a ClusterStatus,
+    /// The satellites of the host.
+    drained: Vec<SatelliteId>,
+    /// The satellites of other hosts that answer and are not draining.
+    remaining: BTreeSet<SatelliteId>,
+    remaining_hosts: BTreeSet<usize>,
+}
+
+impl<'a> Drain<'a> {
+    fn new(schedule: &Schedule, host: usize, status: &'a ClusterStatus) -> Self {
+        let get_host = |satellite: &SatelliteId| schedule.get_host(*satellite);
+        let usable = status.satellites.iter().filter(|it| it.error.is_none() && !it.is_draining);
+        let remaining: BTreeSet<_> =
+            usable.map(|satellite| satellite.id).filter(|id| get_host(id) != host).collect();
+        Self {
+            status,
+            drained: status
+                .satellites
+                .iter()
+                .map(|it| it.id)
+                .filter(|id| get_host(id) == host)
+                .collect(),
+            remaining_hosts: remaining.iter().map(get_host).collect(),
+            remaining,
+        }
+    }
+
+    /// Returns the names of the groups and archive shards for which the host is not safe to stop.
+    fn list_dependents(&self) -> Vec<String> {
+        let groups = self.status.groups.iter().filter(|group| self.is_needed_by_group(group));
+        let shards = self.status.archive_shards.iter().filter(|it| self.is_needed_by_archive(it));
+        let shard_names = shards.map(|shard| format!("archive shard {}", shard.archive_shard));
+        groups.map(|group| group.name.to_string()).chain(shard_names).collect()
+    }
+
+    fn is_needed_by_group(&self, group: &GroupStatus) -> bool {
+        let has_voter = group.voters.iter().any(|voter| self.drained.contains(voter));
+        match group.name {
+            GroupName::Cell(_) => has_voter || self.is_awaiting_voters(group),
+            // A directory shard never moves, so it only needs its lease and a quorum elsewhere.
+            GroupName::DirectoryShard(_) => {
+                has_voter
+                    && (!group.holder.is_some_and(|holder| self.remaining.contains(&holder))
+                        || !self.has_remaining_quorum(&group.voters, &group.unreachable))
+            }
+        }
+    }
+
+    /// Returns whether a served cell has fewer voters, or on fewer hosts, than it can have.
+    fn is_awaiting_voters(&self, cell: &GroupStatus) -> bool {
+        // A holder that has not restarted since `zimra replace` cannot reach the new host, and this
+        // drain may precede that restart.
+        cell.holder.is_some_and(|holder| !self.status.misconfigured.contains(&holder))
+            && cell.lacks_copies(COPY_COUNT.min(self.remaining_hosts.len()))
+    }
+
+    fn is_needed_by_archive(&self, shard: &ArchiveShardStatus) -> bool {
+        shard.holders.iter().any(|holder| self.drained.contains(holder))
+            && !self.has_remaining_quorum(&shard.holders, &shard.unconfirmed)
+    }
+
+    fn has_remaining_quorum(&self, members: &[SatelliteId], unconfirmed: &[SatelliteId]) -> bool {
+        let is_current =
+            |id: &&SatelliteId| self.remaining.contains(id) && !unconfirmed.contains(id);
+        members.iter().filter(is_current).count() > members.len() / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_orbit::ScheduleParameters;
+
+    use super::*;
+    use crate::SatelliteStatus;
+
+    fn create_satellite(id: SatelliteId, is_draining: bool) -> SatelliteStatus {
+        SatelliteStatus {
+            id,
+            plane: 0,
+            slot: 0,
+            latitude: 0.0,
+            longitude: 0.0,
+            host: String::new(),
+            pid: Some(1),
+            data_dir: None,
+            is_draining,
+            mismatched_setting: None,
+            error: None,
+            metrics: Default::default(),
+        }
+    }
+
+    #[test]
+    fn draining_voter_does_not_count_before_its_holder_suspects_it() {
+        let parameters = ScheduleParameters { host_count: 5, ..Default::default() };
+        let schedule = Schedule::new(parameters).unwrap();
+        let voters @ [holder, draining_voter, drained_voter] = schedule.get_directory_satellites(0);
+        let mut group = GroupStatus::from_missing_voters(GroupName::DirectoryShard(0), &voters);
+        (group.holder, group.unreachable) = (Some(holder), Vec::new());
+        for (is_draining, expected_count) in [(false, 0), (true, 1)] {
+            let satellites =
+                voters.map(|id| create_satellite(id, is_draining && id == draining_voter));
+            let (satellites, groups) = (satellites.into(), vec![group.clone()]);
+            let status = ClusterStatus { satellites, groups, ..Default::default() };
+            let drain = Drain::new(&schedule, schedule.get_host(drained_voter), &status);
+            assert_eq!(drain.list_dependents().len(), expected_count);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The faults that satellites report as gauges, and the archive shards that they affect.
+
+use serde::Serialize;
+use zimra_orbit::Schedule;
+use zimra_protocol::SatelliteId;
+
+use super::SatelliteStatus;
+
+/// A gauge that is above 0 only while the cluster is unhealthy.
+struct FaultGauge {
+    name: &'static str,
+    description: &'static str,
+    /// Whether the satellite's copies of archive shards cannot be relied on meanwhile.
+    affects_archive: bool,
+}
+
+const FAULT_GAUGES: [FaultGauge; 4] = [
+    FaultGauge {
+        name: "full_disks",
+        description: "refuses writes for lack of disk space",
+        affects_archive: true,
+    },
+    FaultGauge {
+        name: "damaged_stores",
+        description: "has damage on its disk that is not repaired yet",
+        affects_archive: true,
+    },
+    FaultGauge {
+        name: "unwritable_archive_stores",
+        description: "cannot write its archive store",
+        affects_archive: true,
+    },
+    FaultGauge {
+        name: "overdue_purges",
+        description: "keeps deleted text beyond `deleted_text_retention_s`",
+        affects_archive: false,
+    },
+];
+
+/// A fault that a satellite reports.
+#[derive(Clone, Debug, Serialize)]
+pub struct SatelliteFault {
+    /// The satellite.
+    pub satellite: SatelliteId,
+    /// The name of the gauge that is above 0.
+    pub metric: &'static str,
+    /// What that means, as a predicate of the satellite.
+    pub description: &'static str,
+}
+
+/// The three copies of an archive shard.
+#[derive(Clone, Debug, Serialize)]
+pub struct ArchiveShardStatus {
+    /// The shard's index.
+    pub archive_shard: u16,
+    /// The satellites that store it.
+    pub holders: [SatelliteId; 3],
+    /// The holders that are not known to have a current copy.
+    pub unconfirmed: Vec<SatelliteId>,
+}
+
+impl SatelliteStatus {
+    fn list_raised_gauges(&self) -> impl Iterator<Item = &'static FaultGauge> {
+        FAULT_GAUGES.iter().filter(|gauge| self.metrics.get(gauge.name).is_some_and(|it| *it > 0))
+    }
+
+    fn has_current_archive(&self) -> bool {
+        self.error.is_none() && !self.list_raised_gauges().any(|gauge| gauge.affects_archive)
+    }
+}
+
+pub(super) fn list_faults(satellites: &[SatelliteStatus]) -> Vec<SatelliteFault> {
+    let faults = satellites.iter().flat_map(|satellite| {
+        satellite.list_raised_gauges().map(|gauge| SatelliteFault {
+            satellite: satellite.id,
+            metric: gauge.name,
+            description: gauge.description,
+        })
+    });
+    faults.collect()
+}
+
+/// Describes every archive shard. `satellites` has all satellites, in order of id.
+pub(super) fn list_archive_shards(
+    schedule: &Schedule,
+    satellites: &[SatelliteStatus],
+) -> Vec<ArchiveShardStatus> {
+    let describe_shard = |archive_shard| {
+        let holders = schedule.get_archive_satellites(archive_shard);
+        let mut unconfirmed = holders.to_vec();
+        unconfirmed.retain(|holder| !satellites[usize::from(holder.0)].has_current_archive());
+        ArchiveShardStatus { archive_shard, holders, unconfirmed }
+    };
+    (0..schedule.get_archive_shard_count()).map(describe_shard).collect()
+}
