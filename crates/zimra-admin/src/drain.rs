@@ -10,7 +10,7 @@ use zimra_protocol::SatelliteId;
 use zimra_protocol::admin::AdminRequest;
 
 use crate::maintenance::{POLL_INTERVAL, REQUEST_TIMEOUT};
-use crate::status::{COPY_COUNT, QUORUM_SIZE};
+use crate::status::{COPY_COUNT, MISSED_BATCH_GAUGE, QUORUM_SIZE};
 use crate::{AdminClient, ArchiveShardStatus, ClusterStatus, GroupName, GroupStatus};
 
 impl AdminClient {
@@ -27,7 +27,7 @@ impl AdminClient {
         ensure!(
             can_start(&self.wait_for_status(timeout, can_start).await),
             "the drain has not started after {timeout:?}: every cell, directory shard and archive \
-             shard needs {required_count} other hosts that run and are not draining"
+             shard needs {required_count} other hosts that run, and are neither draining nor misconfigured"
         );
         loop {
             // This is repeated because a satellite that restarts is no longer draining.
@@ -61,7 +61,7 @@ struct Drain<'a> {
     status: &'a ClusterStatus,
     /// The satellites of the host.
     drained: Vec<SatelliteId>,
-    /// The satellites of other hosts that answer and are not draining.
+    /// The satellites of other hosts that answer, and are neither draining nor misconfigured.
     remaining: BTreeSet<SatelliteId>,
     remaining_hosts: BTreeSet<usize>,
 }
@@ -69,7 +69,10 @@ struct Drain<'a> {
 impl<'a> Drain<'a> {
     fn new(schedule: &Schedule, host: usize, status: &'a ClusterStatus) -> Self {
         let get_host = |satellite: &SatelliteId| schedule.get_host(*satellite);
-        let usable = status.satellites.iter().filter(|it| it.error.is_none() && !it.is_draining);
+        let usable = status
+            .satellites
+            .iter()
+            .filter(|it| it.error.is_none() && it.mismatched_setting.is_none() && !it.is_draining);
         let remaining: BTreeSet<_> =
             usable.map(|satellite| satellite.id).filter(|id| get_host(id) != host).collect();
         Self {
@@ -108,15 +111,13 @@ impl<'a> Drain<'a> {
 
     /// Returns whether a served cell has fewer voters, or on fewer hosts, than it can have.
     fn is_awaiting_voters(&self, cell: &GroupStatus) -> bool {
-        // A holder that has not restarted since `zimra replace` cannot reach the new host, and this
-        // drain may precede that restart.
-        cell.holder.is_some_and(|holder| !self.status.misconfigured.contains(&holder))
-            && cell.lacks_copies(COPY_COUNT.min(self.remaining_hosts.len()))
+        cell.is_available() && cell.lacks_copies(COPY_COUNT.min(self.remaining_hosts.len()))
     }
 
     fn is_needed_by_archive(&self, shard: &ArchiveShardStatus) -> bool {
+        let may_lack_batch = self.status.faults.iter().any(|it| it.metric == MISSED_BATCH_GAUGE);
         shard.holders.iter().any(|holder| self.drained.contains(holder))
-            && !self.has_remaining_quorum(&shard.holders, &shard.unconfirmed)
+            && (may_lack_batch || !self.has_remaining_quorum(&shard.holders, &shard.unconfirmed))
     }
 
     fn has_remaining_quorum(&self, members: &[SatelliteId], unconfirmed: &[SatelliteId]) -> bool {

@@ -1,14 +1,14 @@
 //! The health of the whole cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
-use zimra_protocol::admin::ReplicaFilter;
+use zimra_protocol::admin::{NodeStatus, ReplicaFilter};
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use super::group::summarize_groups;
-use super::satellite_faults::{list_archive_shards, list_faults};
+use super::satellite_faults::{MISSED_BATCH_GAUGE, list_archive_shards, list_faults};
 use super::{
     ArchiveShardStatus, COPY_COUNT, GroupName, GroupStatus, QUORUM_SIZE, RECHECK_COUNT,
     RECHECK_INTERVAL, Reports, SatelliteFault, SatelliteStatus,
@@ -19,6 +19,8 @@ use crate::AdminClient;
 const LATE_HANDOFF_THRESHOLD: Duration = Duration::from_secs(2);
 /// An older outbox entry means that a feed lags by more than is promised.
 const MAX_HEALTHY_OUTBOX_AGE_MS: u64 = 10_000;
+/// The third copy of an archive batch may follow the others by this much without any fault.
+const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The state of all satellites and groups.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -82,8 +84,11 @@ impl AdminClient {
     /// Asks every satellite for its status. Satellites that do not answer are listed as such.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
         let start = Timestamp::from(SystemTime::now());
-        let reports = self.fetch_reports(self.list_satellites(), ReplicaFilter::All).await;
+        let mut reports = self.fetch_reports(self.list_satellites(), ReplicaFilter::All).await;
         let groups = self.collect_groups(&reports).await;
+        let late_handoffs = groups.iter().filter(|it| self.is_handoff_late(it, start, &reports));
+        let late_handoffs = late_handoffs.cloned().collect();
+        self.recheck_missed_batches(&mut reports).await;
         let select_groups = |predicate: &dyn Fn(&GroupStatus) -> bool| -> Vec<_> {
             groups.iter().filter(|group| predicate(group)).cloned().collect()
         };
@@ -124,7 +129,7 @@ impl AdminClient {
             required_host_count,
             under_replicated_archive_shards,
             faults,
-            late_handoffs: select_groups(&|group| self.is_handoff_late(group, start, &reports)),
+            late_handoffs,
             outbox_age_ms,
             disk_used_bytes: get_metric("disk_used_bytes"),
             full_disk_count: get_metric("full_disks"),
@@ -168,6 +173,24 @@ impl AdminClient {
             groups.extend(rechecked.filter(|(_, group)| group.is_available()));
         }
         groups.into_values().collect()
+    }
+
+    /// Updates the metrics of the satellites that report a missed archive batch, until each has
+    /// reported none. While a satellite is unreachable, such a report is expected to last.
+    async fn recheck_missed_batches(&self, reports: &mut Reports) {
+        let deadline = Instant::now() + THIRD_COPY_TIMEOUT;
+        while reports.values().all(Result::is_ok) && Instant::now() < deadline {
+            let has_missed_batch = |it: &&NodeStatus| {
+                it.metrics.get(MISSED_BATCH_GAUGE).is_some_and(|count| *count > 0)
+            };
+            let satellites = reports.values().flatten().filter(has_missed_batch);
+            let satellites: Vec<_> = satellites.map(|report| report.satellite).collect();
+            if satellites.is_empty() {
+                break;
+            }
+            tokio::time::sleep(RECHECK_INTERVAL).await;
+            reports.extend(self.fetch_reports(satellites, ReplicaFilter::None).await);
+        }
     }
 
     /// Adds the groups that must exist, but of which no satellite reported a replica.

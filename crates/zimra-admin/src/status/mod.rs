@@ -15,6 +15,7 @@ use zimra_protocol::{Error, ErrorCode, SatelliteId};
 pub use self::cell::{CellState, CellStatus};
 pub use self::cluster::ClusterStatus;
 pub use self::group::{GroupName, GroupStatus, serialize_cell};
+pub(crate) use self::satellite_faults::MISSED_BATCH_GAUGE;
 pub use self::satellite_faults::{ArchiveShardStatus, SatelliteFault};
 use crate::AdminClient;
 

@@ -14,7 +14,25 @@ struct FaultGauge {
     affects_archive: bool,
 }
 
-const FAULT_GAUGES: [FaultGauge; 4] = [
+/// The holder of a cell reports it, and does not know which holder of the archive shard is outdated.
+pub(crate) const MISSED_BATCH_GAUGE: &str = "archive_under_replicated_partitions";
+
+const FAULT_GAUGES: [FaultGauge; 7] = [
+    FaultGauge {
+        name: "unconfirmed_archive_stores",
+        description: "has not yet compared its archive shards with both other holders, or is copying",
+        affects_archive: true,
+    },
+    FaultGauge {
+        name: MISSED_BATCH_GAUGE,
+        description: "serves a cell whose history has only two current copies",
+        affects_archive: false,
+    },
+    FaultGauge {
+        name: "archive_stalled_partitions",
+        description: "serves a cell that cannot archive its history",
+        affects_archive: false,
+    },
     FaultGauge {
         name: "full_disks",
         description: "refuses writes for lack of disk space",

@@ -144,9 +144,9 @@ fn replacement_is_unhealthy_until_every_host_has_restarted_and_then_excludes_the
     environment.expect_success("replace --host 127.0.0.3 --with 127.0.0.4");
     let fourth = start_host(&environment, 4);
     wait_for_mismatch(&environment, &["127.0.0.1", "127.0.0.2"], "hosts");
+    environment.expect_error("drain --host 127.0.0.1 --timeout 0", "nor misconfigured");
 
     let [first, _second] = [(1, first), (2, second)].map(|(number, host)| {
-        environment.expect_success(&format!("drain --host 127.0.0.{number} --timeout 60"));
         host.stop(Signal::TERM);
         start_host(&environment, number)
     });
