@@ -43,6 +43,7 @@ pub struct Client {
 
 pub(crate) struct Shared {
     location: Location,
+    is_cluster_restored: bool,
     pub(crate) commands: CommandQueue,
     request_permits: Semaphore,
     byte_permits: Semaphore,
@@ -75,6 +76,7 @@ impl Client {
         }
         let shared = Arc::new(Shared {
             location,
+            is_cluster_restored: cluster.get_config().restore_generation != 0,
             commands: CommandQueue::default(),
             request_permits: Semaphore::new(MAX_PENDING_REQUESTS),
             byte_permits: Semaphore::new(MAX_PENDING_BYTES),
@@ -158,6 +160,11 @@ impl Client {
     /// Returns the location that this client serves.
     pub fn get_location(&self) -> Location {
         self.shared.location
+    }
+
+    /// Returns whether the cluster has been restored from a backup, according to its configuration.
+    pub fn is_cluster_restored(&self) -> bool {
+        self.shared.is_cluster_restored
     }
 
     /// Returns whether a connection to a satellite is established.

@@ -5,8 +5,9 @@
 //! out of range. An id grants no access by itself.
 //!
 //! A cluster that is restored from a backup assigns the lost keys and positions again. So that an
-//! old id or cursor cannot name the new data, the block is XORed with the restore generation. Session
-//! ids are exempt: they are part of tokens, whose secret already distinguishes a reassigned session.
+//! old id or cursor cannot name the new data, the block is XORed with the restore generation. A
+//! session id is part of a token, which must stay valid, and whose secret already distinguishes a
+//! reassigned session. So it has the generation inside the block, where a token's reader ignores it.
 
 use aes::Aes128;
 use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
@@ -74,13 +75,20 @@ impl IdCipher {
 
     /// Returns the id of a session.
     pub fn encrypt_session(&self, session: SessionKey) -> SessionId {
-        SessionId(self.encrypt(SESSION_TAG, session.account, session.number.into()))
+        let value = self.restore_generation << u32::BITS | u64::from(session.number);
+        SessionId(self.encrypt(SESSION_TAG, session.account, value))
     }
 
-    /// Returns the key of a session id that this cluster issued.
+    /// Returns the key of the session id in a token, which may be of an earlier restore generation.
     pub fn decrypt_session(&self, id: SessionId) -> Option<SessionKey> {
         let (account, value) = self.decrypt(SESSION_TAG, id.0)?;
-        Some(SessionKey { account, number: value.try_into().ok()? })
+        let is_valid = self.restore_generation != 0 || value >> u32::BITS == 0;
+        is_valid.then_some(SessionKey { account, number: value as u32 })
+    }
+
+    /// Returns the key of a session id that this cluster issued in its current restore generation.
+    pub fn decrypt_current_session(&self, id: SessionId) -> Option<SessionKey> {
+        self.decrypt_session(id).filter(|session| self.encrypt_session(*session) == id)
     }
 
     /// Returns the id of a post.

@@ -152,7 +152,7 @@ pub(super) async fn revoke_session(
     caller: AccountKey,
     session_id: SessionId,
 ) -> Result<(), Error> {
-    let session = service.shared.cipher.decrypt_session(session_id);
+    let session = service.shared.cipher.decrypt_current_session(session_id);
     let Some(SessionKey { number, .. }) = session.filter(|session| session.account == caller)
     else {
         return Err(Error::new(ErrorCode::NotFound, "the session does not exist"));

@@ -1,6 +1,7 @@
 //! Messages and read positions.
 
 use axum::Json;
+use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -63,33 +64,49 @@ struct MessageQuery {
 }
 
 impl MessageQuery {
-    fn get_range(&self) -> Result<MessageRange> {
+    fn get_range(&self, id: ConversationId, is_restored: bool) -> Result<MessageRange> {
         match (self.after, self.before, &self.cursor) {
             (None, None, None) => Ok(MessageRange::Newest),
             (Some(sequence), None, None) => Ok(MessageRange::After(sequence)),
             (None, Some(sequence), None) => Ok(MessageRange::Before(sequence)),
-            (None, None, Some(cursor)) => parse_cursor(cursor).ok_or_else(|| {
-                create_field_problem(ErrorCode::InvalidCursor, "cursor", ParseIdError)
-            }),
+            (None, None, Some(cursor)) => parse_cursor(cursor, id, is_restored),
             (.., None) => Err(create_syntax_problem("before", "cannot be combined with after")),
             _ => Err(create_syntax_problem("cursor", "cannot be combined with after or before")),
         }
     }
 }
 
-fn parse_cursor(cursor: &str) -> Option<MessageRange> {
-    match cursor.trim().split_once('-')? {
-        ("after", sequence) => sequence.parse().ok().map(MessageRange::After),
-        ("before", sequence) => sequence.parse().ok().map(MessageRange::Before),
-        _ => None,
+/// A cursor names its conversation, whose id changes with each restore from a backup. As for other
+/// lists, a restored cluster cannot tell another list's cursor from an earlier one.
+fn parse_cursor(cursor: &str, id: ConversationId, is_restored: bool) -> Result<MessageRange> {
+    let create_invalid = || create_field_problem(ErrorCode::InvalidCursor, "cursor", ParseIdError);
+    let mut parts = cursor.trim().splitn(3, '-');
+    let range = match (parts.next(), parts.next().map(str::parse)) {
+        (Some("after"), Some(Ok(sequence))) => MessageRange::After(sequence),
+        (Some("before"), Some(Ok(sequence))) => MessageRange::Before(sequence),
+        _ => return Err(create_invalid()),
+    };
+    match parts.next().map(str::parse).transpose().map_err(|ParseIdError| create_invalid())? {
+        Some::<ConversationId>(cursor_id) if cursor_id == id => Ok(range),
+        _ if is_restored => {
+            let reason = "it predates a restore from a backup, or is of another conversation";
+            Err(create_field_problem(ErrorCode::CursorExpired, "cursor", reason))
+        }
+        Some(_) => Err(create_invalid()),
+        // The cursors of versions up to 0.4.0 name no conversation.
+        None => Ok(range),
     }
 }
 
-fn format_next_cursor(range: MessageRange, page: &MessagePage) -> Option<String> {
+fn format_next_cursor(
+    id: ConversationId,
+    range: MessageRange,
+    page: &MessagePage,
+) -> Option<String> {
     match range {
         _ if !page.has_more => None,
-        MessageRange::After(_) => Some(format!("after-{}", page.items.last()?.sequence)),
-        _ => Some(format!("before-{}", page.items.first()?.sequence)),
+        MessageRange::After(_) => Some(format!("after-{}-{id}", page.items.last()?.sequence)),
+        _ => Some(format!("before-{}-{id}", page.items.first()?.sequence)),
     }
 }
 
@@ -110,14 +127,16 @@ struct MessageList {
     responses((status = OK, description = "A page of messages.", body = MessageList))
 )]
 async fn list_messages(
+    State(client): State<Client>,
     caller: Caller,
     Path(conversation_id): Path<ConversationId>,
     Query(query): Query<MessageQuery>,
 ) -> Result<Json<MessageList>> {
-    let (range, limit) = (query.get_range()?, query.limit.unwrap_or(DEFAULT_MESSAGE_PAGE_ITEMS));
+    let range = query.get_range(conversation_id, client.is_cluster_restored())?;
+    let limit = query.limit.unwrap_or(DEFAULT_MESSAGE_PAGE_ITEMS);
     let request = ConversationRequest::ListMessages { conversation_id, range, limit };
     let page: MessagePage = caller.execute(request).await?;
-    let next_cursor = format_next_cursor(range, &page);
+    let next_cursor = format_next_cursor(conversation_id, range, &page);
     Ok(Json(MessageList { items: convert_items(page.items), next_cursor, has_more: page.has_more }))
 }
 

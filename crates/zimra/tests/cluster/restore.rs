@@ -5,6 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::faults::Fixture;
 use crate::harness::{Environment, Server, copy_directory};
 use crate::http::{Conversation, User, get_text, list_texts, resume_cluster};
 
@@ -85,4 +86,94 @@ fn restore_keeps_the_backup_and_refuses_every_earlier_cursor_and_id() {
     );
     fs::copy(backup.join("cluster.toml"), data.join("cluster.toml")).unwrap();
     environment.expect_error("up --no-terminal", "`restore_generation` is 0");
+}
+
+/// Returns a cluster that was restored from a backup with a conversation of four messages, its user,
+/// and what `remember` returned between the backup and the restore.
+fn restore_backup<T>(
+    environment: &Environment,
+    is_marked: bool,
+    remember: impl FnOnce(&Server, &User) -> T,
+) -> (Server, User, T) {
+    let [data, backup] = ["zimra-data", "backup"].map(|name| environment.get_path(name));
+    let mut server = environment.start_cluster("");
+    let mut user = User::sign_up(&server, "ada");
+    let mut conversation = Conversation::create(&user, &User::sign_up(&server, "chidi"));
+    (0..4).for_each(|_| _ = conversation.send_message(&user));
+    server.stop(Signal::TERM);
+    copy_directory(&data, &backup);
+    server = resume_cluster(environment, &mut user);
+    let remembered = remember(&server, &user);
+    server.stop(Signal::TERM);
+    fs::remove_dir_all(&data).unwrap();
+    copy_directory(&backup, &data);
+    if is_marked {
+        environment.expect_success("mark-restored");
+    }
+    (resume_cluster(environment, &mut user), user, remembered)
+}
+
+fn get_messages_path(user: &User) -> String {
+    let id = get_text(&user.get("/v1/conversations")["items"][0], "conversation_id");
+    format!("/v1/conversations/{id}/messages")
+}
+
+fn get_message_cursor(user: &User) -> String {
+    get_text(&user.get(&format!("{}?after=0&limit=3", get_messages_path(user))), "next_cursor")
+}
+
+#[test]
+fn message_cursor_from_before_a_restore_has_expired() {
+    let environment = Environment::new();
+    let (_server, user, cursor) =
+        restore_backup(&environment, true, |_, user| get_message_cursor(user));
+    let format_path = |cursor: &str| format!("{}?cursor={cursor}", get_messages_path(&user));
+    // The second is a cursor of version 0.4.0.
+    expect_errors(
+        &user,
+        &[&cursor, "after-3"].map(|cursor| (format_path(cursor), "cursor_expired")),
+    );
+    assert_eq!(list_texts(&user.get(&format_path(&get_message_cursor(&user)))), ["message-4"]);
+}
+
+#[test]
+fn message_cursor_of_another_conversation_is_invalid() {
+    let Fixture { user, conversation, .. } = &mut Fixture::new();
+    (0..3).for_each(|_| _ = conversation.send_message(user));
+    let (path, cursor) = (get_messages_path(user), get_message_cursor(user));
+    // The second is a cursor of version 0.4.0.
+    for cursor in [&cursor, "after-3"] {
+        assert_eq!(list_texts(&user.get(&format!("{path}?cursor={cursor}"))), ["message-4"]);
+    }
+    let peer_id = &user.get("/v1/accounts/lookup?handle=chidi")["account_id"];
+    let other = user.post("/v1/conversations", "", json!({"member_ids": [peer_id]}));
+    let other_path = format!("/v1/conversations/{}/messages", get_text(&other, "conversation_id"));
+    expect_errors(user, &[(format!("{other_path}?cursor={cursor}"), "invalid_cursor")]);
+}
+
+#[test]
+fn session_id_from_before_a_restore_revokes_no_new_session() {
+    let environment = Environment::new();
+    let (_server, user, old_id) = restore_backup(&environment, true, |_, user| user.add_device().1);
+    let (device, new_id) = user.add_device();
+    let revoke_session =
+        |id| user.send_request("DELETE", &format!("/v1/sessions/{id}"), "", Value::Null).0;
+    assert_eq!(revoke_session(&old_id), 404);
+    assert_eq!(device.get("/v1/sessions")["items"].to_string().matches(&new_id).count(), 1);
+    assert_eq!(revoke_session(&new_id), 204);
+    assert_eq!(device.send_request("GET", "/v1/accounts/me", "", Value::Null).0, 401);
+}
+
+/// journal/restore-without-marking.md shows why the cluster cannot recognize every such restore.
+#[test]
+#[should_panic(expected = "the id of a lost account names another person")]
+fn id_of_a_lost_account_names_nobody_after_a_restore_that_was_not_marked() {
+    let environment = Environment::new();
+    let (server, _, lost) =
+        restore_backup(&environment, false, |server, _| User::sign_up(server, "lost"));
+    let newcomer = User::sign_up(&server, "newcomer");
+    assert_ne!(
+        newcomer.account_id, lost.account_id,
+        "the id of a lost account names another person"
+    );
 }
