@@ -194,23 +194,30 @@ impl Placer {
         .then_some(last_instant)
     }
 
-    /// Moves the lease of a held directory shard away while this satellite is not usable. It runs
-    /// until it is cancelled.
+    /// Moves the lease of a held directory shard away while this satellite is not usable, or is only
+    /// a substitute. It runs until it is cancelled.
     pub(crate) async fn place_directory_shard(&self, shard: u16) {
-        let holder = self.worker.address.satellite;
+        let (holder, group) = (self.worker.address.satellite, GroupId::Directory(shard));
         let voters = self.worker.schedule.get_directory_satellites(shard);
         loop {
-            let leader =
-                [holder].into_iter().chain(voters).find(|satellite| self.is_usable(*satellite));
-            let placement =
-                Placement { leader: leader.unwrap_or(holder), voters, learners: SmallVec::new() };
+            let usable: Vec<_> = voters.into_iter().filter(|it| self.is_usable(*it)).collect();
+            let leader = usable.first().filter(|_| !usable.contains(&holder)).unwrap_or(&holder);
+            let mut placement = Placement { leader: *leader, voters, learners: SmallVec::new() };
+            // Only a forced recovery leaves a single voter.
+            let is_alone = self.groups.get_status(group).is_some_and(|it| it.voters.len() == 1);
+            if is_alone && usable.iter().all(|satellite| *satellite == holder) {
+                let is_usable = |satellite| satellite == holder || self.is_usable(satellite);
+                let substitutes = self.worker.schedule.select_directory_voters(shard, is_usable);
+                placement.learners.extend(substitutes.into_iter().filter(|it| *it != holder));
+            }
             let now = self.worker.get_time().monotonic;
-            self.groups.engine.borrow_mut().set_placement(
-                now,
-                GroupId::Directory(shard),
-                placement,
-            );
-            self.placement_outdated.listen().await;
+            self.groups.engine.borrow_mut().set_placement(now, group, placement);
+            let invalidation = self.placement_outdated.listen();
+            if is_alone {
+                self.worker.timers.run_until(now + READINESS_POLL_INTERVAL, invalidation).await;
+            } else {
+                invalidation.await;
+            }
         }
     }
 

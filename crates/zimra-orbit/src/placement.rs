@@ -45,6 +45,15 @@ impl Schedule {
         self.select_replicas(nearest_first, |_| true)
     }
 
+    /// Returns the satellites of directory shard `shard`, with a substitute for each that is not usable.
+    pub fn select_directory_voters(
+        &self,
+        shard: u16,
+        is_usable: impl Fn(SatelliteId) -> bool,
+    ) -> [SatelliteId; 3] {
+        self.select_replicas(self.get_directory_satellites(shard).into_iter(), is_usable)
+    }
+
     /// Returns the number of archive shards.
     pub fn get_archive_shard_count(&self) -> u16 {
         self.parameters.archive_shard_count

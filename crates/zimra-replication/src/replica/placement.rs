@@ -22,7 +22,9 @@ impl<M: StateMachine> Replica<M> {
     pub(crate) fn set_placement(&mut self, context: &mut Context<M>, mut placement: Placement) {
         if let Some(satellites) = self.fixed_satellites {
             placement.voters = satellites;
-            placement.learners.clear();
+            if !self.log.get_membership().has_single_voter() {
+                placement.learners.clear();
+            }
         }
         for &satellite in placement.voters.iter().chain(&placement.learners) {
             self.add_follower(context, satellite);
@@ -109,7 +111,8 @@ impl<M: StateMachine> Replica<M> {
         let targets = self.list_target_satellites(leader);
         let current = self.log.get_membership();
         if current.has_single_voter() {
-            return self.select_first_voters(context, leader, &targets);
+            return (self.select_first_voters(context, leader, &targets))
+                .or_else(|| self.select_substitute_voters(context, leader));
         }
         let mut replicas = leader.followers.iter().filter_map(|progress| progress.get_member());
         if replicas.all(|member| current.contains(member)) {
@@ -152,8 +155,8 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Grows a group from one voter to three. After a forced recovery, one of them may be a
-    /// placeholder for an unreachable satellite, since a fixed group has no other satellite to
-    /// choose. A new group waits for another placement instead, because a recovery would count a
+    /// placeholder for an unreachable satellite, since a fixed group returns to that satellite.
+    /// A new group waits for another placement instead, because a recovery would count a
     /// satellite that never had the group as a bad disk.
     fn select_first_voters(
         &self,
@@ -176,6 +179,15 @@ impl<M: StateMachine> Replica<M> {
         }
         let live_voters = voters.iter().filter(|voter| voter.replica != ReplicaId::PLACEHOLDER);
         (voters.len() == 3 && live_voters.count() >= 2).then_some(voters)
+    }
+
+    /// Grows a fixed group onto the learners of its placement, because it cannot commit or survive
+    /// a restart while its other satellites are lost. They replace these voters when they return.
+    fn select_substitute_voters(&self, context: &Context<M>, leader: &Leader) -> Option<Voters> {
+        let placement = leader.placement.as_ref().filter(|_| self.fixed_satellites.is_some())?;
+        let mut targets = vec![self.member.satellite];
+        targets.extend(&placement.learners);
+        self.select_first_voters(context, leader, &targets)
     }
 
     fn retire_unnamed_followers(&mut self, context: &mut Context<M>) {

@@ -19,6 +19,20 @@ pub(crate) struct User {
 impl User {
     /// Creates an account whose home is the location of `terminal`.
     pub(crate) fn sign_up(terminal: &Server, handle: &str) -> Self {
+        Self::try_sign_up(terminal, handle).unwrap()
+    }
+
+    /// Repeats the sign-up with the same key after a retry signal.
+    pub(crate) fn sign_up_with_retries(terminal: &Server, handle: &str) -> Self {
+        let mut user = None;
+        wait_until("a sign-up is acknowledged", || {
+            user = Self::try_sign_up(terminal, handle).ok();
+            user.is_some()
+        });
+        user.unwrap()
+    }
+
+    fn try_sign_up(terminal: &Server, handle: &str) -> Result<Self, Value> {
         let config = Agent::config_builder().http_status_as_error(false).proxy(None);
         let agent = config.timeout_global(Some(TIMEOUT)).build().into();
         let user = Self {
@@ -27,13 +41,17 @@ impl User {
             url: terminal.url.clone(),
             agent,
         };
-        let account =
-            user.post("/v1/accounts", handle, json!({"handle": handle, "password": PASSWORD}));
-        Self {
+        let body = json!({"handle": handle, "password": PASSWORD});
+        let (status, account) = user.send_request("POST", "/v1/accounts", handle, body);
+        if status == 503 {
+            return Err(account);
+        }
+        assert_eq!(status, 201, "{account}");
+        Ok(Self {
             account_id: get_text(&account, "account_id"),
             token: get_text(&account, "token"),
             ..user
-        }
+        })
     }
 
     /// Signs in as another device, and returns it with its session id.

@@ -157,6 +157,31 @@ fn cell_that_lost_two_replicas_serves_again_after_an_explicit_override() {
 }
 
 #[test]
+fn recovered_directory_shard_commits_and_survives_a_restart_on_the_last_host() {
+    let environment = create_three_host_cluster();
+    let [first, second, third] = start_healthy_hosts(&environment);
+    [first, second].into_iter().for_each(|host| _ = host.stop(Signal::TERM));
+    wait_until("both directory shards are unavailable", || {
+        environment.get_status("")["unavailable"].as_array().unwrap().len() == 2
+    });
+    for shard in 0..2 {
+        environment
+            .expect_success(&format!("recover --directory-shard {shard} --accept-data-loss"));
+    }
+    let mut ada = User::sign_up_with_retries(&third, "ada");
+
+    third.stop(Signal::TERM);
+    let third = start_host(&environment, 3);
+    let _hosts = [1, 2].map(|number| {
+        fs::remove_dir_all(environment.get_path(&format!("host-{number}"))).unwrap();
+        start_host(&environment, number)
+    });
+    environment.expect_success("status --wait-healthy");
+    ada.set_terminal(&third);
+    assert_eq!(ada.get("/v1/accounts/lookup?handle=ada")["account_id"], ada.account_id);
+}
+
+#[test]
 fn suspended_account_cannot_write_until_it_is_reinstated() {
     let Fixture { environment, user, conversation, .. } = &mut Fixture::new();
     environment.expect_error("suspend nobody", "not_found");
