@@ -17,7 +17,7 @@ struct FaultGauge {
 /// The holder of a cell reports it, and does not know which holder of the archive shard is outdated.
 pub(crate) const MISSED_BATCH_GAUGE: &str = "archive_under_replicated_partitions";
 
-const FAULT_GAUGES: [FaultGauge; 7] = [
+const FAULT_GAUGES: [FaultGauge; 8] = [
     FaultGauge {
         name: "unconfirmed_archive_stores",
         description: "has not yet compared its archive shards with both other holders, or is copying",
@@ -51,6 +51,11 @@ const FAULT_GAUGES: [FaultGauge; 7] = [
     FaultGauge {
         name: "overdue_purges",
         description: "keeps deleted text beyond `deleted_text_retention_s`",
+        affects_archive: false,
+    },
+    FaultGauge {
+        name: "stalled_account_erasures",
+        description: "serves a cell that cannot finish erasing a deleted account",
         affects_archive: false,
     },
 ];

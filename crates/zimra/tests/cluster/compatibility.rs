@@ -199,10 +199,12 @@ fn record_responses(user: &User, replies_path: &str) -> Recording {
 /// Creates a cluster with new certificates and the constant id key.
 fn create_cluster(environment: &Environment) {
     environment.expect_success("init --profile profile.toml --hosts 127.0.0.1 --output zimra-data");
-    let path = environment.get_path("zimra-data/credentials/host.pem");
-    let credential = fs::read_to_string(&path).unwrap();
-    let (tls_sections, _) = credential.split_once(ID_KEY_HEADER).unwrap();
-    fs::write(path, [tls_sections, ID_KEY_HEADER, ID_KEY_CONTENT].concat()).unwrap();
+    for role in ["host", "admin"] {
+        let path = environment.get_path(&format!("zimra-data/credentials/{role}.pem"));
+        let credential = fs::read_to_string(&path).unwrap();
+        let (tls_sections, _) = credential.split_once(ID_KEY_HEADER).unwrap();
+        fs::write(path, [tls_sections, ID_KEY_HEADER, ID_KEY_CONTENT].concat()).unwrap();
+    }
 }
 
 fn run_tar(environment: &Environment, archive: &Path, arguments: &str) {
