@@ -6,6 +6,8 @@
 //! Equal states give equal chunks, whatever the layout of their pages.
 
 use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
 /// Changes with the number of an existing section and with the encoding of any entry.
@@ -66,13 +68,25 @@ macro_rules! checkpoint_fields {
 }
 pub(crate) use checkpoint_fields;
 
-/// A counter that starts at 0.
-impl Section for u64 {
+/// A value that has no entry until it is set.
+impl<T: Copy + Serialize + DeserializeOwned + Send + 'static> Section for Option<T> {
     fn create_encoder(&self) -> Encoder {
-        let mut remaining = (*self != 0).then_some(*self);
+        let mut remaining = *self;
         Box::new(move |buffer| {
             remaining.take().inspect(|value| codec::encode_into(value, buffer)).is_some()
         })
+    }
+
+    fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        *self = Some(codec::decode_next(input)?);
+        Ok(())
+    }
+}
+
+/// A counter that starts at 0.
+impl Section for u64 {
+    fn create_encoder(&self) -> Encoder {
+        (*self != 0).then_some(*self).create_encoder()
     }
 
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {

@@ -7,17 +7,16 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::Timestamp;
 
-use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, Command, Outcome, TypedRequest};
+use crate::{CellState, Command, Outcome, Rules, TypedRequest};
 
 /// The time for which a cell has had a holder. It has no relation to the Unix epoch.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CellClock {
     /// It is 0 until the first [`AdvanceClock`].
-    time_us: u64,
+    pub(crate) time_us: u64,
+    /// The last [`crate::SetRules`]. It is here because the clock reaches every module.
+    pub(crate) rules: Option<Rules>,
 }
-
-checkpoint_fields!(CellClock { time_us });
 
 impl CellClock {
     /// Stands in frequent commands for a reading that a running clock ignores. It takes one byte,
@@ -32,6 +31,12 @@ impl CellClock {
     /// Returns `false` while the log has only commands of versions up to 0.3.0.
     pub fn is_running(self) -> bool {
         self.time_us > 0
+    }
+
+    /// Returns the rules by which the next command is applied.
+    #[inline]
+    pub fn get_rules(self) -> Rules {
+        self.rules.unwrap_or(if self.is_running() { Rules::V0_4 } else { Rules::V0_3 })
     }
 
     /// Returns the time at which a command with the wall-clock reading `wall` takes effect. That

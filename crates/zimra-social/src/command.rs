@@ -6,7 +6,8 @@ use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation}
 use zimra_protocol::{ConversationKey, Error, Timestamp, codec};
 
 use crate::{
-    AdvanceClock, KeyedWrite, TypedRequest, accounts, messaging, outbox, publishing, streams,
+    AdvanceClock, KeyedWrite, SetRules, TypedRequest, accounts, messaging, outbox, publishing,
+    streams,
 };
 
 /// An entry of a cell's log.
@@ -24,6 +25,7 @@ pub enum Command {
     Keyed(KeyedWrite),
     AdvanceClock(AdvanceClock),
     Import(ImportBatch),
+    SetRules(SetRules),
 }
 
 /// An [`ImportBatch`] as versions up to 0.3.0 logged it. Only replay uses it.
@@ -71,6 +73,7 @@ pub enum Outcome {
     Imported,
     Skipped,
     ClockAdvanced,
+    RulesSet,
     /// The command violates a rule of its module.
     Refused(Error),
 }

@@ -34,11 +34,12 @@ impl KeyedWrite {
         state: &mut CellState,
         effects: &mut Effects,
     ) -> Result<Outcome, Error> {
-        let command = self.command.decode().ok().filter(|it| !matches!(it, Command::Keyed(_)));
-        let command = command
-            .ok_or_else(|| Error::new(ErrorCode::Internal, "the wrapped command is invalid"))?;
-        let now = state.clock.resolve_time(self.request.created_at);
-        state.streams.refusals.check_earlier_copies(StreamId::NONE, &self.request, now)?;
+        let command = state.require_command(self.command.decode());
+        if matches!(command, Command::Keyed(_)) {
+            return Err(Error::new(ErrorCode::Internal, "the wrapped command is invalid"));
+        }
+        let clock = state.clock;
+        state.streams.refusals.check_earlier_copies(StreamId::NONE, &self.request, clock)?;
         state.dispatch_command(command, effects).inspect_err(|error| {
             // The write that used the key first keeps refusing this one.
             if error.code != ErrorCode::IdempotencyConflict {
@@ -46,7 +47,7 @@ impl KeyedWrite {
                     StreamId::NONE,
                     &self.request,
                     error.code,
-                    now,
+                    clock,
                 );
             }
         })

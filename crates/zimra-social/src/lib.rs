@@ -5,6 +5,7 @@
 //! - [`streams`] stores the numbered records of conversations, posts and reply lists.
 //! - [`outbox`] records what other cells have yet to learn.
 //! - [`CellClock`] is the only time by which stored state expires.
+//! - [`Rules`] keep a logged command's result the same in every later release.
 //! - All state is in a [`Table`] or [`DenseTable`], whose pages a checkpoint shares.
 
 pub mod accounts;
@@ -18,6 +19,7 @@ pub mod messaging;
 pub mod outbox;
 pub mod publishing;
 mod recovery;
+mod rules;
 mod state;
 pub mod streams;
 mod table;
@@ -31,6 +33,7 @@ pub use command::{Applied, Command, Effect, Effects, Outcome};
 pub use keyed_write::KeyedWrite;
 pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_value, prefetch_values};
 pub use recovery::Gaps;
+pub use rules::{Rules, SetRules};
 pub use state::CellState;
 pub use table::{DenseTable, Shared, Table};
 pub use typed_request::TypedRequest;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use zimra_protocol::codec::{self, DecodeError};
-use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
+use zimra_protocol::{CellId, Error, GroupId, StateMachine};
 
 use crate::accounts::{self, Accounts, Erasures, SignInLimits};
 use crate::checkpoint::{self, checkpoint_fields};
@@ -11,7 +11,7 @@ use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, Publishing};
 use crate::streams::Streams;
-use crate::{Applied, CellClock, Command, Effect, Effects, Outcome, clock, recovery};
+use crate::{Applied, CellClock, Command, Effect, Effects, Outcome, clock, recovery, rules};
 
 /// Marks the chunks of [`crate::Gaps`], and is no format version. They come first, because a table
 /// by account index stores no keys.
@@ -53,11 +53,12 @@ checkpoint_fields!(CellState {
     messaging.applied_deletions_v2,
     messaging.applied_deletions,
     messaging.inboxes.exclusions,
-    clock,
+    clock.time_us,
     sign_in_limits,
     messaging.previews,
     messaging.peer_names,
     erasures,
+    clock.rules,
 });
 
 impl CellState {
@@ -94,6 +95,14 @@ impl CellState {
             }
         }
         Applied { outcome, effects }
+    }
+
+    /// Stops the satellite if a committed command does not decode. A replica that skipped it would
+    /// differ from those that applied it.
+    pub(crate) fn require_command(&self, command: Result<Command, DecodeError>) -> Command {
+        command.unwrap_or_else(|error| {
+            panic!("a committed command of cell {:?} does not decode: {error}", self.cell)
+        })
     }
 
     pub(crate) fn dispatch_command(
@@ -135,6 +144,10 @@ impl CellState {
                 clock::advance_clock(self, command);
                 Ok(Outcome::ClockAdvanced)
             }
+            Command::SetRules(command) => {
+                rules::set_rules(self, command);
+                Ok(Outcome::RulesSet)
+            }
         }
     }
 }
@@ -158,13 +171,7 @@ impl StateMachine for CellState {
     }
 
     fn apply_command(&mut self, command: &Bytes) -> Applied {
-        match codec::decode(command) {
-            Ok(command) => self.execute_command(command),
-            Err(error) => Applied {
-                outcome: Outcome::Refused(Error::new(ErrorCode::Internal, error.to_string())),
-                effects: Effects::new(),
-            },
-        }
+        self.execute_command(self.require_command(codec::decode(command)))
     }
 
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

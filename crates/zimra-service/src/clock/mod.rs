@@ -1,7 +1,8 @@
 //! Runs the [`zimra_social::CellClock`] of each held cell on this worker's monotonic clock.
 //!
 //! The time is committed before each planned handoff, so that the next holder continues from it, at
-//! intervals during a long lease, and before a command that needs it exactly.
+//! intervals during a long lease, and before a command that needs it exactly. The first command of a
+//! lease raises the cell's [`Rules`], if they are those of an earlier release.
 
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zimra_protocol::{CellId, MonotonicTime, Timestamp};
-use zimra_social::{AdvanceClock, CellState};
+use zimra_social::{AdvanceClock, CellClock, CellState, Rules, SetRules};
 
 use crate::Service;
 
@@ -46,11 +47,16 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
     let Some(clock) = service.host.peek_cell(cell).map(|state| state.clock) else { return };
     let start = (clock.get_time(), service.host.get_time().monotonic);
     service.clock.lease_starts.borrow_mut().insert(cell, start);
-    if !clock.is_running() {
-        service.advance_clock(cell);
-    }
+    raise_rules(service, cell, clock);
     if !service.clock.is_ticking.replace(true) {
         service.spawn_task(advance_lagging_clocks);
+    }
+}
+
+/// Proposes the current rules, which also start the clock. The next tick repeats a proposal that fails.
+fn raise_rules(service: &Service, cell: CellId, clock: CellClock) {
+    if clock.get_rules() < Rules::CURRENT {
+        drop(service.propose_in_background(cell, SetRules(Rules::CURRENT)));
     }
 }
 
@@ -64,7 +70,8 @@ async fn advance_lagging_clocks(service: Service) {
         service.wait_for_expiry_tick().await;
         for state in lease_starts.borrow().keys().filter_map(|&cell| service.host.peek_cell(cell)) {
             let lag = service.get_cell_time(&state) - state.clock.get_time();
-            if lag >= MAX_LAG || !state.clock.is_running() {
+            raise_rules(&service, state.cell, state.clock);
+            if lag >= MAX_LAG {
                 service.advance_clock(state.cell);
             }
         }

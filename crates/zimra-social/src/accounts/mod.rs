@@ -108,10 +108,11 @@ impl Accounts {
         &mut self,
         index: u32,
         write: Option<WriteFingerprint>,
-        now: Timestamp,
+        wall: Timestamp,
+        clock: CellClock,
     ) {
         if let Some(account) = self.accounts.get_mut(index) {
-            account.recent_writes.record_write(write, now);
+            account.recent_writes.record_write(write, wall, clock);
         }
     }
 
@@ -174,7 +175,7 @@ impl Accounts {
             .map_err(|error| error.with_field("current_password"))?;
         account.password = Some(Box::new(command.password));
         account.sessions.retain(|session| session.number == command.session_number);
-        account.recent_writes.record_write(command.write, now);
+        account.recent_writes.record_write(command.write, now, clock);
         Ok(())
     }
 }
@@ -230,7 +231,7 @@ fn set_suspended(state: &mut CellState, command: &SetSuspended) -> Result<(), Er
     let account = state.accounts.require_account_mut(index)?;
     if !account.recent_writes.is_repeat(Some(write))? {
         account.is_suspended = is_suspended;
-        account.recent_writes.record_write(Some(write), state.clock.resolve_time(now));
+        account.recent_writes.record_write(Some(write), now, state.clock);
         // The upgrade hides the accounts that earlier versions suspended.
         if state.clock.is_running() {
             publishing::set_author_hidden(state, index, is_suspended);
@@ -245,7 +246,7 @@ fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), E
     if account.recent_writes.is_repeat(command.write)? {
         return Ok(());
     }
-    account.recent_writes.record_write(command.write, state.clock.resolve_time(command.now));
+    account.recent_writes.record_write(command.write, command.now, state.clock);
     if let Some(bio) = command.bio {
         account.bio = bio.into();
     }

@@ -9,12 +9,16 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey, Timestamp};
 
+use crate::{CellClock, Rules};
+
 /// The writes of an account that are remembered at any age.
 const MIN_ACCOUNT_WRITE_COUNT: usize = 64;
 const MAX_ACCOUNT_WRITE_COUNT: usize = 16_384;
 /// The least time for which an account's write is remembered, up to `MAX_ACCOUNT_WRITE_COUNT`. The
 /// hour beyond the promised 24 covers the lag of the committed clock.
 const RETENTION: Duration = Duration::from_secs(25 * 3600);
+/// The same under [`Rules::V0_3`].
+const RETENTION_V0_3: Duration = Duration::from_secs(24 * 3600);
 
 /// The hashes of a write's scoped idempotency key and of its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,8 +83,15 @@ impl AccountWrites {
     }
 
     /// Once per `RETENTION`, also forgets the writes before the period that has just ended.
-    pub(super) fn record_write(&mut self, write: Option<WriteFingerprint>, now: Timestamp) {
-        if now - self.period_start >= RETENTION {
+    pub(super) fn record_write(
+        &mut self,
+        write: Option<WriteFingerprint>,
+        wall: Timestamp,
+        clock: CellClock,
+    ) {
+        let now = clock.resolve_time(wall);
+        let retention = if clock.get_rules() == Rules::V0_3 { RETENTION_V0_3 } else { RETENTION };
+        if now - self.period_start >= retention {
             let kept_count = MIN_ACCOUNT_WRITE_COUNT.max(self.period_write_count.into());
             let writes = &mut self.writes.0;
             writes.drain(..writes.len().saturating_sub(kept_count));
@@ -100,11 +111,11 @@ mod tests {
     fn account_writes_expire_after_a_full_retention_period() {
         let key = IdempotencyKey::Text("key".into());
         let to_write = |number: u32| Some(WriteFingerprint::new(&key, &number, &()));
-        let mut writes = AccountWrites::default();
-        (0..1000).for_each(|number| writes.record_write(to_write(number), Timestamp(0)));
-        writes.record_write(to_write(1000), Timestamp(0) + RETENTION);
+        let (mut writes, clock) = (AccountWrites::default(), CellClock::default());
+        (0..1000).for_each(|number| writes.record_write(to_write(number), Timestamp(0), clock));
+        writes.record_write(to_write(1000), Timestamp(0) + RETENTION, clock);
         assert_eq!(writes.is_repeat(to_write(0)), Ok(true));
-        writes.record_write(to_write(1001), Timestamp(0) + 2 * RETENTION);
+        writes.record_write(to_write(1001), Timestamp(0) + 2 * RETENTION, clock);
         assert_eq!(writes.is_repeat(to_write(0)), Ok(false));
         assert_eq!(writes.is_repeat(to_write(950)), Ok(true));
     }

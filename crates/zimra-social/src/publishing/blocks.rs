@@ -115,7 +115,7 @@ pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<
         }
         publish_topic(state, Topic::Block { blocker_index, target }, 0);
     }
-    state.accounts.record_write(blocker_index, fingerprint, state.clock.resolve_time(now));
+    state.accounts.record_write(blocker_index, fingerprint, now, state.clock);
     Ok(())
 }
 

@@ -60,7 +60,7 @@ pub(super) fn set_following(
         Some(head) => add_follow(state, follower_index, author, &head, former_entries)?,
         None => remove_follow(state, follower_index, author),
     }
-    state.accounts.record_write(follower_index, fingerprint, state.clock.resolve_time(now));
+    state.accounts.record_write(follower_index, fingerprint, now, state.clock);
     Ok(())
 }
 

@@ -177,8 +177,7 @@ impl Streams {
         } else if self.may_be_evicted(stream) {
             return Ok(AppendOutcome::NeedsArchiveCheck);
         }
-        let now = clock.resolve_time(record.created_at);
-        self.refusals.check_permission(id, &record, permission, now)?;
+        self.refusals.check_permission(id, &record, permission, clock)?;
         Ok(AppendOutcome::Appended(self.push_record(stream, &record)))
     }
 

@@ -9,12 +9,14 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, Error, ErrorCode, Timestamp};
 
 use super::{Record, StreamId};
-use crate::Table;
 use crate::checkpoint::checkpoint_fields;
+use crate::{CellClock, Rules, Table};
 
 /// Far longer than a copy stays in flight. With the lag of the committed clock, it ends within
 /// 10 minutes.
 const RETENTION: Duration = Duration::from_secs(500);
+/// The same under [`Rules::V0_3`].
+const RETENTION_V0_3: Duration = Duration::from_secs(600);
 const MAX_REFUSAL_COUNT: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,8 +28,10 @@ struct Refusal {
 }
 
 impl Refusal {
-    fn is_expired(&self, now: Timestamp) -> bool {
-        now - self.tombstone.created_at > RETENTION
+    /// Returns whether the refusal has expired when `record` is applied.
+    fn is_expired(&self, record: &Record, clock: CellClock) -> bool {
+        let retention = if clock.get_rules() == Rules::V0_3 { RETENTION_V0_3 } else { RETENTION };
+        clock.resolve_time(record.created_at) - self.tombstone.created_at > retention
     }
 }
 
@@ -47,11 +51,11 @@ impl Refusals {
         stream: StreamId,
         record: &Record,
         permission: Result<(), Error>,
-        now: Timestamp,
+        clock: CellClock,
     ) -> Result<(), Error> {
-        match self.check_earlier_copies(stream, record, now) {
+        match self.check_earlier_copies(stream, record, clock) {
             Ok(()) => {
-                permission.inspect_err(|it| self.insert_refusal(stream, record, it.code, now))
+                permission.inspect_err(|it| self.insert_refusal(stream, record, it.code, clock))
             }
             refusal => permission.and(refusal),
         }
@@ -62,7 +66,7 @@ impl Refusals {
         &self,
         stream: StreamId,
         record: &Record,
-        now: Timestamp,
+        clock: CellClock,
     ) -> Result<(), Error> {
         if self.refusals.is_empty() {
             return Ok(());
@@ -72,7 +76,7 @@ impl Refusals {
             refusal.stream == stream
                 && refusal.tombstone.has_same_key(record)
                 && refusal.tombstone.check_retry(record).is_ok()
-                && !refusal.is_expired(now)
+                && !refusal.is_expired(record, clock)
         });
         let detail = "a request with this Idempotency-Key was refused; use a new key";
         refusal.map_or(Ok(()), |(_, refusal)| Err(Error::new(refusal.code, detail)))
@@ -87,17 +91,18 @@ impl Refusals {
         stream: StreamId,
         record: &Record,
         code: ErrorCode,
-        now: Timestamp,
+        clock: CellClock,
     ) {
         self.last_number += 1;
         let obsolete = self.refusals.iter().filter(|((_, number), refusal)| {
             self.last_number.saturating_sub(*number) >= MAX_REFUSAL_COUNT as u64
-                || refusal.is_expired(now)
+                || refusal.is_expired(record, clock)
         });
         for key in Vec::from_iter(obsolete.map(|(key, _)| *key)) {
             self.refusals.remove(&key);
         }
-        let mut tombstone = Record { created_at: now, ..record.clone() };
+        let created_at = clock.resolve_time(record.created_at);
+        let mut tombstone = Record { created_at, ..record.clone() };
         tombstone.erase_payload();
         self.refusals
             .insert((record.sender, self.last_number), Refusal { stream, tombstone, code });

@@ -1,0 +1,51 @@
+//! [`Rules`]: which release's behaviour a command has.
+//!
+//! Safety argument: replicas replay from different checkpoints, and users already hold the results.
+//! So for a given state and command, the outcome and the next checkpoint never change. A release
+//! that changes either adds a variant, tests it in each changed branch, and keeps the old branch. The
+//! variant changes only by a logged command, at the same position on every replica.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AdvanceClock, CellState, Command, Outcome, TypedRequest};
+
+/// The behaviour of commands, named after the release that introduced it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rules {
+    /// Until the first [`AdvanceClock`]. It also covers the earlier releases.
+    V0_3,
+    /// Until the first [`SetRules`].
+    V0_4,
+    /// After a [`SetRules`] with this variant.
+    V0_5,
+}
+
+impl Rules {
+    /// The rules that a holder sets at the start of its lease.
+    pub const CURRENT: Self = Self::V0_5;
+}
+
+/// Raises the [`Rules`] of a cell, and converts its state to them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SetRules(pub Rules);
+
+impl From<SetRules> for Command {
+    fn from(command: SetRules) -> Self {
+        Self::SetRules(command)
+    }
+}
+
+impl TypedRequest<Command, Outcome> for SetRules {
+    type Output = ();
+
+    fn extract_output(outcome: Outcome) -> Option<()> {
+        matches!(outcome, Outcome::RulesSet).then_some(())
+    }
+}
+
+pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules) {
+    crate::clock::advance_clock(state, AdvanceClock(state.clock.get_time()));
+    if rules > state.clock.get_rules() {
+        state.clock.rules = Some(rules);
+    }
+}
