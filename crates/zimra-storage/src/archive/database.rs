@@ -6,12 +6,14 @@
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use lsm_tree::{AbstractTree, AnyTree};
+use lsm_tree::{AbstractTree, AnyTree, Guard};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use zimra_protocol::EntryVisitor;
 
 use super::error::Failure;
+use super::old_tree::{BATCHES_PER_STEP, OldTree};
 use super::tables::{self, LATEST};
 use crate::directory::create_directory;
 use crate::log::{SegmentLog, find_damaged_segment};
@@ -43,6 +45,8 @@ struct Journal {
 
 pub(super) struct Database {
     pub(super) tree: AnyTree,
+    /// Has the keys that `tree` lacks. Reads visit it first, because keys move from it to `tree`.
+    pub(super) old_tree: Option<OldTree>,
     journal: Mutex<Journal>,
     /// It ends with this opening, because the next one may find an earlier state.
     cached_values: Mutex<ValueCache>,
@@ -51,8 +55,10 @@ pub(super) struct Database {
 impl Database {
     pub(super) fn open(directory: &Path) -> Result<Self, Failure> {
         create_directory(directory)?;
-        let tree = tables::open_tables(&directory.join(TREE_DIRECTORY))?;
-        let mut last_number = tree.get_highest_persisted_seqno().unwrap_or(0);
+        let old_tree = OldTree::open(directory)?;
+        let tree = tables::open_tables(&directory.join(TREE_DIRECTORY), old_tree.is_some())?;
+        let old_number = old_tree.as_ref().and_then(|old| old.tree.get_highest_persisted_seqno());
+        let mut last_number = tree.get_highest_persisted_seqno().max(old_number).unwrap_or(0);
         let mut has_gap = false;
         let replay_batch = |_, batch: JournalBatch| {
             has_gap |= batch.number > last_number + 1;
@@ -66,11 +72,46 @@ impl Database {
             return Err(Failure::Damage(format!("the journal lacks batch {}", last_number + 1)));
         }
         let journal = Mutex::new(Journal { log, last_number });
-        Ok(Self { tree, journal, cached_values: Mutex::default() })
+        Ok(Self { tree, old_tree, journal, cached_values: Mutex::default() })
+    }
+
+    /// Returns the old tree, if there is one, and then the current one.
+    pub(super) fn list_trees(&self) -> Vec<&AnyTree> {
+        self.old_tree.iter().map(|old| &old.tree).chain([&self.tree]).collect()
     }
 
     pub(super) fn get_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Vec<u8>>> {
-        Ok(self.tree.get(key, LATEST)?.map(|value| value.to_vec()))
+        let old_value = self.old_tree.as_ref().map_or(Ok(None), |old| old.tree.get(key, LATEST))?;
+        Ok(self.tree.get(key, LATEST)?.or(old_value).map(|value| value.to_vec()))
+    }
+
+    pub(super) fn scan_range(
+        &self,
+        first: &[u8],
+        last: &[u8],
+        visit: &mut EntryVisitor<'_>,
+    ) -> lsm_tree::Result<()> {
+        let scan_tree =
+            |tree: &AnyTree| tree.range(first..=last, LATEST, None).map(Guard::into_inner);
+        let mut old_entries =
+            self.old_tree.as_ref().map(|old| scan_tree(&old.tree)).into_iter().flatten();
+        let mut old_entry = old_entries.next().transpose()?;
+        for entry in scan_tree(&self.tree).map(Some).chain([None]) {
+            let entry = entry.transpose()?;
+            let next_key = entry.as_ref().map(|(key, _)| key);
+            while let Some((key, value)) =
+                old_entry.take_if(|(key, _)| next_key.is_none_or(|next| *key <= *next))
+            {
+                if Some(&key) != next_key && visit(&key, &value).is_break() {
+                    return Ok(());
+                }
+                old_entry = old_entries.next().transpose()?;
+            }
+            if entry.is_some_and(|(key, value)| visit(&key, &value).is_break()) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn get_cached_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Vec<u8>>> {
@@ -99,18 +140,26 @@ impl Database {
         entries: Vec<(Vec<u8>, Vec<u8>)>,
         is_sync_failing: bool,
     ) -> Result<(), Failure> {
-        // The tables could not record the number of an empty batch.
-        if entries.is_empty() {
-            return Ok(());
-        }
         if self.is_compaction_behind() {
             return Err(Failure::Temporary("compaction is too far behind".to_owned()));
         }
         if self.tree.active_memtable().size() > MAX_MEMTABLE_BYTES {
             self.flush_memtable()?;
         }
+        self.append_batch(&mut self.lock_journal(), entries, is_sync_failing)
+    }
+
+    fn append_batch(
+        &self,
+        journal: &mut Journal,
+        entries: Vec<(Vec<u8>, Vec<u8>)>,
+        is_sync_failing: bool,
+    ) -> Result<(), Failure> {
+        // The tables could not record the number of an empty batch.
+        if entries.is_empty() {
+            return Ok(());
+        }
         let entries = entries.into_iter().map(|(key, value)| (key.into(), value.into())).collect();
-        let mut journal = self.lock_journal();
         let batch = JournalBatch { number: journal.last_number + 1, entries };
         journal.log.encode_batch(&batch);
         if is_sync_failing {
@@ -150,7 +199,7 @@ impl Database {
     }
 
     /// Like [`Self::flush_memtable`], and waits until the journal's segments are deleted.
-    fn empty_journal(&self) -> Result<(), Failure> {
+    pub(super) fn empty_journal(&self) -> Result<(), Failure> {
         self.flush_memtable()?;
         Ok(self.lock_journal().log.finish_deletion()?)
     }
@@ -170,6 +219,21 @@ impl Database {
             self.empty_journal()?;
         }
         Ok(is_damaged)
+    }
+
+    /// Copies about one table from the old tree. Returns whether more may remain.
+    pub(super) fn copy_old_entries(&self) -> Result<bool, Failure> {
+        let Some(old_tree) = &self.old_tree else { return Ok(false) };
+        for _ in 0..BATCHES_PER_STEP {
+            let mut journal = self.lock_journal();
+            let write_batch = |entries| self.append_batch(&mut journal, entries, false);
+            if !old_tree.copy_next_batch(&self.tree, write_batch)? {
+                return Ok(false);
+            }
+        }
+        self.empty_journal()?;
+        old_tree.drop_copied_tables()?;
+        Ok(true)
     }
 
     /// Leaves no value that was overwritten before this call in the journal or a current table.

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use super::Store;
 use super::error::Failure;
 use super::migration::KEYSPACES_DIRECTORY;
+use super::old_tree::OLD_TREE_DIRECTORY;
 use super::tasks::{RetryTimes, Task, run_tasks};
 use crate::StorageError;
 use crate::directory::{create_directory, remove_if_present, sync_parent};
@@ -76,7 +77,7 @@ impl Maintenance {
         let [mut purge_timer, running_purge_timer, mut corrupt_files_timer] =
             [PurgeTimer::new(deleted_text_retention); 3];
         // No store of an earlier format has ever been purged.
-        for name in [DUE_MARKER, RUNNING_MARKER, KEYSPACES_DIRECTORY] {
+        for name in [DUE_MARKER, RUNNING_MARKER, KEYSPACES_DIRECTORY, OLD_TREE_DIRECTORY] {
             purge_timer.resume_from_file(&directory.join(name));
             corrupt_files_timer
                 .resume_from_file(&corrupt_directory.join(CORRUPT_STORE_DIRECTORY).join(name));
@@ -239,7 +240,9 @@ impl Maintenance {
             [DUE_MARKER, RUNNING_MARKER].map(|name| self.directory.join(name));
         let mut state = self.lock_state();
         state.has_due_marker = false;
-        if due_path.exists() && !running_path.exists() {
+        if running_path.exists() {
+            remove_if_present(&due_path)?;
+        } else if due_path.exists() {
             fs::rename(&due_path, &running_path).describe_error("rename", &due_path)?;
         }
         Ok(())
@@ -248,10 +251,8 @@ impl Maintenance {
     pub(super) fn finish_purge(&self) -> Result<(), StorageError> {
         let (mut state, running_path) = (self.lock_state(), self.directory.join(RUNNING_MARKER));
         remove_if_present(&running_path)?;
-        // After a failed attempt, the erasures that the last one covered still have their marker.
-        if !state.purge_timer.is_running() {
-            remove_if_present(&self.directory.join(DUE_MARKER))?;
-        }
+        // The purge does not cover an erasure that followed its start, even if that is due by now.
+        state.purge_timer.resume_from_file(&self.directory.join(DUE_MARKER));
         sync_parent(&running_path)?;
         state.running_purge_timer.stop();
         Ok(())

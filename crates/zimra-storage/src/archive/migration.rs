@@ -60,7 +60,7 @@ fn apply_journals(keyspace_path: &Path, journal_paths: &[PathBuf]) -> Result<(),
             break;
         }
     }
-    let tree = open_tables(keyspace_path)?;
+    let tree = open_tables(keyspace_path, false)?;
     let flushed_number = tree.get_highest_persisted_seqno().unwrap_or(0);
     // Journals that end before the tables do would overwrite newer values.
     if batches.iter().any(|batch| batch.sequence_number >= flushed_number) {

@@ -7,6 +7,7 @@ mod database;
 mod error;
 mod maintenance;
 mod migration;
+mod old_tree;
 mod tables;
 mod tasks;
 
@@ -16,14 +17,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
-use lsm_tree::{AbstractTree, Guard};
 use rustix::io::Errno;
 use zimra_protocol::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 
 use self::database::Database;
 use self::error::Failure;
 use self::maintenance::Maintenance;
-use self::tables::LATEST;
 use crate::StorageError;
 use crate::directory::{RESERVED_BYTES, measure_available_bytes};
 use crate::error::IoContext;
@@ -221,13 +220,16 @@ impl Store {
         self.run_unless_damaged(|| operation(guard.as_ref().expect("the database is open")))
     }
 
-    /// Like [`Self::run_operation`], while no other operation runs.
+    /// Like [`Self::run_operation`], while no other operation runs. `operation` owns the database, and
+    /// returns it unless it is to be opened again.
     fn run_exclusive_operation(
         self: &Arc<Self>,
-        operation: impl FnOnce(&Database) -> Result<(), Failure>,
+        operation: impl FnOnce(Database) -> Result<Option<Database>, Failure>,
     ) -> Result<(), StoreError> {
-        let guard = self.lock_open_database()?;
-        self.run_unless_damaged(|| operation(guard.as_ref().expect("the database is open")))
+        let mut guard = self.lock_open_database()?;
+        *guard =
+            self.run_unless_damaged(|| operation(guard.take().expect("the database is open")))?;
+        Ok(())
     }
 
     fn run_unless_damaged<T>(
@@ -275,15 +277,7 @@ impl KeyValueStore for ArchiveStore {
         last: &[u8],
         visit: &mut EntryVisitor<'_>,
     ) -> Result<(), StoreError> {
-        self.run_read(|database| {
-            for entry in database.tree.range(first..=last, LATEST, None) {
-                let (key, value) = entry.into_inner()?;
-                if visit(&key, &value).is_break() {
-                    break;
-                }
-            }
-            Ok(())
-        })
+        self.run_read(|database| database.scan_range(first, last, visit))
     }
 
     fn write_batch(

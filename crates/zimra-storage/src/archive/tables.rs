@@ -21,27 +21,33 @@ pub(super) const LATEST: SeqNo = SeqNo::MAX;
 /// Most satellites are nearly idle, so the store relies on the operating system's page cache.
 const BLOCK_CACHE_BYTES: u64 = 256 * 1024;
 /// Every fourth flush rewrites the first level, which holds four tables.
-const TABLE_BYTES: u64 = 8 * 1024 * 1024;
+pub(super) const TABLE_BYTES: u64 = 8 * 1024 * 1024;
 const MAX_OPEN_FILES: usize = 64;
 const TABLES_DIRECTORY: &str = "tables";
 const POINTER_FILE: &str = "current";
 
-/// Opens or creates the tables in `directory`.
-pub(super) fn open_tables(directory: &Path) -> Result<AnyTree, Failure> {
+/// Opens or creates the tables in `directory`. If `is_copy_target`, flushed tables have the format
+/// of the last level, to which they move without being rewritten.
+pub(super) fn open_tables(directory: &Path, is_copy_target: bool) -> Result<AnyTree, Failure> {
     create_directory(directory)?;
     // Without a pointer `lsm_tree` creates an empty tree, and never deletes the tables that it finds.
     let has_tables = fs::read_dir(directory.join(TABLES_DIRECTORY)).is_ok_and(|it| it.count() > 0);
     if has_tables || directory.join(POINTER_FILE).symlink_metadata().is_ok() {
         verify_table_list(directory)?;
     }
-    let [plain, lz4] = [CompressionType::None, CompressionType::Lz4];
+    let lz4 = CompressionType::Lz4;
+    let upper_compression = if is_copy_target { lz4 } else { CompressionType::None };
     // Every read visits the two small upper levels, so their filters and indexes stay in memory. Of
     // a deeper table, only the index of their partitions does.
-    let partitioning = PartitioningPolicy::new([false, false, true]);
+    let partitioning = PartitioningPolicy::new([is_copy_target, is_copy_target, true]);
     let config = Config::new(directory, Default::default(), Default::default())
         .use_cache(Arc::new(Cache::with_capacity_bytes(BLOCK_CACHE_BYTES)))
         .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
-        .data_block_compression_policy(CompressionPolicy::new([plain, plain, lz4]))
+        .data_block_compression_policy(CompressionPolicy::new([
+            upper_compression,
+            upper_compression,
+            lz4,
+        ]))
         .filter_block_partitioning_policy(partitioning.clone())
         .index_block_partitioning_policy(partitioning)
         .filter_block_pinning_policy(PinningPolicy::all(true))
@@ -51,7 +57,7 @@ pub(super) fn open_tables(directory: &Path) -> Result<AnyTree, Failure> {
 
 /// `lsm_tree` stores the number and checksum of its list of tables in `current`, but never verifies
 /// the checksum. A flipped bit in that list can reorder a key's values.
-fn verify_table_list(directory: &Path) -> Result<(), Failure> {
+pub(super) fn verify_table_list(directory: &Path) -> Result<(), Failure> {
     let read_file = |name: &str| {
         let mut content = Vec::<u8>::new();
         read_from_disk(&directory.join(name), u64::MAX, |chunk| content.extend(chunk))
@@ -81,24 +87,27 @@ pub(super) fn repair_table_list(tree: &AnyTree) -> Result<bool, Failure> {
     }
 }
 
-/// Verifies the whole file of the newest table whose id is below `end_id`. Returns its id and size,
-/// or `None` if there is no such table.
+/// Verifies the whole files of the tables of `trees` that have the highest id below `end_id`. Returns
+/// that id and their size, or `None` if there is no such table.
 pub(super) fn verify_next_table(
-    tree: &AnyTree,
+    trees: &[&AnyTree],
     end_id: u64,
 ) -> Result<Option<(u64, u64)>, Failure> {
-    let version = tree.current_version();
-    let tables = version.iter_tables().filter(|table| table.id() < end_id);
-    let Some(table) = tables.max_by_key(|table| table.id()) else { return Ok(None) };
-    let (mut hasher, mut size_bytes) = (Xxh3::new(), 0);
-    read_from_disk(&table.path, u64::MAX, |chunk| {
-        hasher.update(chunk);
-        size_bytes += chunk.len() as u64;
-    })?;
-    if hasher.digest128() != table.checksum().into_u128() {
-        return Err(Failure::Damage(format!("table {} does not match its checksum", table.id())));
+    let versions = Vec::from_iter(trees.iter().map(|tree| tree.current_version()));
+    let list_tables = || versions.iter().flat_map(|version| version.iter_tables());
+    let Some(id) = list_tables().map(|table| table.id()).filter(|id| *id < end_id).max() else {
+        return Ok(None);
+    };
+    let mut size_bytes = 0;
+    for table in list_tables().filter(|table| table.id() == id) {
+        let mut hasher = Xxh3::new();
+        read_from_disk(&table.path, u64::MAX, |chunk| hasher.update(chunk))?;
+        if hasher.digest128() != table.checksum().into_u128() {
+            return Err(Failure::Damage(format!("table {id} does not match its checksum")));
+        }
+        size_bytes += table.metadata.file_size;
     }
-    Ok(Some((table.id(), size_bytes)))
+    Ok(Some((id, size_bytes)))
 }
 
 /// Runs one compaction if one is due, and returns whether it did.

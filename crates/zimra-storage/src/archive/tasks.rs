@@ -13,6 +13,7 @@ use zimra_protocol::StoreError;
 
 use super::database::Database;
 use super::error::Failure;
+use super::old_tree::{OldTree, estimate_copy_bytes};
 use super::{Store, tables};
 use crate::directory::remove_if_present;
 use crate::error::IoContext;
@@ -89,23 +90,64 @@ fn flush_and_compact(store: &Store, database: &Database) -> Result<(), Failure> 
     Ok(())
 }
 
+/// Rewrites all tables at once if there is room for that, and otherwise starts or continues a copy.
 fn purge_deleted_text(store: &Arc<Store>) -> Result<(), StoreError> {
-    // This precedes the flush, or each attempt would add a table.
-    store.run_operation(|database| store.require_space(database.tree.disk_space()))?;
-    write_tables(store, |database| {
+    if store.run_operation(|database| Ok(database.old_tree.is_some()))? {
+        return continue_copy(store);
+    }
+    // The space is tested before any flush, or each attempt would add a table.
+    let needs_copy = store.run_operation(|Database { tree, .. }| {
+        let size_bytes = tree.disk_space();
+        store.require_space(size_bytes.min(estimate_copy_bytes(tree)))?;
         store.maintenance.start_purge()?;
-        database.purge_overwritten_values()
+        Ok(store.require_space(size_bytes).is_err())
     })?;
+    if needs_copy {
+        return store.run_exclusive_operation(|database| {
+            database.empty_journal()?;
+            drop(database);
+            OldTree::create(&store.directory).map(|()| None)
+        });
+    }
+    write_tables(store, Database::purge_overwritten_values)?;
     store.run_exclusive_operation(|database| {
         tables::delete_replaced_tables(&database.tree)?;
-        Ok(store.maintenance.finish_purge()?)
+        store.maintenance.finish_purge()?;
+        Ok(Some(database))
+    })
+}
+
+/// Runs one step of the copy, so that other tasks can run between steps.
+fn continue_copy(store: &Arc<Store>) -> Result<(), StoreError> {
+    store.run_operation(|_| store.require_space(0))?;
+    let has_more = write_tables(store, |database| {
+        flush_and_compact(store, database)?;
+        database.copy_old_entries()
+    })?;
+    if has_more {
+        return Ok(());
+    }
+    store.run_exclusive_operation(|database| {
+        // A reset may have replaced the store since the last step.
+        if database.old_tree.is_none() {
+            return Ok(Some(database));
+        }
+        database.empty_journal()?;
+        drop(database);
+        OldTree::delete(&store.directory)?;
+        store.maintenance.finish_purge()?;
+        Ok(None)
     })
 }
 
 fn verify_files(store: &Arc<Store>) -> Result<(), StoreError> {
     // The database stays open after a failure, because its memory may have the only intact copy.
     let is_repaired = store.run_operation(|database| {
-        Ok(database.repair_journal()? | tables::repair_table_list(&database.tree)?)
+        let mut is_repaired = database.repair_journal()?;
+        for tree in database.list_trees() {
+            is_repaired |= tables::repair_table_list(tree)?;
+        }
+        Ok(is_repaired)
     })?;
     if is_repaired {
         let directory = store.directory.display();
@@ -125,7 +167,8 @@ fn verify_tables(store: &Store, database: &Database) -> Result<(), Failure> {
     let interval = store.maintenance.verification_interval;
     let mut remaining_bytes = interval.as_secs_f64() * VERIFIED_BYTES_PER_SECOND;
     while remaining_bytes > 0.0 {
-        let Some((id, size_bytes)) = tables::verify_next_table(&database.tree, end_id)? else {
+        let Some((id, size_bytes)) = tables::verify_next_table(&database.list_trees(), end_id)?
+        else {
             return Ok(remove_if_present(&cursor_path)?);
         };
         (end_id, remaining_bytes) = (id, remaining_bytes - size_bytes as f64);

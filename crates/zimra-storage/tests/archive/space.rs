@@ -1,8 +1,12 @@
 //! A store that is short of space.
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::Path;
 use std::time::Duration;
 
-use zimra_protocol::{KeyValueStore, StoreError};
+use zimra_protocol::{KeyValueStore, StoreError, WriteKind};
 use zimra_storage::ArchiveFault;
 
 use crate::files::{Snapshot, wait_until};
@@ -57,14 +61,108 @@ fn purge_that_waits_for_space_adds_no_table_and_holds_up_no_write() {
     fixture.wait_for_metric("overdue_purges", 0);
 }
 
+type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Writes an incompressible value of 10 KB for each of `key_indexes`.
+fn write_values(
+    fixture: &Fixture,
+    expected: &mut Entries,
+    key_indexes: impl Iterator<Item = usize>,
+) {
+    let entries = Vec::from_iter(key_indexes.map(|index| {
+        let mut value = vec![0; 10_000];
+        rand::fill(&mut value[..]);
+        (format!("{index:05}").into_bytes(), value)
+    }));
+    expected.extend(entries.clone());
+    fixture.get_store().write_batch(entries, WriteKind::Update).unwrap();
+}
+
+fn check_entries(fixture: &Fixture, expected: &Entries) {
+    let mut entries = expected.iter();
+    let mut check_entry = |key: &[u8], value: &[u8]| {
+        assert!(entries.next().is_some_and(|entry| entry.0 == key && entry.1 == value));
+        ControlFlow::Continue(())
+    };
+    fixture.get_store().scan_range(b"0", b"z", &mut check_entry).unwrap();
+    assert!(entries.next().is_none());
+    for (key, value) in expected.iter().step_by(37) {
+        assert!(fixture.get_store().get(key).unwrap().as_ref() == Some(value));
+    }
+}
+
+/// Returns a store of 100 MB with a short retention, and its entries.
+fn create_large_store() -> (Fixture, Entries) {
+    let (mut fixture, mut expected) = (Fixture::new(), Entries::new());
+    fixture.write_value("key", "secret text").unwrap();
+    for round in 0..100 {
+        write_values(&fixture, &mut expected, 100 * round..100 * (round + 1));
+        // Waits for each flush, so that its table has the same size on every machine.
+        if round % 2 == 1 {
+            wait_until(|| fs::read_dir(fixture.directory.join("journal")).unwrap().count() == 0);
+        }
+    }
+    expected.insert("key".into(), "tombstone".into());
+    fixture.retention = SHORT_RETENTION;
+    fixture.restart_store();
+    (fixture, expected)
+}
+
+fn measure_size(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.map(|it| it.metadata().map_or(0, |it| it.len()) + measure_size(&it.path())).sum()
+}
+
 #[test]
-#[should_panic(expected = "the overdue purge left deleted text")]
-fn store_that_is_larger_than_the_free_space_is_purged() {
-    let fixture = create_store_with_overdue_purge();
-    assert!(
-        !fixture.take_snapshot().contains_text("secret"),
-        "the overdue purge left deleted text"
-    );
+fn store_that_is_larger_than_the_free_space_is_purged_during_writes_and_restarts() {
+    let (mut fixture, mut expected) = create_large_store();
+    let (initial_bytes, free_bytes) = (measure_size(&fixture.directory), 64 * MIB);
+    let old_directory = fixture.directory.join("tree.old");
+    limit_space(&fixture, RESERVED_BYTES + free_bytes);
+    fixture.erase_value("key");
+    let has_marker = |name| fixture.directory.join(name).exists();
+    wait_until(|| {
+        old_directory.exists() || !has_marker("purge-due") && !has_marker("purge-running")
+    });
+    // Each restart waits for the current step, and the copy then starts from the first key again.
+    for round in 0..3 {
+        wait_until(|| measure_size(&old_directory) < initial_bytes * (3 - round) / 4);
+        fixture.retention = DAY;
+        fixture.restart_store();
+        assert!(measure_size(&fixture.directory) < initial_bytes + free_bytes);
+        write_values(&fixture, &mut expected, (round as usize..11_000).step_by(499));
+        check_entries(&fixture, &expected);
+        fixture.retention = SHORT_RETENTION;
+        fixture.restart_store();
+        limit_space(&fixture, RESERVED_BYTES + free_bytes);
+    }
+    wait_until(|| {
+        check_entries(&fixture, &expected);
+        !old_directory.exists() && !fixture.directory.join("purge-running").exists()
+    });
+    assert!(!fixture.take_snapshot().contains_text("secret text"));
+    fixture.restart_store();
+    check_entries(&fixture, &expected);
+}
+
+#[test]
+fn copy_resumes_after_its_first_rename_and_never_starts_without_its_new_tree() {
+    for has_new_tree in [true, false] {
+        let [mut fixture, mut empty_fixture] = [Fixture::new(), Fixture::new()];
+        fixture.write_value("key", "stored").unwrap();
+        fixture.fill_table(0);
+        empty_fixture.write_value("other", "unflushed").unwrap();
+        fixture.restart_store();
+        empty_fixture.restart_store();
+        let get_path = |name| fixture.directory.join(name);
+        fs::rename(get_path("tree"), get_path("tree.old")).unwrap();
+        if has_new_tree {
+            fs::rename(empty_fixture.directory.join("tree"), get_path("tree.tmp")).unwrap();
+            assert_eq!(fixture.read_value("key"), Ok(Some("stored".into())));
+        } else {
+            assert!(matches!(fixture.read_value("key"), Err(StoreError::Corrupt(_))));
+        }
+    }
 }
 
 #[test]
