@@ -40,11 +40,18 @@ pub(crate) fn build_envelopes(
     }
     let Some(conversation) = topic.get_conversation() else { return };
     let preview = Preview::from_state(state, conversation);
-    let attachment = build_attachment(state, conversation, preview.clone(), versions);
-    let mut attachment = outbox::Attachment::Messaging(attachment);
+    // The records of `OwnMessage` accompany the notice of `Records`.
+    let mut attachment = (!matches!(topic, Topic::OwnMessage(..))).then(|| {
+        outbox::Attachment::Messaging(build_attachment(
+            state,
+            conversation,
+            preview.clone(),
+            versions,
+        ))
+    });
     let notices = build_notices(state, topic, versions.last, destination, preview);
     envelopes.extend(notices.map(|(cell, notice)| {
-        let attachment = Some(std::mem::replace(&mut attachment, outbox::Attachment::Shared));
+        let attachment = attachment.replace(outbox::Attachment::Shared);
         outbox::Envelope { notice, attachment, destinations: smallvec![cell] }
     }));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use zimra_protocol::api::{ConversationRequest, PostRequest, Response};
 use zimra_protocol::limits::{MAX_GROUP_MEMBERS, MAX_TEXT_BYTES};
-use zimra_protocol::{ConversationId, ConversationKey, ErrorCode};
+use zimra_protocol::{ConversationId, ConversationKey, ErrorCode, SatelliteId};
 use zimra_social::outbox::DeliveryClass;
 
 use crate::testing::TestCluster;
@@ -173,7 +173,7 @@ fn unreachable_cells_bound_the_backlog_by_refusing_only_writes_that_concern_them
     let neighbor = TestUser::sign_up(&cluster, "neighbor", DHAKA);
     let members = create_members(&cluster, 1000);
     let (group, other_group) = (create_group(admin, &members), create_group(admin, &[neighbor]));
-    let satellite = zimra_protocol::SatelliteId(20);
+    let satellite = SatelliteId(20);
     members.iter().for_each(|member| cluster.move_lease_to(member.key.cell, satellite));
     cluster.set_reachable(satellite, false);
     let mut accepted_count = 0;
@@ -196,27 +196,32 @@ fn unreachable_cells_bound_the_backlog_by_refusing_only_writes_that_concern_them
 #[test]
 fn backlog_of_long_posts_is_sent_within_the_bound_of_a_link() {
     let cluster = create_cluster();
-    let follower = TestUser::sign_up(&cluster, "follower", DHAKA);
+    let satellite = SatelliteId(20);
     let sign_up = |index| TestUser::sign_up(&cluster, &format!("author{index}"), LAGOS);
-    let authors = Vec::from_iter((0..300).map(sign_up));
-    for author in &authors {
-        let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
-        follower.execute(follow).unwrap();
+    let authors = Vec::from_iter((0..10).map(sign_up));
+    for index in 0..40 {
+        let follower = TestUser::sign_up(&cluster, &format!("follower{index}"), locate_cell(index));
+        for author in &authors {
+            let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
+            follower.execute(follow).unwrap();
+        }
+        cluster.move_lease_to(follower.key.cell, satellite);
     }
     cluster.advance_time(Duration::from_secs(2));
-    follower.set_cell_reachable(false);
+    cluster.set_reachable(satellite, false);
     for author in authors.iter().flat_map(|author| [author; 8]) {
         let text = "x".repeat(MAX_TEXT_BYTES);
         author.execute(PostRequest::CreatePost { text, reply_to: None }).unwrap();
     }
     cluster.advance_time(Duration::from_secs(5));
-    follower.set_cell_reachable(true);
+    cluster.set_reachable(satellite, true);
     let holder = cluster.get_holder(authors[0].key.cell);
     let count_sent_bytes = || holder.outbox.get_pump(DeliveryClass::Bulk).get_counters().sent_bytes;
     for _ in 0..100 {
         let previous_bytes = count_sent_bytes();
         cluster.advance_time(Duration::from_millis(200));
-        assert!(count_sent_bytes() - previous_bytes < 8 * MIB as u64);
+        // A link's queue holds 32 MiB.
+        assert!(count_sent_bytes() - previous_bytes < 24 * MIB as u64);
     }
     assert_eq!(count_backlog(authors[0]), 0);
 }

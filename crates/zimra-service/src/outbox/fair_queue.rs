@@ -46,10 +46,28 @@ impl Flow {
     }
 }
 
+/// The merged entries of one topic.
+#[derive(Clone, Copy)]
+pub(super) struct FirstAttempt {
+    /// That of the first entry.
+    pub(super) position: u64,
+    pub(super) topic: Topic,
+    pub(super) versions: Versions,
+    /// The [`messaging::Topic::OwnMessage`] of the last version, which this topic's notice implies.
+    pub(super) own_message: Option<messaging::Topic>,
+}
+
+impl FirstAttempt {
+    /// Returns an attempt of its own for `own_message`.
+    pub(super) fn separate_own_message(&self) -> Option<Self> {
+        let (topic, last) = (Topic::Messaging(self.own_message?), self.versions.last);
+        Some(Self { topic, versions: Versions { first: last, last }, own_message: None, ..*self })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct FairQueue {
-    /// Each with the position of its first entry.
-    topics: BTreeMap<Topic, (u64, Versions)>,
+    topics: BTreeMap<Topic, FirstAttempt>,
     /// No flow is empty.
     flows: FxHashMap<Flow, VecDeque<Topic>>,
     flow_order: VecDeque<Flow>,
@@ -60,27 +78,30 @@ impl FairQueue {
         self.topics.is_empty()
     }
 
-    /// Adds the entry at `position`. Returns `false` if it was merged with an earlier one.
-    pub(super) fn push_entry(&mut self, position: u64, topic: Topic, version: u64) -> bool {
-        let versions = Versions { first: version, last: version };
+    /// Adds `attempt`. If it merges with an earlier one of its topic, returns that as it was.
+    pub(super) fn push_attempt(&mut self, attempt: FirstAttempt) -> Option<FirstAttempt> {
+        let topic = attempt.topic;
         match self.topics.entry(topic) {
             Entry::Occupied(mut entry) => {
-                entry.get_mut().1.merge(versions);
-                false
+                let (earlier, merged) = (*entry.get(), entry.get_mut());
+                merged.versions.merge(attempt.versions);
+                if attempt.versions.last > earlier.versions.last {
+                    merged.own_message = attempt.own_message;
+                }
+                Some(earlier)
             }
             Entry::Vacant(entry) => {
-                entry.insert((position, versions));
+                entry.insert(attempt);
                 let flow = Flow::from_topic(topic);
                 let topics = self.flows.entry(flow).or_default();
                 self.flow_order.extend(topics.is_empty().then_some(flow));
                 topics.push_back(topic);
-                true
+                None
             }
         }
     }
 
-    /// Removes the next topic, and returns it with the position of its first entry.
-    pub(super) fn pop_topic(&mut self) -> Option<(u64, Topic, Versions)> {
+    pub(super) fn pop_attempt(&mut self) -> Option<FirstAttempt> {
         let flow = self.flow_order.pop_front()?;
         let topics = self.flows.get_mut(&flow)?;
         let topic = topics.pop_front()?;
@@ -89,12 +110,12 @@ impl FairQueue {
         } else {
             self.flow_order.push_back(flow);
         }
-        self.topics.remove(&topic).map(|(position, versions)| (position, topic, versions))
+        self.topics.remove(&topic)
     }
 
     /// Returns the position of the oldest entry that a new topic of `conversation` would follow.
     pub(super) fn find_oldest_position(&self, conversation: ConversationKey) -> Option<u64> {
         let flow = Flow::from_topic(Topic::Messaging(messaging::Topic::Records(conversation)));
-        Some(self.topics.get(self.flows.get(&flow)?.front()?)?.0)
+        Some(self.topics.get(self.flows.get(&flow)?.front()?)?.position)
     }
 }

@@ -132,7 +132,7 @@ impl Pump {
             return;
         };
         let queue = state.outbox.get_queue(self.class);
-        source.borrow_mut().start_step(queue, service.host.get_time().monotonic);
+        source.borrow_mut().start_step(&state, service.host.get_time().monotonic);
         if self.in_flight_bytes.get() < MAX_BUFFERED_BYTES
             && step.add_source(service, &state, self.class, &source)
         {

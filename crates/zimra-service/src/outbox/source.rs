@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use zimra_protocol::{CellId, ConversationKey, MonotonicTime, Now};
+use zimra_social::CellState;
+use zimra_social::messaging::Topic::OwnMessage;
 use zimra_social::outbox::{DeliveryClass, Queue, Settle, Topic, Versions};
 
 use super::budget::{NOTICE_COST, get_step_cost, get_window_cost};
-use super::fair_queue::FairQueue;
+use super::fair_queue::{FairQueue, FirstAttempt};
 use super::retries::{Retries, Retry};
 
 /// The failures, and the retries, of one settlement.
@@ -30,12 +32,8 @@ pub(super) enum SettleTrigger {
 /// One topic to send in a step.
 #[derive(Clone, Copy)]
 pub(super) enum Delivery {
-    /// For all destinations. `position` is that of its first entry.
-    FirstAttempt {
-        position: u64,
-        topic: Topic,
-        versions: Versions,
-    },
+    /// For all destinations.
+    FirstAttempt(FirstAttempt),
     Retry(Retry),
 }
 
@@ -112,13 +110,18 @@ impl Source {
         Some(self.open_entries.get(&position)?.read_at)
     }
 
-    /// Reads the new entries of `queue`, as far as one step could send them.
-    pub(super) fn start_step(&mut self, queue: &Queue, now: MonotonicTime) {
+    /// Reads the new entries of its queue, as far as one step could send them.
+    pub(super) fn start_step(&mut self, state: &CellState, now: MonotonicTime) {
+        let queue = state.outbox.get_queue(self.class);
         let entry_count = get_step_cost(self.class) / NOTICE_COST;
         for (position, topic, version) in queue.list_entries(self.read_position).take(entry_count) {
-            if self.waiting_topics.push_entry(position, topic, version) {
-                self.open_entries.insert(position, OpenEntry { part_count: 1, read_at: now });
-            }
+            // The record may be in the archive by the time of a later attempt.
+            let own_message = match topic {
+                Topic::Messaging(topic) => topic.find_own_message(state, version),
+                Topic::Publishing(_) => None,
+            };
+            let versions = Versions { first: version, last: version };
+            self.add_attempt(FirstAttempt { position, topic, versions, own_message }, now);
             self.read_position = position + 1;
             if topic.is_settlement_awaited() {
                 self.awaited_position = self.read_position;
@@ -127,18 +130,41 @@ impl Source {
         self.retries.start_pass(queue);
     }
 
+    fn add_attempt(&mut self, attempt: FirstAttempt, now: MonotonicTime) {
+        match self.waiting_topics.push_attempt(attempt) {
+            None => {
+                let entry = OpenEntry { part_count: 0, read_at: now };
+                self.open_entries.entry(attempt.position).or_insert(entry).part_count += 1;
+            }
+            Some(earlier) if earlier.own_message != attempt.own_message => {
+                self.add_own_message(&earlier, now);
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn add_own_message(&mut self, attempt: &FirstAttempt, now: MonotonicTime) {
+        if let Some(attempt) = attempt.separate_own_message() {
+            self.add_attempt(attempt, now);
+        }
+    }
+
     /// Returns whether `queue` has entries that no step has sent.
     pub(super) fn has_unsent_entries(&self, queue: &Queue) -> bool {
         !self.waiting_topics.is_empty() || queue.list_entries(self.read_position).next().is_some()
     }
 
     /// Returns the next topic, unless the window is full. [`Self::record_sending`] must follow.
-    pub(super) fn take_first_attempt(&mut self) -> Option<Delivery> {
+    pub(super) fn take_first_attempt(&mut self, now: MonotonicTime) -> Option<Delivery> {
         if self.unanswered_cost >= get_window_cost(self.class) {
             return None;
         }
-        let (position, topic, versions) = self.waiting_topics.pop_topic()?;
-        Some(Delivery::FirstAttempt { position, topic, versions })
+        let attempt = self.waiting_topics.pop_attempt()?;
+        if self.open_entries[&attempt.position].read_at < now {
+            // The cell may no longer have the record from which the notice takes its sender.
+            self.add_own_message(&attempt, now);
+        }
+        Some(Delivery::FirstAttempt(attempt))
     }
 
     /// Like [`Self::take_first_attempt`], with a window of its own. It adds its work to `step_cost`.
@@ -158,7 +184,7 @@ impl Source {
     /// retry. [`Self::record_result`] must follow for each.
     pub(super) fn record_sending(&mut self, delivery: &Delivery, notice_count: usize, cost: usize) {
         match *delivery {
-            Delivery::FirstAttempt { position, .. } => {
+            Delivery::FirstAttempt(FirstAttempt { position, .. }) => {
                 self.unanswered_cost += notice_count * cost;
                 self.open_entries.entry(position).and_modify(|it| it.part_count += notice_count);
                 self.close_part(position, 0);
@@ -180,12 +206,19 @@ impl Source {
         now: MonotonicTime,
     ) {
         match *delivery {
-            Delivery::FirstAttempt { position, .. } if is_committed => {
+            Delivery::FirstAttempt(FirstAttempt { position, .. }) if is_committed => {
                 self.close_part(position, cost)
             }
-            Delivery::FirstAttempt { position, topic, versions } => {
-                let deferral = (destination, topic, versions);
-                self.failures.push_back(Failure { deferral, position, cost });
+            Delivery::FirstAttempt(attempt) => {
+                self.add_failure(&attempt, destination, cost);
+                // The backlog merges this version with later ones.
+                if let Some(OwnMessage(_, sender)) = attempt.own_message
+                    && let Some(attempt) = attempt.separate_own_message()
+                    && sender.cell == destination
+                {
+                    self.open_entries.entry(attempt.position).and_modify(|it| it.part_count += 1);
+                    self.add_failure(&attempt, destination, 0);
+                }
             }
             Delivery::Retry(Retry { topic, entry, .. }) if is_committed => {
                 self.retries.record_success(destination, cost);
@@ -193,6 +226,15 @@ impl Source {
             }
             Delivery::Retry(ref retry) => self.retries.record_failure(retry, cost, now),
         }
+    }
+
+    fn add_failure(&mut self, attempt: &FirstAttempt, destination: CellId, cost: usize) {
+        let FirstAttempt { position, topic, versions, .. } = *attempt;
+        self.failures.push_back(Failure {
+            deferral: (destination, topic, versions),
+            position,
+            cost,
+        });
     }
 
     fn close_part(&mut self, position: u64, cost: usize) {

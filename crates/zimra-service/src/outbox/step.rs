@@ -55,7 +55,7 @@ impl Step {
                 let delivery = if is_retry {
                     source.borrow_mut().take_retry(queue, now, &mut self.cost)
                 } else {
-                    source.borrow_mut().take_first_attempt()
+                    source.borrow_mut().take_first_attempt(now)
                 };
                 let Some(delivery) = delivery else { break };
                 self.is_awaited |= is_retry;
@@ -75,7 +75,7 @@ impl Step {
         delivery: Delivery,
     ) {
         let (topic, versions, destination) = match delivery {
-            Delivery::FirstAttempt { topic, versions, .. } => (topic, versions, None),
+            Delivery::FirstAttempt(attempt) => (attempt.topic, attempt.versions, None),
             Delivery::Retry(Retry { destination, topic, entry }) => {
                 (topic, entry.versions, Some(destination))
             }

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use zimra_protocol::api::Role;
-use zimra_protocol::{AccountKey, ConversationKey};
+use zimra_protocol::{AccountKey, CellId, ConversationKey};
 
-use super::FIRST_ACCOUNT;
 use super::view::{Span, Spans};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::checkpoint::checkpoint_fields;
@@ -72,6 +71,12 @@ impl Group {
     }
 }
 
+/// Returns the lowest and the highest key of the accounts of `cell`, or else of all accounts.
+fn get_account_bounds(cell: Option<CellId>) -> (AccountKey, AccountKey) {
+    let (first, last) = cell.map_or((CellId(0), CellId(u32::MAX)), |cell| (cell, cell));
+    (AccountKey { cell: first, index: 0 }, AccountKey { cell: last, index: u32::MAX })
+}
+
 /// The memberships, titles and deletion counts of one cell's conversations.
 #[derive(Default)]
 pub struct Conversations {
@@ -127,27 +132,41 @@ impl Conversations {
         })
     }
 
-    /// Lists the current members in account order.
+    /// Lists the current members in account order: those of `cell`, or else all.
     pub(super) fn list_members(
         &self,
         conversation: ConversationKey,
+        cell: Option<CellId>,
     ) -> impl Iterator<Item = (AccountKey, &[Span])> {
+        let (first, last) = get_account_bounds(cell);
         let pair = match conversation {
             ConversationKey::Direct(lower, higher) => Some([lower, higher]),
             ConversationKey::Group { .. } => None,
         };
-        let pair = pair.into_iter().flatten().map(|account| (account, [Span::ALL].as_slice()));
-        let members = self.get_group(conversation).into_iter().flat_map(|group| &group.members);
-        pair.chain(members.map(|member| (member.account, member.spans.as_slice())))
+        let pair = pair.into_iter().flatten().filter(move |it| (first..=last).contains(it));
+        let members = self.get_group(conversation).map_or(&[][..], |group| &group.members);
+        let members = &members[members.partition_point(|member| member.account < first)..];
+        let members = &members[..members.partition_point(|member| member.account <= last)];
+        let members = members.iter().map(|member| (member.account, member.spans.as_slice()));
+        pair.map(|account| (account, [Span::ALL].as_slice())).chain(members)
     }
 
+    /// Lists the distinct cells of the current members.
+    pub fn list_member_cells(&self, conversation: ConversationKey) -> impl Iterator<Item = CellId> {
+        let mut previous = None;
+        let cells = self.list_members(conversation, None).map(|(account, _)| account.cell);
+        cells.filter(move |&cell| previous.replace(cell) != Some(cell))
+    }
+
+    /// Like [`Self::list_members`], for those who have left.
     pub(super) fn list_former_members(
         &self,
         conversation: ConversationKey,
+        cell: Option<CellId>,
     ) -> impl Iterator<Item = (AccountKey, &[Span])> {
+        let (first, last) = get_account_bounds(cell);
         self.former_members
-            .range((conversation, FIRST_ACCOUNT)..)
-            .take_while(move |((key, _), _)| *key == conversation)
+            .range((conversation, first)..=(conversation, last))
             .map(|((_, account), former_member)| (*account, former_member.spans.as_slice()))
     }
 

@@ -17,6 +17,7 @@ use super::peer_names::handle_row_changes;
 use super::previews::Preview;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
+use crate::streams::Record;
 use crate::{CellClock, CellState, Effects};
 
 /// A change that other cells must learn. Its outbox version is a sequence number.
@@ -36,6 +37,9 @@ pub enum Topic {
     GroupChange(ConversationKey, u64),
     /// The names of the account with this index, for one cell or for those of all its peers.
     Names(u32, Option<CellId>),
+    /// A message, for its sender in another cell, who has thereby read the conversation. A notice of
+    /// `Records` names only its last record's sender, so the holder adds this for the others.
+    OwnMessage(ConversationKey, AccountKey),
 }
 
 impl Topic {
@@ -44,12 +48,22 @@ impl Topic {
         match self {
             Self::Records(key)
             | Self::Departure(key, _)
+            | Self::OwnMessage(key, _)
             | Self::DeletionV1(key, _)
             | Self::DeletionV2(key, _)
             | Self::Deletion(_, key)
             | Self::GroupChange(key, _) => Some(key),
             Self::Names(..) => None,
         }
+    }
+
+    /// Returns the [`Self::OwnMessage`] of the record `sequence` of a [`Self::Records`], if the cell
+    /// of `state` still has that record and its sender lives in another.
+    pub fn find_own_message(self, state: &CellState, sequence: u64) -> Option<Self> {
+        let Self::Records(conversation) = self else { return None };
+        let record = state.streams.get_tail_record(conversation.into(), sequence);
+        let sender = record.filter(is_message)?.sender;
+        (sender.cell != state.cell).then_some(Self::OwnMessage(conversation, sender))
     }
 
     fn is_deletion(self) -> bool {
@@ -72,9 +86,9 @@ impl Topic {
     ) {
         match self {
             Self::Records(conversation) => {
-                conversations.list_cell_members(conversation, destination).for_each(visit)
+                conversations.list_members(conversation, destination).for_each(visit)
             }
-            Self::Departure(conversation, account) => {
+            Self::Departure(conversation, account) | Self::OwnMessage(conversation, account) => {
                 if let Some(spans) = conversations.get_spans(conversation, account) {
                     visit((account, spans));
                 }
@@ -83,8 +97,8 @@ impl Topic {
             | Self::DeletionV2(conversation, _)
             | Self::Deletion(_, conversation)
             | Self::GroupChange(conversation, _) => conversations
-                .list_cell_members(conversation, destination)
-                .chain(conversations.list_former_members(conversation))
+                .list_members(conversation, destination)
+                .chain(conversations.list_former_members(conversation, destination))
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
                 .for_each(visit),
             Self::Names(..) => {}
@@ -104,29 +118,9 @@ impl Topic {
     }
 }
 
-impl Conversations {
-    /// Lists the distinct cells of the current members.
-    pub fn list_member_cells(&self, conversation: ConversationKey) -> impl Iterator<Item = CellId> {
-        let mut previous = None;
-        let cells = self.list_members(conversation).map(|(account, _)| account.cell);
-        cells.filter(move |&cell| previous.replace(cell) != Some(cell))
-    }
-
-    /// Like [`Self::list_members`], but searches a group for only those in `cell`.
-    fn list_cell_members(
-        &self,
-        conversation: ConversationKey,
-        cell: Option<CellId>,
-    ) -> impl Iterator<Item = (AccountKey, &[Span])> {
-        let cell_members = cell.zip(self.get_group(conversation)).map(|(cell, group)| {
-            let start = group.members.partition_point(|it| it.account.cell < cell);
-            let members =
-                group.members[start..].iter().take_while(move |it| it.account.cell == cell);
-            members.map(|member| (member.account, member.spans.as_slice()))
-        });
-        let all_members = cell_members.is_none().then(|| self.list_members(conversation));
-        all_members.into_iter().flatten().chain(cell_members.into_iter().flatten())
-    }
+/// Returns whether `record` is a message, deleted or not.
+fn is_message(record: &Record<impl AsRef<[u8]>>) -> bool {
+    record.get_payload().is_none() || is_live_message(record)
 }
 
 /// An update for the inboxes of one cell.
@@ -238,10 +232,14 @@ pub fn build_notices(
         Some((progress, record)) if progress.last_sequence == sequence => Some(record),
         _ => state.streams.get_tail_record(update.conversation.into(), sequence),
     };
-    update.sender = record.filter(is_live_message).map(|record| record.sender);
+    update.sender = match topic {
+        Topic::OwnMessage(_, sender) => Some(sender),
+        Topic::Records(_) => record.filter(is_message).map(|record| record.sender),
+        _ => record.filter(is_live_message).map(|record| record.sender),
+    };
     let mut notices = BTreeMap::new();
     topic.visit_recipients(conversations, sequence, destination, |(account, spans)| {
-        if account.cell != state.cell && destination.is_none_or(|cell| cell == account.cell) {
+        if account.cell != state.cell {
             let create_notice = || Notice { update, recipients: SmallVec::new() };
             let notice = notices.entry(account.cell).or_insert_with(create_notice);
             notice.recipients.push((
@@ -257,7 +255,9 @@ pub fn build_notices(
                 let notice = DeletionNoticeV2 { notice, number, first_pending_number: 0 };
                 return (cell, outbox::Notice::DeletionV2(Box::new(notice)));
             }
-            Topic::Records(_) => return (cell, outbox::Notice::Records(notice)),
+            Topic::Records(_) | Topic::OwnMessage(..) => {
+                return (cell, outbox::Notice::Records(notice));
+            }
             Topic::GroupChange(..) => NoticeKind::GroupChange,
             Topic::Deletion(id, _) => NoticeKind::Deletion(Deletion::new(state, id, cell)),
             _ => NoticeKind::Records,

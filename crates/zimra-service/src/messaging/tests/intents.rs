@@ -3,8 +3,11 @@
 use std::pin::pin;
 
 use futures::future::{Either, select};
+use zimra_social::messaging::{AppendMessage, encode_text};
+use zimra_social::streams::Record;
 
 use super::*;
+use crate::testing::user::generate_key;
 use crate::testing::{COMMIT_DELAY, LINK_DELAY};
 
 /// Longer than two passes of the collector.
@@ -139,4 +142,36 @@ fn refused_send_closes_its_intent() {
     assert_eq!(far.send_text(conversation_id, "hello"), Err(ErrorCode::Blocked));
     cluster.advance_time(DELIVERY_TIME);
     assert_eq!(count_open_intents(far), 0);
+}
+
+/// Stores a message of `sender` as does a send whose outcome is unknown, and whose intent is closed.
+fn store_unacknowledged(sender: TestUser, conversation: ConversationKey) {
+    let (idempotency_key, created_at) = (Some(generate_key()), sender.cluster.get_time().wall);
+    let body = encode_text("outcome unknown");
+    let record = Record { sender: sender.key, idempotency_key, created_at, body };
+    let holder = sender.cluster.get_holder(conversation.get_home_cell());
+    let append = holder.append_record(conversation.into(), record, None, AppendMessage);
+    sender.cluster.block_on(append).unwrap();
+}
+
+#[test]
+fn unacknowledged_message_is_read_by_its_sender_although_its_notice_merges_with_later_ones() {
+    // The notices merge in a tick, or in the backlog, whose records are archived meanwhile.
+    for is_reachable in [true, false] {
+        let cluster = TestCluster::with_config(|config| config.archive_tail_age_s = 4);
+        let (near, far, conversation_id) = create_far_pair(&cluster);
+        far.set_cell_reachable(is_reachable);
+        near.send_text(conversation_id, "before").unwrap();
+        store_unacknowledged(far, ConversationKey::from_pair(near.key, far.key));
+        if !is_reachable {
+            cluster.advance_time(DELIVERY_TIME);
+        }
+        near.send_text(conversation_id, "after").unwrap();
+        cluster.advance_time(Duration::from_secs(30));
+        cluster.move_lease(near.key.cell);
+        far.set_cell_reachable(true);
+        cluster.advance_time(COLLECTION_TIME);
+        let row = far.list_conversations(SyncPosition::Newest, 1).items.remove(0);
+        assert_eq!((get_numbers(&row), row.unread_count), ((3, 2), 1), "{is_reachable}");
+    }
 }
