@@ -120,6 +120,7 @@ impl NodeCore {
         });
         let service = Service::new(host, address, cluster, schedule, shared);
         handlers.service.replace(Some(service.clone()));
+        service.start_background_work();
         let placer = Placer {
             worker: worker.clone(),
             groups: groups.clone(),
@@ -169,6 +170,7 @@ impl NodeCore {
         address: WorkerAddress,
     ) -> bool {
         list_directory_groups(cluster, schedule, address).next().is_some()
+            || zimra_service::is_archive_monitor(schedule, address)
     }
 
     /// Queues `input` for the next [`Self::advance`]. The driver bounds the input of one turn.

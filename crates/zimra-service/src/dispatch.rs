@@ -18,6 +18,11 @@ const IMPORT_OPTIONS: CallOptions = CallOptions {
 };
 
 impl Service {
+    /// Starts the background work that belongs to no cell. The core calls it once.
+    pub fn start_background_work(&self) {
+        archive::start_monitor(self);
+    }
+
     /// Returns the home cell of the request's token. Sign-up and sign-in have none, and run on the
     /// access satellite.
     pub fn find_home_cell(&self, request: &Request) -> Result<Option<CellId>, Error> {

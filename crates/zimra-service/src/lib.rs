@@ -33,7 +33,7 @@ mod steps;
 mod testing;
 mod validation;
 
-pub use archive::{MemoryStore, select_first_archive_shard};
+pub use archive::{MemoryStore, is_archive_monitor, select_first_archive_shard};
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput, Permit, REQUEST_TIMEOUT, RETRY_DELAY};
 pub use page_position::PagePosition;

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::future::{Either, join_all, select, try_join_all};
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{CellId, Error, ErrorCode, WorkClass};
+use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
 use zimra_social::streams::{EvictReplyLists, Manifest, Partition, SealBatch, TrimBatch};
 
 use super::PartitionId;
@@ -33,10 +33,17 @@ const BATCH_BYTES_PER_ACCOUNT: usize = 256;
 const MIN_DUE_BYTES: usize = 4 * 1024;
 /// Above this size, a partition's tail is archived whatever its age.
 const MAX_TAIL_BYTES: usize = 8 * 1024 * 1024;
+/// A status request reaches a cell's old and new holder at different times, so the old one reports
+/// the cell's partitions for this long after a handoff.
+const REPORT_OVERLAP: Duration = Duration::from_secs(3);
+/// A batch that is not stored this long after its sealing has outlasted three attempts.
+const STALL_AGE: Duration = BACKGROUND_OPTIONS.timeout.saturating_mul(3);
 
 #[derive(Default)]
 pub(super) struct Archiver {
     held_cells: RefCell<BTreeSet<CellId>>,
+    /// The cells whose lease has ended lately, with the time at which their reporting ends.
+    released_cells: RefCell<VecDeque<(CellId, MonotonicTime)>>,
     is_ticking: Cell<bool>,
     queue: RefCell<VecDeque<Inspection>>,
     /// The partitions whose inspection is queued or running. Its end drops the waiters' senders.
@@ -62,7 +69,11 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
-    service.archive.archiver.held_cells.borrow_mut().remove(&cell);
+    let (archiver, now) = (&service.archive.archiver, service.host.get_time().monotonic);
+    archiver.held_cells.borrow_mut().remove(&cell);
+    let mut released_cells = archiver.released_cells.borrow_mut();
+    while released_cells.pop_front_if(|(_, end)| *end <= now).is_some() {}
+    released_cells.push_back((cell, now + REPORT_OVERLAP));
 }
 
 /// Inspects every partition of `cell` now, and waits for the result. The caller limits how many
@@ -98,11 +109,22 @@ fn watch_inspection(service: &Service, partition: PartitionId) -> Option<oneshot
 }
 
 pub(super) fn count_under_replicated(service: &Service) -> u64 {
-    let mut count = 0;
-    visit_held_partitions(service, |_, partition| {
-        count += u64::from(partition.is_under_replicated)
-    });
-    count
+    count_reported_partitions(service, |partition| partition.is_under_replicated)
+}
+
+pub(super) fn count_stalled(service: &Service) -> u64 {
+    let now = service.host.get_time().wall;
+    count_reported_partitions(service, |partition| {
+        partition.sealed_batch.as_ref().is_some_and(|it| it.get_seal_time() + STALL_AGE < now)
+    })
+}
+
+fn count_reported_partitions(service: &Service, is_counted: impl Fn(&Partition) -> bool) -> u64 {
+    let (archiver, now) = (&service.archive.archiver, service.host.get_time().monotonic);
+    let mut cells = archiver.held_cells.borrow().clone();
+    cells.extend(archiver.released_cells.borrow().iter().filter(|it| now < it.1).map(|it| it.0));
+    let states = cells.into_iter().filter_map(|cell| service.host.peek_cell(cell));
+    states.map(|it| it.streams.list_partitions().filter(|it| is_counted(it.1)).count() as u64).sum()
 }
 
 fn visit_held_partitions(service: &Service, mut visit: impl FnMut(PartitionId, &Partition)) {

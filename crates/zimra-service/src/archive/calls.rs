@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{Error, ErrorCode, JobPool, Priority, StoreError};
+use zimra_protocol::{Error, ErrorCode, JobPool, Priority, SatelliteId, StoreError};
 use zimra_social::define_requests;
 use zimra_social::streams::{Record, RecordId, StreamId};
 
-use super::holder::{Batch, Holder, HolderError};
+use super::holder::{Batch, Holder, HolderError, VersionPage};
 use super::key_index::IndexedKey;
 use super::prefetch::{self, PushRecords, PushedRecords};
-use super::{PartitionId, repair};
+use super::{PartitionId, reconciliation, repair};
 use crate::steps::STEP_BYTES;
 use crate::{CallOptions, Service};
 
@@ -66,6 +66,13 @@ pub struct ReadBatches {
     pub(super) version: u64,
 }
 
+/// Returns a page of the partitions that the callee stores, without those that `holder` does not hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPartitions {
+    pub(super) holder: SatelliteId,
+    pub(super) first: Option<PartitionId>,
+}
+
 define_requests! {
     Archive: WorkerCall -> WorkerReply {
         WriteBatch -> (),
@@ -75,6 +82,7 @@ define_requests! {
         ReadBatches -> Vec<Batch>,
         PushRecords -> (),
         PushedRecords -> (),
+        ListPartitions -> VersionPage,
     }
 }
 
@@ -88,6 +96,9 @@ pub(crate) async fn handle_worker_call(
         | WorkerCall::FindKey(FindKey { partition, .. })
         | WorkerCall::AuditPartition(AuditPartition { partition, .. })
         | WorkerCall::ReadBatches(ReadBatches { partition, .. }) => partition,
+        WorkerCall::ListPartitions(ref call) => {
+            return list_partitions(service, call).await.map(WorkerReply::ListPartitions);
+        }
         WorkerCall::PushRecords(ref call) => {
             prefetch::start_push(service, call.clone());
             return Ok(WorkerReply::PushRecords(()));
@@ -98,7 +109,8 @@ pub(crate) async fn handle_worker_call(
         }
     };
     let call = call.clone();
-    let result = run_holder_job(service, partition, |holder| execute_call(holder, call)).await?;
+    let result =
+        run_holder_job(service, Some(partition), |holder| execute_call(holder, call)).await?;
     result.map_err(|error| {
         match error {
             HolderError::InvalidBatch | HolderError::Store(StoreError::Unavailable(_)) => {
@@ -108,6 +120,18 @@ pub(crate) async fn handle_worker_call(
         }
         Error::new(ErrorCode::Unavailable, error.to_string())
     })
+}
+
+async fn list_partitions(
+    service: &Service,
+    &ListPartitions { holder: caller, first }: &ListPartitions,
+) -> Result<VersionPage, Error> {
+    let result = run_holder_job(service, None, move |holder| holder.list_versions(first)).await?;
+    let mut page = result.map_err(|error| Error::new(ErrorCode::Unavailable, error.to_string()))?;
+    page.versions.retain(|(partition, _)| {
+        partition.list_holders(service).iter().any(|holder| holder.satellite == caller)
+    });
+    Ok(page)
 }
 
 fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, HolderError> {
@@ -139,16 +163,19 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
         WorkerCall::ReadBatches(ReadBatches { partition, version }) => holder
             .read_partition(partition, 0, |stored| stored.read_intact_batches(version, STEP_BYTES))
             .map(WorkerReply::ReadBatches),
-        WorkerCall::PushRecords(_) | WorkerCall::PushedRecords(_) => {
-            unreachable!("a push is answered without a job")
+        WorkerCall::PushRecords(_)
+        | WorkerCall::PushedRecords(_)
+        | WorkerCall::ListPartitions(_) => {
+            unreachable!("the call is answered without a job for its partition")
         }
     }
 }
 
-/// Runs `work` on the archive's thread, and discards whatever it finds to be damaged.
+/// Runs `work` on the archive's thread, and discards and repairs whatever it finds to be damaged.
+/// `partition` is the one that it reads, if there is only one.
 pub(super) async fn run_holder_job<T: Send + 'static>(
     service: &Service,
-    partition: PartitionId,
+    partition: Option<PartitionId>,
     work: impl FnOnce(&Holder) -> Result<T, HolderError> + Send + 'static,
 ) -> Result<Result<T, HolderError>, Error> {
     let holder = service.shared.archive.clone();
@@ -158,5 +185,7 @@ pub(super) async fn run_holder_job<T: Send + 'static>(
             Err(error)
         })
     };
-    service.run_job(JobPool::Archive, job).await
+    let result = service.run_job(JobPool::Archive, job).await;
+    reconciliation::start_reconciliation(service);
+    result
 }

@@ -15,13 +15,24 @@ use zimra_social::streams::{Manifest, Record};
 
 use super::PartitionId;
 use super::layout::{Entry, decode_value, encode_entry, verify_value};
+use super::reconciliation::Confirmation;
 use crate::steps::STEP_BYTES;
+
+const MAX_PAGE_PARTITIONS: usize = 1024;
 
 /// A manifest with the records of its ranges.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub(super) manifest: Manifest,
     pub(super) records: Vec<Record>,
+}
+
+/// Consecutive partitions of a store.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VersionPage {
+    pub(super) versions: Vec<(PartitionId, u64)>,
+    /// The first partition of the next page.
+    pub(super) next: Option<PartitionId>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,13 +50,47 @@ pub(super) enum HolderError {
 pub(crate) struct Holder {
     /// A write excludes reads, so that a version and the records read with it belong together.
     store: RwLock<Arc<dyn KeyValueStore>>,
+    /// The same store, for a check that must not wait for a write.
+    unlocked_store: Arc<dyn KeyValueStore>,
+    pub(super) confirmation: Confirmation,
     /// For each partition whose scrub is incomplete, the last version verified.
     scrub_cursors: Mutex<BTreeMap<PartitionId, u64>>,
 }
 
 impl Holder {
     pub(crate) fn new(store: Arc<dyn KeyValueStore>) -> Self {
-        Self { store: RwLock::new(store), scrub_cursors: Mutex::default() }
+        Self {
+            store: RwLock::new(store.clone()),
+            unlocked_store: store,
+            confirmation: Confirmation::default(),
+            scrub_cursors: Mutex::default(),
+        }
+    }
+
+    /// Returns whether the store has found its files to be corrupt. It alone does not block.
+    pub(super) fn is_store_corrupt(&self) -> bool {
+        self.unlocked_store.is_corrupt()
+    }
+
+    /// Lists the partitions from `first`, or from the start. A corrupt version is listed as 0.
+    pub(super) fn list_versions(
+        &self,
+        first: Option<PartitionId>,
+    ) -> Result<VersionPage, HolderError> {
+        let [first_key, last_key] = [first.unwrap_or(PartitionId::MIN), PartitionId::MAX]
+            .map(PartitionId::build_version_key);
+        let mut page = VersionPage::default();
+        let store = self.store.read().unwrap_or_else(PoisonError::into_inner);
+        store.scan_range(&first_key, &last_key, &mut |key, bytes| {
+            let partition = PartitionId::from_version_key(key);
+            if page.versions.len() == MAX_PAGE_PARTITIONS && partition.is_some() {
+                page.next = partition;
+                return ControlFlow::Break(());
+            }
+            page.versions.extend(partition.map(|it| (it, decode_value(key, bytes).unwrap_or(0))));
+            ControlFlow::Continue(())
+        })?;
+        Ok(page)
     }
 
     /// Runs `read` if `partition` has at least `required_version`.
@@ -91,19 +136,21 @@ impl Holder {
     /// Invalidates the data that `error` shows to be wrong.
     pub(super) fn discard_damage(
         &self,
-        partition: PartitionId,
+        partition: Option<PartitionId>,
         error: &HolderError,
     ) -> Result<(), StoreError> {
         let lock_store = || {
-            tracing::warn!(cell = %partition.cell, partition.number, %error, "repairing the archive");
-            self.store.write().unwrap_or_else(PoisonError::into_inner)
+            tracing::warn!(?partition, %error, "repairing the archive");
+            let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
+            self.confirmation.revoke();
+            store
         };
-        match error {
-            HolderError::Damaged => {
+        match (error, partition) {
+            (HolderError::Damaged, Some(partition)) => {
                 let entry = encode_entry(partition.build_version_key(), &0_u64);
                 lock_store().write_batch(vec![entry], WriteKind::Update)
             }
-            HolderError::Store(StoreError::Corrupt(_)) => lock_store().reset(),
+            (HolderError::Store(StoreError::Corrupt(_)), _) => lock_store().reset(),
             _ => Ok(()),
         }
     }

@@ -13,7 +13,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zimra_protocol::codec;
+use zimra_protocol::{CellId, codec};
 use zimra_social::streams::{RecordId, StreamId};
 
 use super::PartitionId;
@@ -25,6 +25,15 @@ const FORMAT_VERSION: u8 = 1;
 pub(super) type Entry = (Vec<u8>, Vec<u8>);
 
 impl PartitionId {
+    pub(super) const MIN: Self = Self { cell: CellId(0), number: 0 };
+    pub(super) const MAX: Self = Self { cell: CellId(u32::MAX), number: u32::MAX };
+
+    pub(super) fn from_version_key(key: &[u8]) -> Option<Self> {
+        let (cell, number) = key.strip_prefix(&[FORMAT_VERSION, b'v'])?.split_first_chunk()?;
+        let number = u32::from_be_bytes(number.try_into().ok()?);
+        Some(Self { cell: CellId(u32::from_be_bytes(*cell)), number })
+    }
+
     pub(super) fn build_version_key(self) -> Vec<u8> {
         self.build_key(b'v', &[])
     }

@@ -74,6 +74,10 @@ impl KeyValueStore for MemoryStore {
         Ok(())
     }
 
+    fn is_corrupt(&self) -> bool {
+        self.is_unreadable.load(Relaxed)
+    }
+
     fn reset(&self) -> Result<(), StoreError> {
         if self.is_unreadable.swap(false, Relaxed) {
             self.lock_entries().clear();

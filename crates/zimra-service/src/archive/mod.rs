@@ -2,6 +2,7 @@
 //!
 //! On the cell's holder, the `archiver` writes batches and the `reader` fetches records. On an
 //! archive satellite, the [`Holder`] stores them, and `repair` copies missing batches from its peers.
+//! `reconciliation` finds out which those are after a start or a loss.
 //!
 //! A holder applies a batch only on top of the batch's base version, so a holder at version N has
 //! every batch up to N. The cell trims a batch only after two holders have synced it, and sends the
@@ -18,6 +19,7 @@ mod memory_store;
 mod placement;
 mod prefetch;
 mod reader;
+mod reconciliation;
 mod repair;
 #[cfg(test)]
 mod tests;
@@ -32,6 +34,8 @@ pub use memory_store::MemoryStore;
 pub use placement::select_first_archive_shard;
 pub(crate) use prefetch::prefetch_ranges;
 pub(crate) use reader::{ArchiveRead, CellCall, CellReply, find_key, handle_cell_call};
+pub use reconciliation::is_archive_monitor;
+pub(crate) use reconciliation::start_monitor;
 
 use crate::Service;
 use archiver::Archiver;
@@ -58,5 +62,7 @@ pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
         ("archive_pushed_reads_total", state.pushed_read_count.get()),
         ("archive_repaired_batches_total", state.repaired_batch_count.get()),
         ("archive_under_replicated_partitions", archiver::count_under_replicated(service)),
+        ("archive_stalled_partitions", archiver::count_stalled(service)),
+        ("unconfirmed_archive_stores", reconciliation::count_unconfirmed_stores(service)),
     ]
 }

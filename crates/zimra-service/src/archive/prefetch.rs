@@ -97,7 +97,7 @@ where
 /// Runs on an archive holder.
 pub(super) fn start_push(service: &Service, PushRecords { partition, ids, to }: PushRecords) {
     service.spawn_task(async move |service| {
-        let read = run_holder_job(&service, partition, move |holder| {
+        let read = run_holder_job(&service, Some(partition), move |holder| {
             holder.read_partition(partition, 0, |stored| {
                 let slots = ids.iter().copied().zip(stored.find_records(&ids)?);
                 let records = slots.filter_map(|(id, record)| Some((id, record?))).collect();

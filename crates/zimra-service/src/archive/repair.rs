@@ -3,57 +3,99 @@
 //! It replays them in order through the ordinary write path, so its version is its progress. Repair
 //! therefore costs only what is missing, resumes after a restart, and outlasts the cell's leases.
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{WorkClass, WorkerAddress};
+use zimra_protocol::{ErrorCode, WorkClass, WorkerAddress};
 
 use super::PartitionId;
-use super::calls::{BACKGROUND_OPTIONS, ReadBatches, run_holder_job};
-use crate::Service;
+use super::calls::{BACKGROUND_OPTIONS, ReadBatches, ReadRecords, run_holder_job};
+use super::holder::Batch;
+use crate::{CallOptions, Service};
+
+/// The largest batch takes this long on a link of about 50 kbit/s.
+const MAX_COPY_TIMEOUT: Duration = Duration::from_secs(160);
 
 pub(super) fn start_repair(service: &Service, partition: PartitionId) {
     if service.archive.repairing_partitions.borrow_mut().insert(partition) {
         service.spawn_task(async move |service| {
-            repair_partition(&service, partition).await;
+            repair_partition(&service, partition, None).await;
             service.archive.repairing_partitions.borrow_mut().remove(&partition);
         });
     }
 }
 
-/// Copies until neither peer has a further batch. Either peer may be down, so both are asked at
-/// once, and the first with a batch supplies the following ones.
-async fn repair_partition(service: &Service, partition: PartitionId) {
+/// Copies until the partition has `target_version`, or returns `None` once neither peer supplies a
+/// further batch. Either peer may be down, so both are asked at once, and the first with a batch
+/// supplies the following ones.
+pub(super) async fn repair_partition(
+    service: &Service,
+    partition: PartitionId,
+    target_version: Option<u64>,
+) -> Option<()> {
     let mut peers = partition.list_holders(service).to_vec();
     peers.retain(|peer| peer.satellite != service.address.satellite);
-    while let Some(source) = copy_batches(service, partition, &peers).await {
-        while copy_batches(service, partition, &[source]).await.is_some() {}
+    let repair = Repair { service, partition, timeout: Cell::new(BACKGROUND_OPTIONS.timeout) };
+    let mut source = None;
+    loop {
+        // A repair that is shed resumes later: the reconciliation or the cell's probe repeats it.
+        let _permit = service.host.admit_work(WorkClass::Prefetch, partition.cell).await.ok()?;
+        let read_version = run_holder_job(service, Some(partition), move |holder| {
+            holder.read_partition(partition, 0, |stored| stored.get_version())
+        });
+        let version = read_version.await.ok()?.ok()?;
+        if target_version.is_some_and(|target| version >= target) {
+            return Some(());
+        }
+        source = match source {
+            Some(peer) => repair.copy_batches(version, &[peer]).await,
+            None => Some(repair.copy_batches(version, &peers).await?),
+        };
     }
 }
 
-/// Copies the first reply of `peers` that has a batch, and returns its sender. Returns `None` if
-/// there is no such reply or the write fails.
-async fn copy_batches(
-    service: &Service,
+struct Repair<'a> {
+    service: &'a Service,
     partition: PartitionId,
-    peers: &[WorkerAddress],
-) -> Option<WorkerAddress> {
-    // A repair that is shed resumes later, because the cell keeps auditing the partition.
-    let _permit = service.host.admit_work(WorkClass::Prefetch, partition.cell).await.ok()?;
-    let read_version = run_holder_job(service, partition, move |holder| {
-        holder.read_partition(partition, 0, |stored| stored.get_version())
-    });
-    let version = read_version.await.ok()?.ok()?;
-    let replies = FuturesUnordered::from_iter(peers.iter().map(async |&peer| {
-        let call = ReadBatches { partition, version };
-        let batches = service.call_worker(peer, call, BACKGROUND_OPTIONS).await.ok()?;
-        (!batches.is_empty()).then_some((peer, batches))
-    }));
-    let (source, batches) = replies.filter_map(std::future::ready).next().await?;
-    let batch_count = batches.len() as u64;
-    let write_batches = run_holder_job(service, partition, move |holder| {
-        batches.iter().try_for_each(|batch| holder.write_batch(partition, batch))
-    });
-    write_batches.await.ok()?.ok()?;
-    service.archive.repaired_batch_count.update(|count| count + batch_count);
-    Some(source)
+    /// The timeout of a copy, which adapts to the rate of the link.
+    timeout: Cell<Duration>,
+}
+
+impl Repair<'_> {
+    /// Copies the first reply of `peers` that has a batch after `version`, and returns its sender.
+    /// Returns `None` if there is no such reply or the write fails.
+    async fn copy_batches(&self, version: u64, peers: &[WorkerAddress]) -> Option<WorkerAddress> {
+        let Self { service, partition, .. } = *self;
+        let replies = FuturesUnordered::from_iter(peers.iter().map(async |&peer| {
+            let batches = self.fetch_batches(version, peer).await?;
+            (!batches.is_empty()).then_some((peer, batches))
+        }));
+        let (source, batches) = replies.filter_map(std::future::ready).next().await?;
+        let batch_count = batches.len() as u64;
+        let write_batches = run_holder_job(service, Some(partition), move |holder| {
+            batches.iter().try_for_each(|batch| holder.write_batch(partition, batch))
+        });
+        write_batches.await.ok()?.ok()?;
+        service.archive.repaired_batch_count.update(|count| count + batch_count);
+        Some(source)
+    }
+
+    /// A batch cannot be split, so after a timeout a peer that answers a small call gets more time.
+    async fn fetch_batches(&self, version: u64, peer: WorkerAddress) -> Option<Vec<Batch>> {
+        let Self { service, partition, .. } = *self;
+        loop {
+            let timeout = self.timeout.get();
+            let options = CallOptions { timeout, ..BACKGROUND_OPTIONS };
+            match service.call_worker(peer, ReadBatches { partition, version }, options).await {
+                Err(it) if it.code == ErrorCode::OutcomeUnknown && timeout < MAX_COPY_TIMEOUT => {}
+                result => return result.ok(),
+            }
+            let probe = ReadRecords { partition, version: 0, ids: Vec::new() };
+            let reply = service.call_worker(peer, probe, CallOptions::default()).await;
+            reply.ok().filter(|(peer_version, _)| *peer_version > version)?;
+            self.timeout.set(2 * timeout);
+        }
+    }
 }

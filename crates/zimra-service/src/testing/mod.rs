@@ -181,6 +181,19 @@ impl TestCluster {
         self.world.set_seed(seed);
     }
 
+    /// Replaces the workers of `satellite`, which must hold no cell, with ones that do what a new
+    /// process does. Its store stays.
+    pub(crate) fn restart_satellite(&self, satellite: SatelliteId) {
+        self.world.restart_satellite(satellite);
+    }
+
+    /// Returns the sum of the metric `name` over the workers of `satellite`.
+    pub(crate) fn get_metric(&self, satellite: SatelliteId, name: &str) -> u64 {
+        let satellite = self.world.get_satellite(satellite);
+        let metrics = satellite.workers.iter().flat_map(Service::list_metrics);
+        metrics.filter(|metric| metric.0 == name).map(|metric| metric.1).sum()
+    }
+
     pub(crate) fn get_archive_store(&self, satellite: SatelliteId) -> Arc<MemoryStore> {
         self.world.get_satellite(satellite).store.clone()
     }

@@ -61,7 +61,7 @@ pub(super) struct TestCell {
 pub(super) struct Satellite {
     pub(super) store: Arc<MemoryStore>,
     pub(super) is_reachable: Cell<bool>,
-    workers: Vec<Service>,
+    pub(super) workers: Vec<Service>,
 }
 
 type Event = Box<dyn FnOnce()>;
@@ -152,23 +152,28 @@ impl World {
     }
 
     pub(super) fn get_satellite(self: &Rc<Self>, id: SatelliteId) -> Rc<Satellite> {
-        let create_satellite = || {
-            let store = Arc::new(MemoryStore::default());
-            let shared = SharedState::new(IdCipher::new([7; 16]), store.clone());
-            let workers = (0..self.config.worker_count).map(|worker| {
-                let address = WorkerAddress { satellite: id, worker };
-                let host = Rc::new(TestHost { world: self.clone(), address });
-                Service::new(
-                    host,
-                    address,
-                    self.config.clone(),
-                    self.schedule.clone(),
-                    shared.clone(),
-                )
-            });
-            Rc::new(Satellite { workers: workers.collect(), store, is_reachable: Cell::new(true) })
-        };
+        let create_satellite = || self.create_satellite(id, Arc::default());
         self.satellites.borrow_mut().entry(id).or_insert_with(create_satellite).clone()
+    }
+
+    pub(super) fn restart_satellite(self: &Rc<Self>, id: SatelliteId) {
+        let satellite = self.create_satellite(id, self.get_satellite(id).store.clone());
+        self.satellites.borrow_mut().insert(id, satellite.clone());
+        satellite.workers.iter().for_each(Service::start_background_work);
+    }
+
+    fn create_satellite(
+        self: &Rc<Self>,
+        id: SatelliteId,
+        store: Arc<MemoryStore>,
+    ) -> Rc<Satellite> {
+        let shared = SharedState::new(IdCipher::new([7; 16]), store.clone());
+        let workers = (0..self.config.worker_count).map(|worker| {
+            let address = WorkerAddress { satellite: id, worker };
+            let host = Rc::new(TestHost { world: self.clone(), address });
+            Service::new(host, address, self.config.clone(), self.schedule.clone(), shared.clone())
+        });
+        Rc::new(Satellite { workers: workers.collect(), store, is_reachable: Cell::new(true) })
     }
 
     pub(super) fn get_service(self: &Rc<Self>, address: WorkerAddress) -> Service {

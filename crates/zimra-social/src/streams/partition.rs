@@ -54,6 +54,11 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Returns the wall time of sealing, or a later time if the previous batch has one.
+    pub fn get_seal_time(&self) -> Timestamp {
+        Timestamp(self.version % (1 << VERSION_TIME_BITS))
+    }
+
     /// Lists the ids of the new records.
     pub fn list_ids(&self) -> impl Iterator<Item = RecordId> {
         self.ranges.iter().flat_map(|range| range.list_ids())

@@ -1,5 +1,7 @@
 //! The archive as users see it, through sends, deletions and history pages.
 
+mod reconciliation;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -1,0 +1,102 @@
+//! A holder's proof that its store is current, and its repair without a call from the cell.
+
+use super::*;
+
+const REPAIR_TIME: Duration = Duration::from_secs(8);
+
+/// Returns a cluster whose next audit is minutes away, and so repairs nothing.
+fn create_slow_cluster() -> TestCluster {
+    TestCluster::with_config(|config| config.archive_tail_age_s = 60)
+}
+
+impl Chat<'_> {
+    /// Returns just after the audit that archives `text`.
+    fn archive_at_audit(&self, text: &str) {
+        self.send_request(&self.build_send(text)).unwrap();
+        while self.get_partition().tail_bytes > 0 {
+            self.cluster.advance_time(Duration::from_secs(5));
+        }
+        self.cluster.advance_time(Duration::from_secs(5));
+    }
+
+    fn is_confirmed(&self, index: usize) -> bool {
+        self.cluster.get_metric(self.holders[index], "unconfirmed_archive_stores") == 0
+    }
+}
+
+#[test]
+fn holders_that_restart_empty_or_old_in_turn_lose_nothing() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_at_audit("first");
+    let old_entries = chat.edit_store(0, |entries| entries.clone());
+    chat.archive_at_audit("second");
+    for replacement in [Entries::new(), old_entries] {
+        for index in 0..3 {
+            chat.edit_store(index, |entries| entries.clone_from(&replacement));
+            cluster.restart_satellite(chat.holders[index]);
+            assert!(!chat.is_confirmed(index));
+            for _ in 0..100 {
+                cluster.advance_time(Duration::from_millis(10));
+                assert!(!chat.is_confirmed(index) || chat.count_copies("second") == 3);
+            }
+            chat.assert_three_equal_copies();
+            assert!(chat.is_confirmed(index));
+        }
+    }
+    assert_eq!(chat.read_history().unwrap(), "first second");
+}
+
+#[test]
+fn holder_copies_from_one_peer_but_is_confirmed_only_by_both() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_at_audit("first");
+    chat.edit_store(0, Entries::clear);
+    cluster.restart_satellite(chat.holders[0]);
+    chat.set_reachable_holders(&[0, 2]);
+    cluster.advance_time(Duration::from_secs(1));
+    assert_eq!(chat.count_copies("first"), 3);
+    cluster.advance_time(Duration::from_secs(60));
+    assert!(!chat.is_confirmed(0));
+    chat.set_reachable_holders(&[0, 1, 2]);
+    cluster.advance_time(REPAIR_TIME);
+    assert!(chat.is_confirmed(0));
+}
+
+#[test]
+fn empty_holders_of_a_new_cluster_confirm_one_another() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    chat.holders.into_iter().for_each(|holder| cluster.restart_satellite(holder));
+    cluster.advance_time(Duration::from_millis(500));
+    assert!((0..3).all(|index| chat.is_confirmed(index)));
+}
+
+#[test]
+fn corrupt_store_is_reset_and_repaired_without_a_call() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_at_audit("first");
+    cluster.restart_satellite(chat.holders[0]);
+    cluster.advance_time(REPAIR_TIME);
+    cluster.get_archive_store(chat.holders[0]).inject_read_failure();
+    assert!(!chat.is_confirmed(0));
+    cluster.advance_time(crate::service::EXPIRY_INTERVAL);
+    chat.assert_three_equal_copies();
+    assert!(chat.is_confirmed(0));
+}
+
+#[test]
+fn batch_that_no_two_holders_store_is_reported_as_stalled() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let satellite = cluster.get_holder(chat.user.key.cell).address.satellite;
+    chat.set_reachable_holders(&[0]);
+    chat.send_request(&chat.build_send(&"x".repeat(5000))).unwrap();
+    cluster.advance_time(Duration::from_secs(30));
+    assert_eq!(cluster.get_metric(satellite, "archive_stalled_partitions"), 1);
+    chat.set_reachable_holders(&[0, 1, 2]);
+    cluster.advance_time(REPAIR_TIME);
+    assert_eq!(cluster.get_metric(satellite, "archive_stalled_partitions"), 0);
+}
