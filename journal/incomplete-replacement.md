@@ -8,8 +8,8 @@ healthy, because the operator's newer file reached the new machine. `up --profil
 **Cause.** Of a satellite's configuration, the status compared only `restore_generation`.
 
 **Fix.** It also compares `hosts` and `host_generations`, and counts the hosts of voters ([voters-on-one-host.md](voters-on-one-host.md)).
-Satellites do not refuse each other for the names, because they restart one at a time. `up` refuses a profile from before a replacement
-that its directory's file has.
+Satellites do not refuse each other for the names, because they restart one at a time. `up` never overwrites a file with a profile from
+before a replacement ([overwritten-configuration.md](overwritten-configuration.md)).
 
 **Cost.** The cluster is unhealthy until the last host has restarted. A drain does not start while it would count on a host with the old file,
 because that host cannot reach the new one.

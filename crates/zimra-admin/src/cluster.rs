@@ -90,7 +90,25 @@ impl Cluster {
 
     /// Replaces `cluster.toml` with `config`. A satellite reads it when it next starts.
     pub fn update_config(&self, config: ClusterConfig) -> Result<Self> {
-        self.check_compatible(&config)?;
+        self.check_update(&config)?;
+        let updated = Self::new(self.directory.get_root(), config)?;
+        updated.save_config()?;
+        Ok(updated)
+    }
+
+    /// Returns the profile that [`Self::save_last_profile`] saved, unless it is absent or damaged.
+    pub fn load_last_profile(&self) -> Option<ClusterConfig> {
+        ClusterConfig::load(&self.directory.get_last_profile_path()).ok()
+    }
+
+    /// Saves `profile`, so that a later start can tell whether it or `cluster.toml` was edited.
+    pub fn save_last_profile(&self, profile: &ClusterConfig) -> Result<()> {
+        write_atomically(&self.directory.get_last_profile_path(), profile.to_toml().as_bytes())
+    }
+
+    /// Fails if `config` has other fixed keys, or predates a restore or replacement of this cluster.
+    pub fn check_update(&self, config: &ClusterConfig) -> Result<()> {
+        self.check_compatible(config)?;
         ensure!(
             config.restore_generation >= self.config.restore_generation,
             "`restore_generation` is {}, but {} has the newer {}: use that file on every host",
@@ -106,9 +124,7 @@ impl Cluster {
                 self.directory.get_config_path().display()
             );
         }
-        let updated = Self::new(self.directory.get_root(), config)?;
-        updated.save_config()?;
-        Ok(updated)
+        Ok(())
     }
 
     /// Fails if `config` differs from this cluster's in a key that decides where data is stored.

@@ -32,6 +32,11 @@ impl DataDirectory {
         self.root.join("cluster.toml")
     }
 
+    /// Returns the path of the copy of the `cluster.toml` that `zimra up` last had as its profile.
+    pub fn get_last_profile_path(&self) -> PathBuf {
+        self.root.join("last-profile.toml")
+    }
+
     /// Returns the directory of certificates and keys.
     pub fn get_credentials_directory(&self) -> PathBuf {
         self.root.join("credentials")

@@ -3,7 +3,7 @@
 use std::path::{self, Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use zimra_admin::{Cluster, Launcher};
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_protocol::Timestamp;
@@ -26,18 +26,16 @@ pub(super) struct HostArguments {
 impl HostArguments {
     /// Returns the cluster, with the overrides saved, and the index of this host, which is stopped.
     pub(super) fn prepare_cluster(&self) -> Result<(Cluster, usize)> {
-        let (cluster, config) = self.open_or_create_cluster()?;
-        let host = self.find_host(&config)?;
-        Launcher::check_stopped(&cluster, host)?;
-        Ok((self.update_config(cluster, config)?, host))
-    }
-
-    /// Returns the cluster and the configuration that it should have, before overrides.
-    fn open_or_create_cluster(&self) -> Result<(Cluster, ClusterConfig)> {
         let profile = self.profile.load_profile()?;
         if let Some(path) = self.profile.profile.as_ref().filter(|_| !profile.cluster_id.is_empty())
         {
-            return Ok((self.join_cluster(Path::new(path), &profile)?, profile));
+            let cluster = self.join_cluster(Path::new(path), &profile)?;
+            let config = self.select_config(&cluster, &profile)?;
+            let (cluster, host) = self.prepare_host(cluster, config)?;
+            if cluster.directory.get_config_path() != path::absolute(path)? {
+                cluster.save_last_profile(&profile)?;
+            }
+            return Ok((cluster, host));
         }
         let root = self.data_dir.as_deref().unwrap_or(Path::new(DataDirectory::DEFAULT_ROOT));
         let cluster = if Cluster::exists(root) {
@@ -46,7 +44,42 @@ impl HostArguments {
             Cluster::create(root, self.profile.apply_overrides(profile))?
         };
         let config = (*cluster.config).clone();
-        Ok((cluster, config))
+        self.prepare_host(cluster, config)
+    }
+
+    /// `config` is the configuration that `cluster` should have, before overrides.
+    fn prepare_host(&self, cluster: Cluster, config: ClusterConfig) -> Result<(Cluster, usize)> {
+        let host = self.find_host(&config)?;
+        Launcher::check_stopped(&cluster, host)?;
+        Ok((self.update_config(cluster, config)?, host))
+    }
+
+    /// Returns whichever of `profile` and the directory's `cluster.toml` was edited since the last
+    /// start, so that neither edit is lost.
+    fn select_config(&self, cluster: &Cluster, profile: &ClusterConfig) -> Result<ClusterConfig> {
+        let (own, path) = (&*cluster.config, cluster.directory.get_config_path());
+        let is_own = |config: &ClusterConfig| {
+            config == own || self.profile.apply_overrides(config.clone()) == *own
+        };
+        let is_profile_current = match cluster.load_last_profile() {
+            _ if is_own(profile) => true,
+            Some(last_profile) if last_profile == *profile => false,
+            Some(last_profile) if is_own(&last_profile) => true,
+            Some(_) => bail!(
+                "--profile and {} have both changed since the last start: copy the right one over \
+                 the other",
+                path.display()
+            ),
+            None => {
+                cluster.check_update(profile)?;
+                (profile.restore_generation, &profile.host_generations)
+                    != (own.restore_generation, &own.host_generations)
+            }
+        };
+        if !is_profile_current {
+            print_resume_note(cluster);
+        }
+        Ok(if is_profile_current { profile } else { own }.clone())
     }
 
     /// Opens or creates this host's directory of the existing cluster that `profile_path` defines.
@@ -86,8 +119,7 @@ impl HostArguments {
             };
             check_profile(&cluster, &profile)?;
             if profile != *cluster.config {
-                let path = cluster.directory.get_config_path();
-                eprintln!("note: resuming with {}, which differs from --profile", path.display());
+                print_resume_note(&cluster);
             }
         }
         Ok(cluster)
@@ -120,6 +152,11 @@ impl HostArguments {
         }
         cluster.update_config(updated)
     }
+}
+
+fn print_resume_note(cluster: &Cluster) {
+    let path = cluster.directory.get_config_path();
+    eprintln!("note: resuming with {}, which differs from --profile", path.display());
 }
 
 fn check_profile(cluster: &Cluster, profile: &ClusterConfig) -> Result<()> {

@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::process::Command;
 
 use rustix::process::Signal;
+use zimra_config::ClusterConfig;
 
 use crate::harness::{Environment, SATELLITE_COUNT, is_running, send_signal, wait_until};
 
@@ -87,4 +88,27 @@ fn used_or_mismatched_data_directory_is_refused() {
         "archive_shard_count = 9",
     );
     environment.expect_error("up --no-terminal", "`archive_shard_count` is 9");
+}
+
+#[test]
+fn edit_of_either_the_profile_or_its_copy_survives_a_restart() {
+    let environment = Environment::new();
+    environment.expect_success("init --profile profile.toml --hosts 127.0.0.1 --output cluster");
+    let command = "up --profile cluster/cluster.toml --data-dir host";
+    let set_cache_size = |directory: &str, old_mib: u32, new_mib: u32| {
+        let [old, new] = [old_mib, new_mib].map(|mib| format!("post_cache_mib = {mib}"));
+        environment.edit_file(&format!("{directory}/cluster.toml"), &old, &new);
+    };
+    let expect_cache_size = |expected_mib: u32| {
+        environment.start_server(command).stop(Signal::TERM);
+        let config = ClusterConfig::load(&environment.get_path("host/cluster.toml")).unwrap();
+        assert_eq!(config.post_cache_mib, expected_mib);
+    };
+    expect_cache_size(64);
+    set_cache_size("cluster", 64, 65);
+    expect_cache_size(65);
+    set_cache_size("host", 65, 66);
+    (0..2).for_each(|_| expect_cache_size(66));
+    set_cache_size("cluster", 65, 67);
+    environment.expect_error(&format!("{command} --no-terminal"), "have both changed");
 }
