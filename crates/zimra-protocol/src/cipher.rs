@@ -67,6 +67,11 @@ impl IdCipher {
         AccountId(self.encrypt(ACCOUNT_TAG, account, 0))
     }
 
+    /// Returns the id that an account had before any restore, as the secret input of stored hashes.
+    pub fn encrypt_original_account(&self, account: AccountKey) -> AccountId {
+        AccountId(self.apply_generation(ACCOUNT_TAG, self.encrypt_account(account).0))
+    }
+
     /// Returns the key of an account id that this cluster issued.
     pub fn decrypt_account(&self, id: AccountId) -> Option<AccountKey> {
         let (account, value) = self.decrypt(ACCOUNT_TAG, id.0)?;

@@ -134,7 +134,8 @@ pub(super) async fn change_password(
     let current_hash = get_confirmation_hash(service, session)?;
     // A retry derives the same salt, so the fingerprint can cover the Argon2id output. A fast hash
     // of the password itself would speed up an offline attack.
-    let derive_salt = |key| hash_value(&(service.shared.cipher.encrypt_account(account), key));
+    let derive_salt =
+        |key| hash_value(&(service.shared.cipher.encrypt_original_account(account), key));
     let salt = key.map_or_else(|| service.generate_random_bytes(), derive_salt);
     let password = hash_password(service, password, salt).await?;
     let check = verify_password(service, current_password, current_hash).await?;

@@ -30,7 +30,8 @@ impl SignInSource {
     /// The hash covers the account's id, so stored hashes link no accounts and reveal no address to
     /// someone without the id key.
     fn to_hash(self, service: &Service, account: AccountKey) -> SourceHash {
-        hash_value(&(service.shared.cipher.encrypt_account(account), self.terminal, self.client))
+        let account_id = service.shared.cipher.encrypt_original_account(account);
+        hash_value(&(account_id, self.terminal, self.client))
     }
 }
 

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::faults::Fixture;
 use crate::harness::{Environment, Server, copy_directory};
-use crate::http::{Conversation, User, get_text, list_texts, resume_cluster};
+use crate::http::{Conversation, PASSWORD, User, get_text, list_texts, resume_cluster};
 
 /// Makes the writes that a restore will lose. Returns paths with their cursors and ids, each with
 /// the error code that it must give after the restore.
@@ -100,6 +100,7 @@ fn restore_backup<T>(
     let mut user = User::sign_up(&server, "ada");
     let mut conversation = Conversation::create(&user, &User::sign_up(&server, "chidi"));
     (0..4).for_each(|_| _ = conversation.send_message(&user));
+    change_password(&user);
     server.stop(Signal::TERM);
     copy_directory(&data, &backup);
     server = resume_cluster(environment, &mut user);
@@ -111,6 +112,12 @@ fn restore_backup<T>(
         environment.expect_success("mark-restored");
     }
     (resume_cluster(environment, &mut user), user, remembered)
+}
+
+/// Sends the same request with the same key each time.
+fn change_password(user: &User) {
+    let body = json!({"current_password": PASSWORD, "password": PASSWORD});
+    user.expect_success("PUT", "/v1/accounts/me/password", "change", body);
 }
 
 fn get_messages_path(user: &User) -> String {
@@ -162,6 +169,13 @@ fn session_id_from_before_a_restore_revokes_no_new_session() {
     assert_eq!(device.get("/v1/sessions")["items"].to_string().matches(&new_id).count(), 1);
     assert_eq!(revoke_session(&new_id), 204);
     assert_eq!(device.send_request("GET", "/v1/accounts/me", "", Value::Null).0, 401);
+}
+
+#[test]
+fn password_change_in_the_backup_can_be_repeated_after_a_restore() {
+    let environment = Environment::new();
+    let (_server, user, ()) = restore_backup(&environment, true, |_, _| ());
+    change_password(&user);
 }
 
 /// journal/restore-without-marking.md shows why the cluster cannot recognize every such restore.
