@@ -1,9 +1,9 @@
 //! Draining a host, and the conditions under which it is safe to stop.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tokio::time::{self, Instant};
 use zimra_orbit::Schedule;
 use zimra_protocol::SatelliteId;
@@ -48,11 +48,16 @@ impl AdminClient {
     /// Starts or ends the draining of the host with index `host`, without waiting for its effect.
     pub async fn set_draining(&self, host: usize, is_draining: bool) -> Result<()> {
         let satellites = self.cluster.list_host_satellites(host);
-        let request = AdminRequest::SetDraining(is_draining);
+        let request =
+            AdminRequest::SetDraining { is_draining, issued_at: SystemTime::now().into() };
         let results = self.broadcast_request(satellites, &request, REQUEST_TIMEOUT).await;
         let name = &self.cluster.config.hosts[host];
-        ensure!(results.iter().any(|(_, result)| result.is_ok()), "no satellite of {name} answers");
-        Ok(())
+        match results.into_iter().map(|(_, result)| result).reduce(Result::or) {
+            Some(Err(error)) => {
+                bail!("no satellite of {name} accepted the request: {}", error.detail)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

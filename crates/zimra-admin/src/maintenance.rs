@@ -95,7 +95,8 @@ impl AdminClient {
 
     /// Suspends or reinstates `account`.
     pub async fn set_suspended(&self, account: AccountSelector, is_suspended: bool) -> Result<()> {
-        let request = AdminRequest::Core(CoreRequest::Suspend { account, is_suspended });
+        let request =
+            AdminRequest::Core(CoreRequest::Suspend { account, is_suspended, key: rand::random() });
         let mut failures = Vec::new();
         // Satellites with consecutive ids are on different hosts.
         for satellite in self.list_satellites().into_iter().take(ROUTING_ATTEMPT_COUNT) {

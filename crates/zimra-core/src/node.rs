@@ -448,8 +448,8 @@ async fn execute_admin_request(
     match request {
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
         CoreRequest::Archive { cell } => service.archive_cell(cell).await,
-        CoreRequest::Suspend { account, is_suspended } => {
-            service.suspend_account(account, is_suspended).await
+        CoreRequest::Suspend { account, is_suspended, key } => {
+            service.suspend_account(account, is_suspended, key).await
         }
         CoreRequest::ForceRecovery { group } => {
             groups.engine.borrow_mut().force_recovery(worker.get_time().monotonic, group);

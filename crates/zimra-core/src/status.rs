@@ -60,6 +60,7 @@ impl Status<'_> {
             lease_number: status.lease_number,
             holder: status.holder,
             is_serving,
+            last_position: status.last_position,
             voters: status.voters,
             learners: status.learners,
             unreachable,

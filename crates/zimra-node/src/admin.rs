@@ -5,7 +5,7 @@
 use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
@@ -14,7 +14,7 @@ use zimra_protocol::admin::{
     AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, NodeStatus,
     ReplicaFilter, ReplicaStatus,
 };
-use zimra_protocol::{Error, ErrorCode};
+use zimra_protocol::{Error, ErrorCode, Timestamp};
 use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
 use crate::event_loop::EventLoop;
@@ -38,7 +38,13 @@ pub(crate) fn run_admin(
     let mut event_loop = EventLoop::new(Duration::ZERO, Arc::default()).context(NO_EVENT_LOOP)?;
     mailbox.attach_thread(&event_loop.signal);
     let endpoint = Endpoint::new(satellite.network.clone(), Service::Admin);
-    let mut admin = Admin { satellite, endpoint, pending: FxHashMap::default(), last_id: 0 };
+    let mut admin = Admin {
+        satellite,
+        endpoint,
+        pending: FxHashMap::default(),
+        last_id: 0,
+        draining_issued_at: Timestamp(0),
+    };
     let mut messages = Vec::new();
     loop {
         event_loop.reset_signal();
@@ -74,6 +80,8 @@ struct Admin {
     endpoint: Endpoint,
     pending: FxHashMap<u64, PendingRequest>,
     last_id: u64,
+    /// When the operator issued the last `SetDraining` that took effect.
+    draining_issued_at: Timestamp,
 }
 
 impl Admin {
@@ -89,9 +97,8 @@ impl Admin {
             AdminRequest::ListLeaseEvents { since } => {
                 Ok(AdminResponse::LeaseEvents(self.satellite.lease_events.list_events(since)))
             }
-            AdminRequest::SetDraining(is_draining) => {
-                self.satellite.set_draining(is_draining);
-                Ok(AdminResponse::Done)
+            AdminRequest::SetDraining { is_draining, issued_at } => {
+                self.set_draining(is_draining, issued_at).map(|()| AdminResponse::Done)
             }
             AdminRequest::ControlLauncher(request) => {
                 launcher_relay::relay_request(&self.satellite.launcher_directory, &request)
@@ -103,6 +110,18 @@ impl Admin {
             }
         };
         self.send_reply(requester, result);
+    }
+
+    fn set_draining(&mut self, is_draining: bool, issued_at: Timestamp) -> Result<(), Error> {
+        if issued_at < self.draining_issued_at {
+            let detail =
+                "a later `zimra drain` has superseded this one, or this machine's clock is behind";
+            return Err(Error::new(ErrorCode::InvalidRequest, detail));
+        }
+        // An operator's clock that is far ahead must not block all later commands.
+        self.draining_issued_at = issued_at.min(SystemTime::now().into());
+        self.satellite.set_draining(is_draining);
+        Ok(())
     }
 
     fn forward_request(&mut self, requester: Requester, request: CoreRequest) {

@@ -86,12 +86,27 @@ impl TestSatellite {
 const POWER_LOSS: AdminRequest =
     AdminRequest::InjectFault { fault: Fault::PowerLoss, duration_ms: u64::MAX };
 
+fn create_drain_request(is_draining: bool, issued_at_us: u64) -> AdminRequest {
+    AdminRequest::SetDraining { is_draining, issued_at: zimra_protocol::Timestamp(issued_at_us) }
+}
+
+#[tokio::test]
+async fn delayed_request_does_not_end_a_later_drain() {
+    let satellite = TestSatellite::create(false).0;
+    satellite.start_thread();
+    satellite.execute_request(create_drain_request(true, 2)).await.unwrap();
+    satellite.execute_request(create_drain_request(false, 1)).await.unwrap_err();
+    assert!(satellite.get_status().await.is_draining);
+    satellite.execute_request(create_drain_request(false, 3)).await.unwrap();
+    assert!(!satellite.get_status().await.is_draining);
+}
+
 #[tokio::test]
 async fn worker_starts_at_its_first_connection_and_status_sums_the_running_ones() {
     let satellite = TestSatellite::create(false).0;
     satellite.start_thread();
     assert_eq!(
-        satellite.execute_request(AdminRequest::SetDraining(true)).await,
+        satellite.execute_request(create_drain_request(true, 1)).await,
         Ok(AdminResponse::Done)
     );
     let status = satellite.get_status().await;

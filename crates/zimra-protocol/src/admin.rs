@@ -35,7 +35,8 @@ pub enum AdminRequest {
     /// Returns the retained `LeaseEvents` that happened after `since`.
     ListLeaseEvents { since: Timestamp },
     /// Makes the satellite give away its cells and decline new ones, or ends that. Returns `Done`.
-    SetDraining(bool),
+    /// `issued_at` is the operator's time, by which a delayed request is known to be superseded.
+    SetDraining { is_draining: bool, issued_at: Timestamp },
     /// Starts a fault, in an emulated cluster only. Returns `Done`.
     InjectFault { fault: Fault, duration_ms: u64 },
     /// A request that a node core executes.
@@ -50,8 +51,9 @@ pub enum AdminRequest {
 pub enum CoreRequest {
     /// Imports into `cell`, and creates it if necessary. Any worker of any satellite routes it.
     Import { cell: CellId, batch: ImportBatch },
-    /// Suspends or reinstates an account. Any worker of any satellite routes it.
-    Suspend { account: AccountSelector, is_suspended: bool },
+    /// Suspends or reinstates an account. Any worker of any satellite routes it. All attempts of one
+    /// command have the same random `key`, so that a delayed one cannot reverse a later command.
+    Suspend { account: AccountSelector, is_suspended: bool, key: [u8; 16] },
     /// Recovers `group` from the replicas that are reachable, which may lose data. It is sent to
     /// the worker that has a replica.
     ForceRecovery { group: GroupId },
@@ -154,6 +156,8 @@ pub struct ReplicaStatus {
     pub holder: Option<SatelliteId>,
     /// Whether this replica holds the lease and answers requests.
     pub is_serving: bool,
+    /// The lease number and index of the last log entry; `None` while the replica has no state.
+    pub last_position: Option<(LeaseNumber, u64)>,
     /// The voters.
     pub voters: Vec<SatelliteId>,
     /// The replicas that are being staged.

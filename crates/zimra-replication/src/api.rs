@@ -74,6 +74,8 @@ pub struct GroupStatus {
     pub is_joint: bool,
     /// The highest log index known to be committed.
     pub commit_index: u64,
+    /// The lease number and index of the last log entry; `None` while the replica has no state.
+    pub last_position: Option<(LeaseNumber, u64)>,
     /// The size of the replica's latest checkpoint on disk.
     pub checkpoint_bytes: u64,
     /// The satellites without whose answer a recovery election cannot finish. On the holder, the

@@ -163,13 +163,14 @@ impl Service {
         self.host.call_cell(cell, CellCall::ArchiveDueRecords, IMPORT_OPTIONS).await.map(drop)
     }
 
-    /// Suspends or reinstates an account. It runs on any worker.
+    /// Suspends or reinstates an account, once for each `key`. It runs on any worker.
     pub async fn suspend_account(
         &self,
         account: AccountSelector,
         is_suspended: bool,
+        key: [u8; 16],
     ) -> Result<(), Error> {
-        accounts::suspend_account(self, account, is_suspended).await
+        accounts::suspend_account(self, account, is_suspended, key).await
     }
 
     /// Acts on a command that was applied while this worker holds `cell`. The core calls it before

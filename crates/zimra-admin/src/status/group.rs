@@ -43,7 +43,7 @@ pub fn serialize_cell<S: Serializer>(cell: &CellId, serializer: S) -> Result<S::
     serializer.collect_str(cell)
 }
 
-/// A group, as its serving replica reports it, or else the replica with the highest lease number.
+/// A group, as its serving replica reports it, or else the replica with the newest log.
 #[derive(Clone, Debug, Serialize)]
 pub struct GroupStatus {
     /// The group.
@@ -149,21 +149,20 @@ pub(super) fn summarize_groups(
     reports: &Reports,
     schedule: &Schedule,
 ) -> BTreeMap<GroupName, GroupStatus> {
-    let mut groups = BTreeMap::<GroupName, GroupStatus>::new();
+    // A retired replica can have the same lease number as a voter, but never a newer log.
+    let get_rank = |it: &ReplicaStatus| (it.is_serving, it.last_position, it.lease_number);
+    let mut newest = BTreeMap::<GroupName, (SatelliteId, &ReplicaStatus)>::new();
     for status in reports.values().flatten() {
         for replica in &status.replicas {
-            let name = GroupName::from(replica.group);
-            let best_rank =
-                groups.get(&name).map(|group| (group.holder.is_some(), group.lease_number));
-            if best_rank < Some((replica.is_serving, replica.lease_number)) {
-                groups.insert(
-                    name,
-                    GroupStatus::from_replica(status.satellite, replica, reports, schedule),
-                );
+            let best = newest.entry(replica.group.into()).or_insert((status.satellite, replica));
+            if get_rank(best.1) < get_rank(replica) {
+                *best = (status.satellite, replica);
             }
         }
     }
-    groups
+    let summarize =
+        |(satellite, replica)| GroupStatus::from_replica(satellite, replica, reports, schedule);
+    newest.into_iter().map(|(name, best)| (name, summarize(best))).collect()
 }
 
 #[cfg(test)]
@@ -185,6 +184,7 @@ mod tests {
                 lease_number: 2,
                 holder: Some(voters[0]),
                 is_serving: satellite == voters[0],
+                last_position: Some((2, 1)),
                 voters: voters.to_vec(),
                 learners: Vec::new(),
                 unreachable: draining.to_vec(),

@@ -238,6 +238,7 @@ impl<M: StateMachine> Replica<M> {
             _ => Role::Learner,
         };
         let is_learner = |satellite: &SatelliteId| !membership.contains_satellite(*satellite);
+        let last = self.log.get_last();
         GroupStatus {
             role,
             lease_number: self.term,
@@ -246,6 +247,7 @@ impl<M: StateMachine> Replica<M> {
             learners: self.list_followers().filter(is_learner).collect(),
             is_joint: membership.is_joint() || self.log.get_membership_position() > self.commit,
             commit_index: self.commit.index,
+            last_position: self.state.is_some().then_some((last.term, last.index)),
             checkpoint_bytes: self.storage.checkpoint_bytes,
             waiting_for: self.list_awaited_satellites(context),
         }

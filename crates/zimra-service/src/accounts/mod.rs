@@ -165,12 +165,13 @@ pub(crate) async fn suspend_account(
     service: &Service,
     account: AccountSelector,
     is_suspended: bool,
+    key: [u8; 16],
 ) -> Result<(), Error> {
     let AccountKey { cell, index } = match account {
         AccountSelector::Id(account_id) => service.decrypt_account(account_id)?,
         AccountSelector::Handle(handle) => profiles::look_up_handle(service, &handle).await?,
     };
-    let key = IdempotencyKey::TimeOrdered(service.generate_random_bytes());
+    let key = IdempotencyKey::TimeOrdered(key);
     let write = WriteFingerprint::new(&key, &"suspension", &is_suspended);
     let now = service.host.get_time().wall;
     service.call_cell(cell, SetSuspended { index, is_suspended, write, now }).await

@@ -218,12 +218,32 @@ fn suspension_refuses_requests_and_closes_streams_until_it_is_lifted() {
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
     let (mut stream, service) = (user.subscribe(None), cluster.get_access_service());
     let by_handle = AccountSelector::Handle("Amara".into());
-    cluster.block_on(service.suspend_account(by_handle, true)).unwrap();
+    cluster
+        .block_on(service.suspend_account(by_handle, true, service.generate_random_bytes()))
+        .unwrap();
     assert_eq!(stream.take_error(), Some(ErrorCode::Suspended));
     assert_eq!(get_profile(&user), Err(ErrorCode::Suspended));
     assert_eq!(sign_in(&cluster, PASSWORD).err(), Some(ErrorCode::Suspended));
-    cluster.block_on(service.suspend_account(AccountSelector::Id(user.id), false)).unwrap();
+    cluster
+        .block_on(service.suspend_account(
+            AccountSelector::Id(user.id),
+            false,
+            service.generate_random_bytes(),
+        ))
+        .unwrap();
     assert!(get_profile(&user).is_ok());
+}
+
+#[test]
+fn delayed_attempt_of_a_reinstatement_does_not_reverse_a_later_suspension() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let service = cluster.get_access_service();
+    for (is_suspended, key) in [(false, [1; 16]), (true, [2; 16]), (false, [1; 16])] {
+        let account = AccountSelector::Id(user.id);
+        cluster.block_on(service.suspend_account(account, is_suspended, key)).unwrap();
+    }
+    assert_eq!(get_profile(&user), Err(ErrorCode::Suspended));
 }
 
 #[test]
@@ -376,8 +396,11 @@ fn deletion_needs_the_password_and_then_ends_every_session_for_good() {
     assert_eq!([laptop, other_secret].map(|it| it.delete_account(PASSWORD).err()), [closed; 2]);
 
     let service = cluster.get_access_service();
-    let reinstatement =
-        cluster.block_on(service.suspend_account(AccountSelector::Id(phone.id), false));
+    let reinstatement = cluster.block_on(service.suspend_account(
+        AccountSelector::Id(phone.id),
+        false,
+        service.generate_random_bytes(),
+    ));
     assert_eq!(reinstatement.unwrap_err().code, ErrorCode::NotFound);
     assert_eq!([phone, laptop].map(|device| get_profile(&device).err()), [closed; 2]);
     assert_eq!(sign_in(&cluster, PASSWORD).err(), Some(ErrorCode::InvalidCredentials));

@@ -157,6 +157,46 @@ fn cell_that_lost_two_replicas_serves_again_after_an_explicit_override() {
 }
 
 #[test]
+fn recovery_continues_from_the_newest_log_and_not_from_a_retired_replica() {
+    let Fixture { environment, user, conversation, .. } = &mut Fixture::new();
+    let kill_satellite = |id: u64, duration_ms: u32| {
+        environment
+            .expect_success(&format!("fault kill --satellite {id} --duration-ms {duration_ms}"));
+    };
+    let list_followers = || -> BTreeSet<_> {
+        let status = environment.get_lagos_status();
+        status["replicas"].as_array().unwrap().iter().map(|it| it["id"].as_u64().unwrap()).collect()
+    };
+    environment.expect_success("status --wait-healthy");
+    let first_followers = list_followers();
+    let retired = *first_followers.first().unwrap();
+    kill_satellite(retired, 600_000);
+    wait_until("the follower is replaced", || !list_followers().contains(&retired));
+    let survivor = *list_followers().difference(&first_followers).last().unwrap();
+    let slow_follower = first_followers.last().unwrap();
+    environment.expect_success(&format!(
+        "fault slow-disk --satellite {slow_follower} --duration-ms 600000"
+    ));
+    wait_until("the survivor has an acknowledged message", || {
+        let message = conversation.send_message(user);
+        message["receipt"]["stored_on"].as_array().unwrap().contains(&json!(survivor))
+    });
+    let status = environment.get_lagos_status();
+    let learners = status["learners"].as_array().unwrap().iter().map(|id| id.as_u64().unwrap());
+    let lost = list_followers().into_iter().chain(learners).chain(status["owner"]["id"].as_u64());
+    lost.filter(|id| ![survivor, retired].contains(id)).for_each(|id| kill_satellite(id, 600_000));
+    kill_satellite(retired, 1);
+    wait_until("the retired satellite answers, and the cell is unavailable", || {
+        environment.get_status("")["satellites"][retired as usize]["pid"].is_u64()
+            && environment.get_lagos_status()["state"] == "unavailable"
+    });
+    environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
+    conversation.skip_sequences_through(1_000_000_000);
+    conversation.send_message_with_retries(user);
+    conversation.check_history(user);
+}
+
+#[test]
 fn recovered_directory_shard_commits_and_survives_a_restart_on_the_last_host() {
     let environment = create_three_host_cluster();
     let [first, second, third] = start_healthy_hosts(&environment);

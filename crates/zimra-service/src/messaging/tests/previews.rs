@@ -185,7 +185,11 @@ fn list_hides_the_names_of_a_suspended_peer_until_it_is_reinstated() {
     for is_suspended in [true, false] {
         let service = cluster.get_access_service();
         cluster
-            .block_on(service.suspend_account(AccountSelector::Id(far.id), is_suspended))
+            .block_on(service.suspend_account(
+                AccountSelector::Id(far.id),
+                is_suspended,
+                service.generate_random_bytes(),
+            ))
             .unwrap();
         cluster.advance_time(2 * DELIVERY_TIME);
         let kind = list_without_calls(near).unwrap().remove(0).kind;

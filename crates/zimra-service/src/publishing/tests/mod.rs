@@ -93,7 +93,11 @@ fn set_blocked(user: TestUser, target: TestUser, is_blocked: bool) -> Result<(),
 
 fn set_suspended(user: TestUser, is_suspended: bool) {
     let service = user.cluster.get_access_service();
-    let suspension = service.suspend_account(AccountSelector::Id(user.id), is_suspended);
+    let suspension = service.suspend_account(
+        AccountSelector::Id(user.id),
+        is_suspended,
+        service.generate_random_bytes(),
+    );
     user.cluster.block_on(suspension).unwrap();
 }
 

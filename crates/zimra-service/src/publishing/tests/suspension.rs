@@ -57,7 +57,13 @@ fn suspension_that_a_read_revealed_is_applied_to_the_feed_before_its_notice_arri
     assert_eq!(load_feed(bob), ["hidden"]);
     alice.set_cell_reachable(false);
     let holder = cluster.get_holder(alice.key.cell);
-    cluster.block_on(holder.suspend_account(AccountSelector::Id(alice.id), true)).unwrap();
+    cluster
+        .block_on(holder.suspend_account(
+            AccountSelector::Id(alice.id),
+            true,
+            holder.generate_random_bytes(),
+        ))
+        .unwrap();
     cluster.advance_time(Duration::from_millis(500));
     alice.set_cell_reachable(true);
     let page = PageQuery { cursor: None, limit: 20 };
