@@ -2,7 +2,7 @@
 
 storage-3, L2. Found by a model tester of storage; the write-ahead log was a lead from reading.
 
-**Symptom.** One bit flipped in the archive's journal on each holder in turn. Audits passed, and after a restart the history was lost on all three.
+**Symptom.** One bit flipped in the archive's journal on each holder in turn. Audits passed, and after a restart the history was lost on all three. One bit in each satellite's log, flipped 50 s before a restart, made 0.4.0 refuse a correct password.
 
 **Cause.** Audits read through the store, which answers from the memtable and caches. The journal, the list of tables, the tables' metadata and the whole write-ahead log were read only at start-up.
 

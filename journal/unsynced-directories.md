@@ -10,4 +10,4 @@ review 6, K5. Found by a model reviewer, with `strace`.
 
 **Cost.** A few syncs when a data directory is created or started.
 
-**Tests.** `parent_of_every_new_directory_is_synced` and `parent_of_the_archive_is_synced_by_each_opening` record the syncs. The second fails without its sync. The calls from `zimra-admin` have no test.
+**Tests.** `parent_of_every_new_directory_is_synced` and `parent_of_the_archive_is_synced_by_each_opening` record the syncs. The second fails without its sync. The calls from `zimra-admin` have no test; `strace` shows the syncs of `zimra init`.

@@ -2,9 +2,8 @@
 //!
 //! `cluster.toml` is written last and atomically, so a directory that has it is complete.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, Path};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -14,6 +13,7 @@ use tempfile::NamedTempFile;
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_orbit::Schedule;
 use zimra_protocol::{SatelliteId, Timestamp};
+use zimra_storage::{create_directory, create_directory_with_mode};
 use zimra_transport::{Connector, Credential, Role, generate_credentials};
 
 use crate::fixed_keys::FixedKeys;
@@ -43,7 +43,10 @@ impl Cluster {
         config.host_strides = config.host_strides.or_else(|| schedule.select_host_strides());
         let cluster = Self::new(root, config)?;
         cluster.check_unused()?;
-        generate_credentials(&cluster.directory.get_credentials_directory())?;
+        let credentials_directory = cluster.directory.get_credentials_directory();
+        create_directory_with_mode(root, 0o777)?;
+        create_directory(&credentials_directory)?;
+        generate_credentials(&credentials_directory)?;
         cluster.save_config()?;
         Ok(cluster)
     }
@@ -76,11 +79,7 @@ impl Cluster {
         copy.check_unused()?;
         let source = self.directory.get_credentials_directory();
         let target = copy.directory.get_credentials_directory();
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&target)
-            .with_context(|| format!("cannot create {}", target.display()))?;
+        create_directory(&target)?;
         for role in Role::ALL.into_iter().filter(|role| role.get_path(&source).exists()) {
             write_atomically(&role.get_path(&target), &fs::read(role.get_path(&source))?)?;
         }

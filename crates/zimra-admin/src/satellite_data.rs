@@ -125,7 +125,7 @@ impl Cluster {
         if recorded.is_some_and(|recorded| recorded == current) {
             return Ok(());
         }
-        fs::create_dir_all(directory)?;
+        zimra_storage::create_directory_with_mode(&directory, 0o777)?;
         write_atomically(&path, &current.to_json())
     }
 
