@@ -8,6 +8,7 @@ use zimra_protocol::import::ImportBatch;
 use zimra_protocol::{CellId, Cursor, Error, MonotonicTime, Priority, SatelliteId, Token};
 use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
+use crate::validation::create_field_error;
 use crate::{CallOptions, CellCall, CellReply, ReplyWindow, Service, WorkerCall, WorkerReply};
 use crate::{accounts, archive, clock, handoff_flush, messaging, outbox, publishing};
 
@@ -129,6 +130,10 @@ impl Service {
                 archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)
             }
             CellCall::Import(batch) => {
+                // An empty handle marks a deleted account.
+                if batch.accounts.iter().any(|account| account.handle.is_empty()) {
+                    return Err(create_field_error("handle", "handle must not be empty"));
+                }
                 self.propose_command(cell, batch.clone()).await.map(|()| CellReply::Imported)
             }
         }
@@ -205,6 +210,7 @@ impl Service {
     /// [`Self::handle_follower_effects`] for it.
     pub fn handle_lease_released(&self, cell: CellId, drain_duration: Duration) {
         clock::handle_lease_released(self, cell);
+        accounts::handle_lease_released(self, cell);
         messaging::handle_lease_released(self, cell, drain_duration);
         publishing::handle_lease_released(self, cell);
         outbox::handle_lease_released(self, cell);
@@ -230,6 +236,7 @@ impl Service {
     /// Returns this worker's metrics. A counter's name ends in `_total`.
     pub fn list_metrics(&self) -> Vec<(&'static str, u64)> {
         [
+            accounts::list_metrics(self),
             messaging::list_metrics(self),
             publishing::list_metrics(self),
             outbox::list_metrics(self),

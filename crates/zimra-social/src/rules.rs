@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AdvanceClock, CellState, Command, Outcome, TypedRequest};
+use crate::{AdvanceClock, CellState, Command, Effects, Outcome, TypedRequest, accounts};
 
 /// The behaviour of commands, named after the release that introduced it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,9 +43,10 @@ impl TypedRequest<Command, Outcome> for SetRules {
     }
 }
 
-pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules) {
+pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules, effects: &mut Effects) {
     crate::clock::advance_clock(state, AdvanceClock(state.clock.get_time()));
     if rules > state.clock.get_rules() {
         state.clock.rules = Some(rules);
+        accounts::restart_erasures(state, effects);
     }
 }

@@ -57,8 +57,10 @@ checkpoint_fields!(CellState {
     sign_in_limits,
     messaging.previews,
     messaging.peer_names,
-    erasures,
+    erasures.accounts,
+    erasures.conversations,
     clock.rules,
+    erasures.rejoined_conversations,
 });
 
 impl CellState {
@@ -89,6 +91,7 @@ impl CellState {
         let previous_ends = DeliveryClass::ALL.map(|class| (class, get_end(self, class)));
         let mut effects = Effects::new();
         let outcome = self.dispatch_command(command, &mut effects).unwrap_or_else(Outcome::Refused);
+        messaging::archive_full_logs(self, &effects);
         for (class, previous_end) in previous_ends {
             if get_end(self, class) != previous_end {
                 effects.push(Effect::Outbox(class));
@@ -145,7 +148,7 @@ impl CellState {
                 Ok(Outcome::ClockAdvanced)
             }
             Command::SetRules(command) => {
-                rules::set_rules(self, command);
+                rules::set_rules(self, command, effects);
                 Ok(Outcome::RulesSet)
             }
         }

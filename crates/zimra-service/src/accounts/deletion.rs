@@ -2,9 +2,13 @@
 //!
 //! The remaining work is replicated, and each step is idempotent, so every holder continues it.
 
+use std::cell::RefCell;
+use std::time::Duration;
+
 use futures::{StreamExt, stream};
+use rustc_hash::FxHashMap;
 use zimra_protocol::api::{Password, Request};
-use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, MonotonicTime};
 use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
 
 use super::passwords::{get_confirmation_hash, verify_password};
@@ -15,6 +19,23 @@ use crate::steps::STEP_ITEM_COUNT;
 
 /// A cell erases no more of a deleted account while this many erasures wait for the archive.
 const MAX_PENDING_ERASURES: usize = 16_384;
+/// An erasure whose steps have all failed for this long is reported. A tenure is longer.
+const STALL_DURATION: Duration = Duration::from_secs(30);
+
+/// For each cell, since when all steps of its erasures have failed.
+#[derive(Default)]
+pub(super) struct FailingErasures(RefCell<FxHashMap<CellId, MonotonicTime>>);
+
+pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
+    service.accounts.failing_erasures.0.borrow_mut().remove(&cell);
+}
+
+pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
+    let start_times = service.accounts.failing_erasures.0.borrow();
+    let now = service.host.get_time().monotonic;
+    let stall_count = start_times.values().filter(|&&start| now - start > STALL_DURATION).count();
+    vec![("stalled_account_erasures", stall_count as u64)]
+}
 
 pub(super) async fn delete_account(
     service: &Service,
@@ -59,15 +80,24 @@ pub(crate) async fn erase_accounts(service: &Service, cell: CellId) -> Result<()
         let indexes = Vec::from_iter(erasures.accounts.iter().map(|(&index, _)| index));
         (indexes, Vec::from_iter(erasures.conversations.iter().map(|(&key, &next)| (key, next))))
     };
-    let mut result = Ok(());
+    let mut results = Vec::new();
     for index in indexes {
-        result = result.and(erase_local_data(service, cell, index).await);
+        results.push(erase_local_data(service, cell, index).await);
     }
     let steps = stream::iter(conversations).map(|((index, conversation), end_sequence)| {
         erase_page(service, AccountKey { cell, index }, conversation, end_sequence)
     });
-    let results = steps.buffer_unordered(STEP_ITEM_COUNT);
-    results.fold(result, async |first, next| first.and(next)).await
+    results.extend(steps.buffer_unordered(STEP_ITEM_COUNT).collect::<Vec<_>>().await);
+    // `Overloaded` waits for an archiver or an outbox, each of which reports its own stall.
+    let is_failure =
+        |it: &Result<(), Error>| it.as_ref().is_err_and(|it| it.code != ErrorCode::Overloaded);
+    let mut start_times = service.accounts.failing_erasures.0.borrow_mut();
+    if results.iter().all(is_failure) {
+        start_times.entry(cell).or_insert(service.host.get_time().monotonic);
+    } else {
+        start_times.remove(&cell);
+    }
+    results.into_iter().collect()
 }
 
 async fn erase_local_data(service: &Service, cell: CellId, index: u32) -> Result<(), Error> {

@@ -22,7 +22,9 @@ use zimra_social::define_requests;
 pub(crate) use authentication::{
     admit_request, authenticate_request, check_session, decrypt_session, find_home_cell,
 };
-pub(crate) use deletion::{check_erasure_backlog, erase_accounts};
+pub(crate) use deletion::{
+    check_erasure_backlog, erase_accounts, handle_lease_released, list_metrics,
+};
 pub(crate) use rate_limiter::RateLimiter;
 use sessions::SignInSource;
 use sign_up_limit::{CountSignUp, SignUpBuckets};
@@ -33,6 +35,7 @@ use crate::{Service, messaging};
 pub(crate) struct WorkerState {
     writes: RateLimiter<AccountKey>,
     sign_ups: SignUpBuckets,
+    failing_erasures: deletion::FailingErasures,
 }
 
 /// Asks for the password hash of the account with this index, for a sign-in from this source.
@@ -47,6 +50,10 @@ pub struct GetProfile(u32);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetSummaries(pub(crate) Vec<u32>);
 
+/// Asks whether the account with this index is deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsDeleted(pub(crate) u32);
+
 define_requests! {
     Accounts: CellCall -> CellReply {
         CreateAccount -> u32,
@@ -55,6 +62,7 @@ define_requests! {
         GetPasswordHash -> PasswordHash,
         GetProfile -> Box<Profile>,
         GetSummaries -> Vec<AccountSummary>,
+        IsDeleted -> bool,
     }
 }
 
@@ -88,6 +96,9 @@ pub(crate) async fn handle_cell_call(
             let summaries = indexes.iter().map(|&index| service.get_local_summary(&state, index));
             CellReply::GetSummaries(summaries.collect())
         }
+        CellCall::IsDeleted(IsDeleted(index)) => CellReply::IsDeleted(
+            read_cell()?.accounts.get(*index).is_some_and(|it| it.is_deleted()),
+        ),
     })
 }
 

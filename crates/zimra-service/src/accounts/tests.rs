@@ -6,6 +6,7 @@ use argon2::Argon2;
 use futures::future::join_all;
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{AccountRequest, Password, Profile, Request, Response, SessionInfo};
+use zimra_protocol::import::{ImportBatch, ImportedAccount};
 use zimra_protocol::limits::MAX_SESSIONS;
 use zimra_protocol::{AccountKey, CellId, ErrorCode, Timestamp, Token};
 use zimra_social::accounts::{CreateAccount, PasswordHash};
@@ -406,4 +407,12 @@ fn deletion_needs_the_password_and_then_ends_every_session_for_good() {
     assert_eq!(sign_in(&cluster, PASSWORD).err(), Some(ErrorCode::InvalidCredentials));
     let sign_up = TestUser::open_session(&cluster, &build_sign_up("amara", PASSWORD, LAGOS));
     assert_eq!(sign_up.err(), Some(ErrorCode::HandleTaken));
+}
+
+#[test]
+fn import_of_an_empty_handle_is_refused() {
+    let cluster = TestCluster::new();
+    let batch = ImportBatch { accounts: vec![ImportedAccount::default()], ..Default::default() };
+    let result = cluster.block_on(cluster.get_access_service().import_batch(CellId(1), batch));
+    assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::InvalidRequest));
 }

@@ -1,34 +1,16 @@
-//! Moves old entries of change logs to the archive, and reads them back. So an event stream resumes
+//! Reads the old entries of change logs back from the archive. So an event stream resumes
 //! from a cursor of any age, while a handoff carries only a few entries of each account.
 
-use std::cell::RefCell;
 use std::ops::RangeInclusive;
 
-use rustc_hash::FxHashSet;
 use zimra_protocol::{AccountKey, Error, ErrorCode, codec};
-use zimra_social::messaging::{ArchiveChanges, Change, OldChanges};
+use zimra_social::messaging::{Change, OldChanges};
 use zimra_social::streams::StreamKey;
 
 use crate::Service;
 
 /// The records that one round trip of a search reads.
 const SAMPLE_COUNT: u64 = 32;
-
-/// The accounts whose [`ArchiveChanges`] is in flight.
-#[derive(Default)]
-pub(super) struct ArchivingAccounts(RefCell<FxHashSet<AccountKey>>);
-
-pub(super) fn start_archiving(service: &Service, account: AccountKey) {
-    if service.messaging.archiving_accounts.0.borrow_mut().insert(account) {
-        service.spawn_task(async move |service| {
-            let command =
-                ArchiveChanges { index: account.index, now: service.host.get_time().wall };
-            // The account's next change repeats a command that fails.
-            let _ = service.propose_in_background(account.cell, command).await;
-            service.messaging.archiving_accounts.0.borrow_mut().remove(&account);
-        });
-    }
-}
 
 /// Returns the changes of `owner` after `position` and up to `last_position`, or `CursorExpired` if
 /// any of them is neither in the log nor in the archive.

@@ -74,8 +74,13 @@ pub(super) async fn create_conversation(
             service.propose_write(cell, caller, Some(write), command).await?
         }
     };
-    let membership = Membership { service, caller, conversation };
-    get_conversation(membership).await
+    let response = get_conversation(Membership { service, caller, conversation }).await?;
+    if let (Response::Conversation(it), Some(account)) = (&response, conversation.find_peer(caller))
+        && matches!(&it.kind, ConversationKind::Direct { peer } if peer.handle.is_empty())
+    {
+        super::sender_erasure::close_if_deleted(service, caller, account).await?;
+    }
+    Ok(response)
 }
 
 /// Returns the distinct accounts other than `caller`, in the order of their ids.

@@ -9,6 +9,7 @@ use zimra_social::messaging::{
 
 use super::{Membership, commit_view};
 use crate::Service;
+use crate::outbox::check_capacity;
 
 /// Asks a conversation's home cell to delete a message of `caller`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +49,7 @@ pub(super) async fn erase_message(service: &Service, call: &DeleteMessage) -> Re
     match decode_content(&record)? {
         Content::Deleted => {}
         Content::Text(_) => {
+            check_capacity(service, conversation)?;
             let now = service.host.get_time().wall;
             let command = EraseMessage { conversation, sequence, now };
             service.propose_write(cell, caller, identity, command).await?;

@@ -34,6 +34,7 @@ use zimra_social::messaging::{
     ChangeGroup, CloseIntent, Effect, GroupChange, MergePage, MergeView, ReadState, SetPreview,
     StorePreviews, View, create_not_found_error,
 };
+use zimra_social::publishing::CloseDirect;
 
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
@@ -55,7 +56,7 @@ use pages::{Page, ReadPages};
 pub(crate) struct WorkerState {
     waiters: waiters::Waiters,
     intents: intents::WorkerState,
-    archiving_accounts: change_archive::ArchivingAccounts,
+    erasure_schedule: sender_erasure::ErasureSchedule,
     record_cache: RefCell<record_cache::RecordCache>,
     deferred_previews: deferred_previews::DeferredPreviews,
     new_conversations: RateLimiter<AccountKey>,
@@ -81,6 +82,7 @@ define_requests! {
         ReadPages -> Vec<Option<Page>>,
         PollEvents -> EventBatch,
         EraseSender -> u64,
+        CloseDirect -> (),
     }
 }
 
@@ -126,6 +128,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::EraseSender(call) => {
             Box::pin(sender_erasure::erase_page(service, call)).await.map(CellReply::EraseSender)
+        }
+        CellCall::CloseDirect(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::CloseDirect)
         }
         CellCall::PollEvents(call) => {
             Box::pin(events::answer_poll(service, call)).await.map(CellReply::PollEvents)
@@ -235,9 +240,7 @@ async fn commit_view(
 pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
     match effect {
         Effect::InboxChanged(index) => wake_streams(service, AccountKey { cell, index }),
-        Effect::ChangeLogFull(index) => {
-            change_archive::start_archiving(service, AccountKey { cell, index });
-        }
+        Effect::ChangeLogFull(_) => {}
         Effect::IntentOpened => intents::watch_cell(service, cell),
     }
 }

@@ -1,18 +1,38 @@
 //! Turns the messages of a deleted account into tombstones, one page of a conversation at a time.
+//!
+//! Each erasure updates the inbox of every member, on every replica. So a call proposes a bounded
+//! number of inbox updates at a time and waits for their commit, and all calls of a worker share one
+//! rate, however many accounts and conversations they are for.
+
+use std::cell::Cell;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, MonotonicTime};
 use zimra_social::messaging::{ChangeGroup, EraseMessage, GroupChange, get_view, is_live_message};
 use zimra_social::publishing::CloseDirect;
 
 use crate::Service;
-use crate::accounts::check_erasure_backlog;
+use crate::accounts::{IsDeleted, check_erasure_backlog};
+use crate::outbox::check_capacity;
 
-/// Asks a conversation's home cell to erase the messages of `sender` in the page before `end_sequence`.
-/// It returns the `end_sequence` of the next call, or 0.
+/// The inbox updates of one step, unless a single command has more.
+const STEP_UPDATE_COUNT: usize = 1024;
+/// The time that the schedule gives one inbox update, which is several times what it takes.
+const UPDATE_INTERVAL: Duration = Duration::from_micros(5);
+/// A call starts no step later than this, so that it answers before its caller's timeout. It
+/// covers one step for each concurrent call of one cell.
+const MAX_CALL_DURATION: Duration = Duration::from_millis(700);
+
+/// The time at which a worker may start its next step.
+#[derive(Default)]
+pub(super) struct ErasureSchedule(Cell<MonotonicTime>);
+
+/// Asks a conversation's home cell to erase the messages of `sender` in the page before `end_sequence`,
+/// or the newest of them. It returns the `end_sequence` of the next call, or 0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EraseSender {
     pub(crate) conversation: ConversationKey,
@@ -24,26 +44,71 @@ pub struct EraseSender {
 pub(super) async fn erase_page(service: &Service, call: &EraseSender) -> Result<u64, Error> {
     let EraseSender { conversation, sender, end_sequence } = *call;
     let cell = conversation.get_home_cell();
-    check_erasure_backlog(service, cell)?;
+    let deadline = service.host.get_time().monotonic + MAX_CALL_DURATION;
+    let inbox_count =
+        service.host.read_cell(cell)?.messaging.conversations.count_participants(conversation);
+    let step_length = (STEP_UPDATE_COUNT / inbox_count.max(1)).clamp(1, MAX_PAGE_ITEMS as usize);
+    let admit_step = || admit_updates(service, conversation, step_length * inbox_count, deadline);
+    // The first step includes the departure and the read, so that an admitted call makes progress.
+    admit_step().await?;
     if end_sequence == u64::MAX {
         refuse_late_sends(service, conversation, sender).await?;
     }
     let Ok(view) = get_view(&*service.host.read_cell(cell)?, conversation, sender) else {
         return Ok(0);
     };
+    check_erasure_backlog(service, cell)?;
     let (ranges, has_more) =
         view.select_page(MessageRange::Before(end_sequence), MAX_PAGE_ITEMS.into());
     let next_sequence = ranges.first().filter(|_| has_more).map_or(0, |range| *range.start());
     let ranges = Vec::from_iter(ranges.into_iter().map(|range| (conversation.into(), range)));
     let records = service.read_ranges(cell, &ranges).await?.into_iter().flatten();
-    let now = service.host.get_time().wall;
-    let erasures = records
-        .filter(|(_, record)| record.sender == sender && is_live_message(record))
-        .map(|(sequence, _)| {
+    let messages = records.filter(|(_, record)| record.sender == sender && is_live_message(record));
+    let sequences = Vec::from_iter(messages.map(|(sequence, _)| sequence));
+    for (index, step) in sequences.rchunks(step_length).enumerate() {
+        if index > 0 && admit_step().await.is_err() {
+            return Ok(step[step.len() - 1] + 1);
+        }
+        let now = service.host.get_time().wall;
+        let erasures = step.iter().map(|&sequence| {
             service.propose_command(cell, EraseMessage { conversation, sequence, now })
         });
-    try_join_all(erasures).await?;
+        try_join_all(erasures).await?;
+    }
     Ok(next_sequence)
+}
+
+/// Waits until the worker may propose `update_count` inbox updates of `conversation`. Returns
+/// `Overloaded` if that is after `deadline`, or if other cells are behind with the earlier ones.
+async fn admit_updates(
+    service: &Service,
+    conversation: ConversationKey,
+    update_count: usize,
+    deadline: MonotonicTime,
+) -> Result<(), Error> {
+    check_capacity(service, conversation)?;
+    let next_start = &service.messaging.erasure_schedule.0;
+    let start = next_start.get().max(service.host.get_time().monotonic);
+    if start > deadline {
+        return Err(ErrorCode::Overloaded.into());
+    }
+    next_start.set(start + UPDATE_INTERVAL * update_count as u32);
+    service.host.sleep_until(start).await;
+    Ok(())
+}
+
+/// Closes the direct conversation of `caller` and `account` if the latter is deleted. Its own cell
+/// does so only when it learns of the conversation, which can be after the first message.
+pub(super) async fn close_if_deleted(
+    service: &Service,
+    caller: AccountKey,
+    account: AccountKey,
+) -> Result<(), Error> {
+    if service.call_cell(account.cell, IsDeleted(account.index)).await? {
+        let cell = ConversationKey::from_pair(caller, account).get_home_cell();
+        service.call_cell(cell, CloseDirect { account, peer: caller }).await?;
+    }
+    Ok(())
 }
 
 /// A send can be in flight when its account is deleted, and must not be stored behind the scan.

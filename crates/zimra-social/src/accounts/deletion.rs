@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
 
 use super::{Account, PasswordCheck, apply_verdict, is_password_correct};
-use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, Effect, Effects, Table, messaging, publishing};
+use crate::{CellState, Effect, Effects, Rules, Table, messaging, publishing};
 
 /// Deletes an account if the password is correct.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,9 +43,9 @@ pub struct Erasures {
     pub accounts: Table<u32, Option<u32>>,
     /// By account index and conversation, the [`RecordErasure::first_erased_sequence`].
     pub conversations: Table<(u32, ConversationKey), u64>,
+    /// Those of `conversations` that the account has joined during their erasure, which then repeats.
+    pub(crate) rejoined_conversations: Table<(u32, ConversationKey), ()>,
 }
-
-checkpoint_fields!(Erasures { accounts, conversations });
 
 impl Erasures {
     /// Returns whether all deleted accounts are erased.
@@ -54,10 +53,32 @@ impl Erasures {
         self.accounts.is_empty() && self.conversations.is_empty()
     }
 
+    /// Makes a deleted account leave a conversation that it has joined after its deletion.
+    pub(crate) fn restart_erasure(
+        &mut self,
+        key: (u32, ConversationKey),
+        rules: Rules,
+        effects: &mut Effects,
+    ) {
+        if rules < Rules::V0_5 {
+            return;
+        }
+        // The `RecordErasure` of a step in flight would overwrite a new start.
+        if self.conversations.get(&key).is_some() {
+            self.rejoined_conversations.insert(key, ());
+        } else {
+            self.conversations.insert(key, u64::MAX);
+            effects.push(Effect::Publishing(publishing::Effect::ErasurePending));
+        }
+    }
+
     pub(super) fn record_erasure(&mut self, command: &RecordErasure) {
         let key = (command.index, command.conversation);
         if command.first_erased_sequence == 0 {
-            self.conversations.remove(&key);
+            match self.rejoined_conversations.remove(&key) {
+                Some(()) => self.conversations.insert(key, u64::MAX),
+                None => self.conversations.remove(&key),
+            };
         } else if let Some(sequence) = self.conversations.get_mut(&key) {
             *sequence = command.first_erased_sequence.min(*sequence);
         }
@@ -108,5 +129,17 @@ pub(super) fn erase_account_data(state: &mut CellState, index: u32) {
         state.erasures.accounts.insert(index, Some(next_sequence));
     } else {
         state.erasures.accounts.remove(&index);
+    }
+}
+
+/// Repeats the erasure of every deleted account's conversations, because rules before
+/// [`Rules::V0_5`] let it join them afterwards.
+pub(crate) fn restart_erasures(state: &mut CellState, effects: &mut Effects) {
+    let is_deleted = |&index: &u32| state.accounts.get(index).is_some_and(Account::is_deleted);
+    for index in state.accounts.list_indexes().filter(is_deleted) {
+        let account = AccountKey { cell: state.cell, index };
+        for conversation in state.messaging.inboxes.list_conversations(account) {
+            state.erasures.restart_erasure((index, conversation), state.clock.get_rules(), effects);
+        }
     }
 }

@@ -21,6 +21,7 @@ pub use commands::{
     ChangePassword, Command, CreateAccount, OpenSession, OpenSessionV1, Outcome, PasswordCheck,
     RevokeSession, SetSuspended, UpdateProfile,
 };
+pub(crate) use deletion::restart_erasures;
 pub use deletion::{DeleteAccount, EraseAccountData, Erasures, RecordErasure};
 pub(crate) use import::import_batch;
 pub(crate) use recent_writes::RecentWrites;

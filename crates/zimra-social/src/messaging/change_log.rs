@@ -4,8 +4,8 @@
 //! share an entry, which then covers several positions. Only the last position is stored, so a
 //! reader finds its own by counting back from the end.
 //!
-//! The holder moves the oldest entries of a full log to a stream, and thereby to the archive. Entries
-//! expire only if it fails to.
+//! The command that fills a log moves its oldest entries to a stream, and thereby to the archive.
+//! Entries are discarded only in the replay of commands before [`crate::Rules::V0_5`].
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::Timestamp;
 
-/// The length from which the holder archives entries.
+/// The length from which entries are archived.
 const FULL_ENTRY_COUNT: usize = 64;
 /// The entries that stay behind. They serve slow readers.
 const RETAINED_ENTRY_COUNT: usize = 16;
@@ -75,7 +75,7 @@ impl ChangeLog {
     /// Returns whether the log holds a change that `push_change` added.
     pub(super) fn contains_change(&self, row_index: u32, kind: ChangeKind, sequence: u64) -> bool {
         let entry = Entry { kind, row_index, first_sequence: sequence, position_count: 1 };
-        self.entries.contains(&entry)
+        self.entries.iter().rev().take(MAX_ENTRY_COUNT).any(|it| *it == entry)
     }
 
     pub(super) fn get_last_position(&self) -> u64 {
@@ -137,15 +137,17 @@ impl ChangeLog {
     }
 
     fn push_entry(&mut self, entry: Entry) {
-        if self.entries.len() == MAX_ENTRY_COUNT {
-            self.entries.pop_front();
-        }
         if self.entries.len() == self.entries.capacity() {
             // A loaded log has no spare capacity, and most get few entries before the next handoff.
             self.entries.reserve_exact((self.entries.len() / 8).max(4));
         }
         self.entries.push_back(entry);
         self.period_entry_count = self.period_entry_count.saturating_add(1);
+    }
+
+    /// Removes the oldest entries beyond `MAX_ENTRY_COUNT`.
+    pub(super) fn remove_excess_entries(&mut self) {
+        self.entries.drain(..self.entries.len().saturating_sub(MAX_ENTRY_COUNT));
     }
 
     /// Once per `RETENTION`, removes the entries that are older than the period that has just ended.
@@ -229,6 +231,7 @@ mod tests {
     fn position_outside_the_log_is_refused() {
         let mut log = ChangeLog::default();
         push_unmergeable_entries(&mut log, MAX_ENTRY_COUNT + 10);
+        log.remove_excess_entries();
         assert!(log.list_changes(9).is_none());
         assert_eq!(log.list_changes(10).unwrap().count(), MAX_ENTRY_COUNT);
         assert_eq!(log.list_changes(log.get_last_position()).unwrap().count(), 0);

@@ -8,8 +8,8 @@ use zimra_protocol::{AccountKey, ConversationKey, codec};
 use super::change_log::{ChangeKind, ChangeLog, LoggedChange};
 use super::commands::ArchiveChanges;
 use super::row::RowKey;
-use crate::CellState;
 use crate::streams::{Body, Record, StreamKey};
+use crate::{CellClock, CellState, Effect, Effects};
 
 /// One position of an account's event stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +49,15 @@ impl OldChanges {
     pub fn list_changes(&self, owner: AccountKey, position: u64) -> impl Iterator<Item = Change> {
         let changes = self.log.list_changes(position).into_iter().flatten();
         changes.map_while(move |it| Some(Change::new(it, *self.keys.get(&it.row_index)?, owner)))
+    }
+}
+
+/// Archives the change logs that the command with `effects` has filled.
+pub(crate) fn archive_full_logs(state: &mut CellState, effects: &Effects) {
+    for effect in effects {
+        if let Effect::Messaging(super::Effect::ChangeLogFull(index)) = *effect {
+            archive_changes(state, ArchiveChanges { index, now: CellClock::UNUSED_WALL_TIME });
+        }
     }
 }
 

@@ -166,7 +166,8 @@ pub struct CloseIntent {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Barrier;
 
-/// Moves the oldest entries of an account's change log to a stream, if the log is full.
+/// Moves the oldest entries of an account's change log to a stream, if the log is full. Versions up
+/// to 0.4.0 logged it, and only replay uses it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ArchiveChanges {
     /// The account.

@@ -158,6 +158,12 @@ impl Conversations {
         cells.filter(move |&cell| previous.replace(cell) != Some(cell))
     }
 
+    /// Counts the current and former members, all of whom a deletion or a change visits.
+    pub fn count_participants(&self, conversation: ConversationKey) -> usize {
+        let former_members = self.list_former_members(conversation, None);
+        self.list_members(conversation, None).chain(former_members).count()
+    }
+
     /// Like [`Self::list_members`], for those who have left.
     pub(super) fn list_former_members(
         &self,

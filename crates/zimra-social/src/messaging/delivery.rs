@@ -197,7 +197,7 @@ pub(super) fn deliver_topic(
     topic.visit_recipients(conversations, sequence, None, |(account, spans)| {
         if account.cell != state.cell {
             has_remote_recipient = true;
-        } else if state.accounts.get(account.index).is_some() {
+        } else if let Some(recipient) = state.accounts.get(account.index) {
             let spans = exclude_gaps(spans, &state.streams.gaps, update.conversation);
             let changes = inboxes.merge_update(
                 account,
@@ -207,6 +207,10 @@ pub(super) fn deliver_topic(
                 state.clock,
                 effects,
             );
+            if changes.has_joined && recipient.is_deleted() {
+                let key = (account.index, update.conversation);
+                state.erasures.restart_erasure(key, state.clock.get_rules(), effects);
+            }
             handle_row_changes(account, changes, peer_names, &mut state.outbox);
         }
     });
@@ -300,7 +304,7 @@ pub(crate) fn apply_notice(
 ) {
     for &(index, ref spans) in recipients {
         let account = AccountKey { cell: state.cell, index };
-        if state.accounts.get(index).is_some() {
+        if let Some(recipient) = state.accounts.get(index) {
             let Messaging { inboxes, peer_names, .. } = &mut state.messaging;
             let changes = inboxes.merge_update(
                 account,
@@ -310,6 +314,10 @@ pub(crate) fn apply_notice(
                 state.clock,
                 effects,
             );
+            if changes.has_joined && recipient.is_deleted() {
+                let key = (account.index, update.conversation);
+                state.erasures.restart_erasure(key, state.clock.get_rules(), effects);
+            }
             handle_row_changes(account, changes, peer_names, &mut state.outbox);
         }
     }

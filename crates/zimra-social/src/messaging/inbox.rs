@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_LISTED_CONVERSATIONS;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, Timestamp};
@@ -21,7 +22,7 @@ use super::unread::{Exclusions, ReadState};
 use super::view::{Progress, Span, list_absences};
 use crate::accounts::RecentWrites;
 use crate::recovery::SKIPPED_POSITION_COUNT;
-use crate::{CellClock, DenseTable, Effects, PrefetchBatch, prefetch_value};
+use crate::{CellClock, DenseTable, Effects, PrefetchBatch, Rules, prefetch_value};
 
 /// A change of a conversation, as each member's inbox merges it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -35,9 +36,11 @@ pub(super) struct Update {
     pub(super) now: Timestamp,
 }
 
-/// The peers of the direct conversations that an update has added to an inbox, and evicted from it.
+/// The conversation that an update has added to an inbox, and the one that it has evicted.
 #[derive(Default)]
 pub(super) struct RowChanges {
+    /// Whether the owner has joined the conversation, for the first time or again.
+    pub(super) has_joined: bool,
     pub(super) added_peer: Option<AccountKey>,
     pub(super) evicted_peer: Option<AccountKey>,
 }
@@ -151,14 +154,17 @@ impl Inboxes {
         };
         let has_current_rules = clock.is_running();
         let (inbox, exclusions) = (self.inboxes.get_or_default(owner.index), &mut self.exclusions);
-        inbox.log.remove_expired_entries(clock.resolve_time(update.now));
+        if clock.get_rules() < Rules::V0_5 {
+            inbox.log.remove_expired_entries(clock.resolve_time(update.now));
+        }
         let previous_position = inbox.log.get_last_position();
         let row_index = inbox.find_row(key).unwrap_or_else(|_| {
-            if let Some(evicted_key) = inbox.evict_row() {
+            if let Some(evicted_key) = inbox.evict_row(clock.get_rules()) {
                 exclusions.remove_read_ranges((owner.index, evicted_key), u64::MAX);
                 changes.evicted_peer = evicted_key.get_peer().filter(|_| has_current_rules);
             }
             changes.added_peer = key.get_peer().filter(|_| has_current_rules);
+            changes.has_joined = true;
             inbox.insert_row(key)
         });
         let Row { progress: previous, read_sequence: previous_read, .. } = inbox.rows[row_index];
@@ -168,7 +174,8 @@ impl Inboxes {
             // The event of the account's own record implies the read position.
             inbox.rows[row_index].read_sequence = last_sequence;
         }
-        inbox.merge_records(row_index, spans, last_sequence, has_current_rules);
+        changes.has_joined |=
+            inbox.merge_records(row_index, spans, last_sequence, has_current_rules);
         inbox.merge_deletions(row_index, update);
         if is_own_record {
             inbox.raise_read_sequence(row_index, last_sequence);
@@ -191,7 +198,7 @@ impl Inboxes {
         if inbox.log.get_last_position() > previous_position {
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
         }
-        inbox.report_full_log(owner, effects);
+        inbox.limit_log(owner, clock.get_rules(), effects);
         changes
     }
 
@@ -236,6 +243,7 @@ impl Inboxes {
         &mut self,
         owner: AccountKey,
         command: &MarkRead,
+        rules: Rules,
         effects: &mut Effects,
     ) -> Result<(), Error> {
         let row_index = RowKey::new(owner, command.conversation)
@@ -253,7 +261,7 @@ impl Inboxes {
         inbox.recent_reads.record_write(command.write);
         inbox.raise_read_sequence(row_index, sequence);
         self.exclusions.remove_read_ranges((owner.index, inbox.rows[row_index].key), sequence);
-        inbox.report_full_log(owner, effects);
+        inbox.limit_log(owner, rules, effects);
         Ok(())
     }
 
@@ -287,17 +295,24 @@ impl Inbox {
         self.rows.binary_search_by_key(&key, |row| row.key)
     }
 
-    fn report_full_log(&self, owner: AccountKey, effects: &mut Effects) {
-        if self.log.is_full() {
+    fn limit_log(&mut self, owner: AccountKey, rules: Rules, effects: &mut Effects) {
+        if rules < Rules::V0_5 {
+            self.log.remove_excess_entries();
+        } else if self.log.is_full() {
             effects.push(crate::Effect::Messaging(Effect::ChangeLogFull(owner.index)));
         }
     }
 
     /// Removes the least recently changed row of a full inbox. Other accounts can add rows, and an
     /// inbox must fit in one frame of a checkpoint.
-    fn evict_row(&mut self) -> Option<RowKey> {
-        let indexes = (self.rows.len() >= MAX_LISTED_CONVERSATIONS).then_some(0..self.rows.len());
-        let oldest_index = indexes?.min_by_key(|&index| self.rows[index].change_position)?;
+    fn evict_row(&mut self, rules: Rules) -> Option<RowKey> {
+        let indexes =
+            (self.rows.len() >= MAX_LISTED_CONVERSATIONS).then_some(0..self.rows.len())?;
+        // An entry of the log needs its row until it is archived.
+        let logged_indexes = self.log.list_row_indexes().filter(|_| rules >= Rules::V0_5);
+        let logged_indexes = FxHashSet::from_iter(logged_indexes);
+        let indexes = indexes.filter(|&index| !logged_indexes.contains(&(index as u32)));
+        let oldest_index = indexes.min_by_key(|&index| self.rows[index].change_position)?;
         self.log.remove_row(oldest_index as u32);
         Some(self.rows.remove(oldest_index).key)
     }
@@ -311,14 +326,15 @@ impl Inbox {
         row_index
     }
 
+    /// Returns whether the records include the owner's return to the conversation.
     fn merge_records(
         &mut self,
         row_index: usize,
         spans: &[Span],
         last_sequence: u64,
         has_current_rules: bool,
-    ) {
-        let row = &mut self.rows[row_index];
+    ) -> bool {
+        let (row, mut has_rejoined) = (&mut self.rows[row_index], false);
         for span in spans {
             let known_sequence = row.progress.last_sequence;
             let sequences = span.select_sequences(known_sequence, last_sequence);
@@ -327,6 +343,7 @@ impl Inbox {
             }
             let is_rejoining = (1..=span.previous_sequence).contains(&known_sequence);
             if is_rejoining {
+                has_rejoined = true;
                 self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
             }
             if known_sequence == 0 || !has_current_rules {
@@ -336,6 +353,7 @@ impl Inbox {
             row.activity_position = self.log.push_messages(row_index as u32, sequences);
             row.change_position = row.activity_position;
         }
+        has_rejoined
     }
 
     fn merge_deletions(&mut self, row_index: usize, update: &Update) {

@@ -29,6 +29,7 @@ mod view;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
 pub use change_log::ChangeKind;
+pub(crate) use changes::archive_full_logs;
 pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
@@ -93,7 +94,7 @@ pub enum Effect {
     InboxChanged(u32),
     /// The cell has a new open intent.
     IntentOpened,
-    /// The account with this index needs an [`ArchiveChanges`].
+    /// The command has filled the change log of the account with this index, and archives it itself.
     ChangeLogFull(u32),
 }
 
@@ -196,7 +197,12 @@ pub(crate) fn apply_command(
         Command::MarkRead(command) => {
             let owner = AccountKey { cell: state.cell, index: command.index };
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
-            state.messaging.inboxes.mark_read(owner, &command, effects).map(Outcome::MarkRead)
+            let rules = state.clock.get_rules();
+            state
+                .messaging
+                .inboxes
+                .mark_read(owner, &command, rules, effects)
+                .map(Outcome::MarkRead)
         }
         Command::OpenIntent(OpenIntent { id, intent }) => {
             state.send_intents.open_intent(id, intent);

@@ -73,7 +73,7 @@ pub(crate) fn publish_names(state: &mut CellState, index: u32) {
 /// Follows a change of the direct conversations of `owner`.
 pub(super) fn handle_row_changes(
     owner: AccountKey,
-    RowChanges { added_peer, evicted_peer }: RowChanges,
+    RowChanges { added_peer, evicted_peer, .. }: RowChanges,
     peer_names: &mut PeerNames,
     outbox: &mut Outbox,
 ) {

@@ -140,7 +140,7 @@ pub enum Effect {
     ExpansionPending,
     /// `pending_reply_links` has a new link.
     ReplyLinkPending,
-    /// The cell's [`crate::accounts::Erasures`] have a new account.
+    /// The cell's [`crate::accounts::Erasures`] have a new account or conversation.
     ErasurePending,
 }
 

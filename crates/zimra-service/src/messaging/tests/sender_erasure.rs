@@ -133,3 +133,70 @@ fn send_that_races_with_the_deletion_leaves_no_text() {
         assert!([direct, group].iter().all(|&id| read_texts(peer, id).0.is_empty()), "seed {seed}");
     }
 }
+
+/// Returns `member_count` accounts of one cell. The first has 200 messages in each of their groups.
+fn fill_groups(
+    cluster: &TestCluster,
+    group_count: usize,
+    member_count: usize,
+) -> Vec<TestUser<'_>> {
+    let sign_up = |index| TestUser::sign_up(cluster, &format!("member{index}"), LAGOS);
+    let members = Vec::from_iter((0..member_count).map(sign_up));
+    for _ in 0..group_count {
+        let group = members[0].create_conversation(&members, Some("title")).unwrap();
+        (0..200).for_each(|_| drop(members[0].send_text(group, "secret").unwrap()));
+    }
+    members
+}
+
+#[test]
+fn erasure_in_large_groups_is_spread_over_time() {
+    let cluster = create_cluster();
+    let members = fill_groups(&cluster, 10, 100);
+    let get_position = || {
+        cluster.get_state(members[1].key.cell).messaging.inboxes.get_last_position(members[1].key)
+    };
+    let first_position = get_position();
+    let mut position = first_position;
+    members[0].delete_account(PASSWORD).unwrap();
+    for _ in 0..3000 {
+        cluster.advance_time(Duration::from_millis(10));
+        let deletion_count = get_position() - std::mem::replace(&mut position, get_position());
+        let update_count = deletion_count * members.len() as u64;
+        assert!(update_count <= 4096, "{update_count} inboxes were updated within 10 ms");
+    }
+    // Each group also has the records of a promotion and a departure.
+    assert_eq!((position - first_position, is_erased(members[0])), (10 * 202, true));
+}
+
+#[test]
+fn cursor_resumes_after_twenty_thousand_erasures() {
+    let cluster = create_cluster();
+    let [user, reader] = fill_groups(&cluster, 100, 2)[..] else { unreachable!() };
+    let cursor = reader.list_conversations(SyncPosition::Newest, 1).since_cursor;
+    user.delete_account(PASSWORD).unwrap();
+    cluster.advance_time(Duration::from_secs(900));
+    let mut stream = reader.subscribe(Some(cursor));
+    cluster.advance_time(Duration::from_secs(60));
+    assert_eq!(stream.take_error(), None);
+    assert_eq!(stream.take_events().len(), 100 * 202);
+}
+
+#[test]
+fn erasure_without_progress_is_reported_until_it_continues() {
+    let cluster = create_cluster();
+    let (peer, user, _) = create_far_pair(&cluster);
+    let count_stalls = || {
+        let metrics = cluster.get_holder(user.key.cell).list_metrics();
+        metrics.into_iter().find(|(name, _)| *name == "stalled_account_erasures").map(|it| it.1)
+    };
+    peer.set_cell_reachable(false);
+    user.delete_account(PASSWORD).unwrap();
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!(count_stalls(), Some(0));
+    cluster.advance_time(Duration::from_secs(30));
+    assert_eq!(count_stalls(), Some(1));
+    peer.set_cell_reachable(true);
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!(count_stalls(), Some(0));
+}

@@ -19,6 +19,7 @@ fn import_accounts(
     cell: CellId,
     mut accounts: Vec<ImportedAccount>,
 ) -> Result<TestUser<'_>, ErrorCode> {
+    accounts.iter_mut().for_each(|account| account.handle = format!("user{}", account.index));
     let (service, key) =
         (cluster.get_access_service(), AccountKey { cell, index: accounts[0].index });
     let session_id = service.shared.cipher.encrypt_session(SessionKey { account: key, number: 0 });

@@ -1,0 +1,64 @@
+//! Conversations that an account joins during or after its deletion.
+
+use super::*;
+use crate::testing::NetworkFaults;
+use crate::testing::user::{LIMA, PASSWORD};
+
+fn add_member(admin: TestUser, conversation_id: ConversationId, member: TestUser) {
+    let account_id = member.id;
+    admin
+        .execute(ConversationRequest::AddMember { conversation_id, account_id, role: None })
+        .unwrap();
+}
+
+#[test]
+fn deleted_account_leaves_a_later_group_and_passes_on_the_admin_role() {
+    for home in [LAGOS, DHAKA] {
+        let cluster = create_cluster();
+        let admin = TestUser::sign_up(&cluster, "amara", LAGOS);
+        let deleted = TestUser::sign_up(&cluster, "bashir", home);
+        let member = TestUser::sign_up(&cluster, "chidi", LIMA);
+        deleted.delete_account(PASSWORD).unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        let conversation_id = admin.create_conversation(&[], Some("title")).unwrap();
+        [deleted, member].into_iter().for_each(|it| add_member(admin, conversation_id, it));
+        let account_id = admin.id;
+        admin.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+        cluster.advance_time(2 * DELIVERY_TIME);
+        let members = member.get_conversation(conversation_id).unwrap().members.unwrap();
+        let members = Vec::from_iter(members.iter().map(|it| (it.account.account_id, it.role)));
+        assert_eq!(members, [(member.id, zimra_protocol::api::Role::Admin)]);
+    }
+}
+
+#[test]
+fn deleted_account_leaves_a_group_that_adds_it_again_during_the_erasure() {
+    for seed in 0..40 {
+        let cluster = create_cluster();
+        cluster.set_seed(seed);
+        let admin = TestUser::sign_up(&cluster, "amara", LAGOS);
+        let deleted = TestUser::sign_up(&cluster, "bashir", DHAKA);
+        let group = admin.create_conversation(&[deleted], Some("title")).unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        let jitter = Duration::from_millis(100);
+        cluster.set_network_faults(NetworkFaults { jitter, ..NetworkFaults::default() });
+        deleted.delete_account(PASSWORD).unwrap();
+        cluster.advance_time(Duration::from_millis(10 * seed));
+        add_member(admin, group, deleted);
+        cluster.advance_time(5 * DELIVERY_TIME);
+        assert_eq!(admin.get_conversation(group).unwrap().members.unwrap().len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn first_message_to_a_deleted_account_is_refused() {
+    for (home, deleted_home) in [(LAGOS, LAGOS), (LAGOS, DHAKA), (DHAKA, LAGOS)] {
+        let cluster = create_cluster();
+        let sender = TestUser::sign_up(&cluster, "amara", home);
+        let deleted = TestUser::sign_up(&cluster, "bashir", deleted_home);
+        deleted.delete_account(PASSWORD).unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        let direct = sender.create_conversation(&[deleted], None).unwrap();
+        assert_eq!(sender.send_text(direct, "text").map(drop), Err(ErrorCode::Blocked));
+    }
+}
