@@ -49,3 +49,15 @@ fn load_that_exceeds_the_capacity_fails_and_replays_exactly() {
     assert_eq!(first.report, second.report);
     assert_eq!(first.format_timeline(&[]), second.format_timeline(&[]));
 }
+
+#[test]
+#[ignore = "takes minutes, and any change of the product changes which seeds fail"]
+#[should_panic(expected = "overload seeds fail")]
+fn every_overload_seed_passes() {
+    let runs = [LoadScenario::SatelliteOverload, LoadScenario::HostOverload]
+        .into_iter()
+        .flat_map(|it| (0..16).map(move |seed| simulate_load(it, seed, LoadOptions::default())));
+    let failures = runs.filter(|load| !load.report.violations.is_empty());
+    let failures = Vec::from_iter(failures.map(|load| load.to_string()));
+    assert!(failures.is_empty(), "overload seeds fail:\n{}", failures.join("\n"));
+}

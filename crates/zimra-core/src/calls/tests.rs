@@ -332,3 +332,25 @@ fn cancelled_call_leaves_no_timer() {
     fixture.calls.cancel_call(id);
     assert_eq!(fixture.calls.poll_timeout(), None);
 }
+
+#[test]
+#[should_panic(expected = "the refusal is final")]
+fn write_that_is_refused_after_an_interrupted_execution_has_an_unknown_outcome() {
+    for code in [ErrorCode::Unauthenticated, ErrorCode::Suspended, ErrorCode::NotFound] {
+        let mut fixture = Fixture::new(Location::LAGOS);
+        fixture.start_call(true);
+        fixture.context.attempts.borrow_mut()[0].route.attempts.was_interrupted = true;
+        let result = fixture.answer_attempts(&[0], Err(code));
+        assert_eq!(result, Some(Err(ErrorCode::OutcomeUnknown)), "the refusal is final");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the owner is still tried last")]
+fn not_holder_for_an_attempt_after_a_timeout_shows_that_the_owner_is_responsive() {
+    let mut fixture = Fixture::with_resent_call(true);
+    let (now, owner) = (fixture.context.now.get().monotonic, fixture.voters[0]);
+    assert!(!fixture.calls.router.peers.is_responsive(now, owner));
+    fixture.answer_attempts(&[1], Err(ErrorCode::NotHolder));
+    assert!(fixture.calls.router.peers.is_responsive(now, owner), "the owner is still tried last");
+}

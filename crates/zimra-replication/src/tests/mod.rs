@@ -9,3 +9,4 @@ mod model;
 mod random;
 mod restart;
 mod steady_state;
+mod time_limits;

@@ -95,6 +95,14 @@ impl<'a> TestUser<'a> {
         self.cluster.set_reachable(satellite, is_reachable);
     }
 
+    /// Runs `write`, and drops the notices that the home cell sends within `duration` after it.
+    pub(crate) fn drop_notices<T>(&self, duration: Duration, write: impl FnOnce() -> T) {
+        self.set_cell_reachable(false);
+        write();
+        self.cluster.advance_time(duration);
+        self.set_cell_reachable(true);
+    }
+
     /// Opens an event stream on the current holder of the home cell.
     pub(crate) fn subscribe(&self, since: Option<Cursor>) -> TestStream {
         self.subscribe_at(self.cluster.get_holder(self.key.cell), since)

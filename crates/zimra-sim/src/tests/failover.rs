@@ -16,7 +16,7 @@ use crate::random::Random;
 const FAULT_DURATION: Duration = Duration::from_secs(10);
 
 /// Returns a cluster without cells, whose directory has a holder.
-fn start_cluster() -> Cluster {
+pub(super) fn start_cluster() -> Cluster {
     let hardware =
         Hardware { max_turn_delay_us: 50, max_sync_delay_us: 200, max_clock_drift_ppm: 0 };
     let config = ClusterConfig { directory_shard_count: 1, ..ClusterConfig::load_dev() };
@@ -26,7 +26,7 @@ fn start_cluster() -> Cluster {
     cluster
 }
 
-fn run_for(cluster: &mut Cluster, duration: Duration) {
+pub(super) fn run_for(cluster: &mut Cluster, duration: Duration) {
     let mut timer = cluster.start_timer(duration);
     while timer.try_recv() == Ok(None) {
         cluster.handle_next_event();
@@ -41,7 +41,7 @@ fn find_directory_holder(cluster: &Cluster) -> Option<SatelliteId> {
 }
 
 /// Returns a sign-up, which may be repeated, and its cell.
-fn build_sign_up() -> (CellId, ClientFrame) {
+pub(super) fn build_sign_up() -> (CellId, ClientFrame) {
     let (latitude, longitude) = (6.5, 3.4);
     let cell = Location::new(latitude, longitude).unwrap().to_cell();
     let password = Password("password".into());

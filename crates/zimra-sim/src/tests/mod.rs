@@ -7,6 +7,7 @@ mod defects;
 mod failover;
 mod headings;
 mod restarts;
+mod throttled_links;
 
 use crate::Report;
 use crate::parameters::{FaultMode, Parameters};

@@ -18,4 +18,5 @@ mod maintenance;
 mod monitoring;
 mod restore;
 mod rust_client;
+mod schema_limits;
 mod terminal;

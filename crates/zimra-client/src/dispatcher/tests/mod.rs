@@ -5,3 +5,4 @@ mod harness;
 mod network;
 mod retries;
 mod streams;
+mod time_limits;

@@ -148,3 +148,14 @@ fn closing_stream_unsubscribes() {
     harness.send_command(Command::CloseStream { key: 7 });
     assert!(harness.get_network().subscriptions.is_empty());
 }
+
+#[test]
+#[should_panic(expected = "the stream is still on the paused satellite")]
+fn idle_stream_leaves_a_paused_satellite_within_two_seconds() {
+    let mut harness = Harness::start(0);
+    let (owner, mut reader) = (harness.tenure.owner, Reader::open(&mut harness, 0));
+    harness.get_network().set_behaviour(owner, Behaviour::Paused);
+    harness.get_network().event_count += 1;
+    harness.run_for(2000);
+    assert_eq!(reader.read_events(), Ok(1), "the stream is still on the paused satellite");
+}

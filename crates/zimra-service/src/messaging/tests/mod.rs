@@ -1,17 +1,22 @@
 //! Conversations and event streams, through whole requests. This file has the shared helpers.
 
+mod capacity;
 mod deleted_members;
 mod deletions;
 mod events;
+mod exact_counts;
 mod groups;
 mod intents;
 mod lists;
 mod model;
+mod monotonic_reads;
 mod previews;
 mod recovery;
 mod refusals;
+mod repeats;
 mod sender_erasure;
 mod sending;
+mod synchronization;
 mod unreachable;
 mod unread;
 

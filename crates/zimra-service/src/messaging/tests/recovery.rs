@@ -208,3 +208,46 @@ fn retry_of_a_lost_message_whose_chunk_was_replaced_is_stored_again() {
     cluster.advance_time(ARCHIVING_TIME);
     assert_eq!(to_message(cluster.execute_request(&request).unwrap()).sequence, sequence + 1);
 }
+
+#[test]
+#[should_panic(expected = "the list has a lost group")]
+fn list_of_another_cell_omits_a_lost_group_that_was_not_opened() {
+    let cluster = create_cluster();
+    let survivor = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let reader = TestUser::sign_up(&cluster, "bashir", DHAKA);
+    let recover_cell = cluster.prepare_forced_recovery(survivor.key.cell);
+    survivor.create_conversation(&[reader], Some("Lost")).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    recover_cell();
+    cluster.advance_time(60 * DELIVERY_TIME);
+    let rows = reader.list_conversations(SyncPosition::Newest, 20).items;
+    assert_eq!(rows, [], "the list has a lost group");
+}
+
+#[test]
+#[should_panic(expected = "the list lacks a group of a healthy cell")]
+fn recovered_cell_lists_the_conversations_that_other_cells_had_delivered() {
+    let cluster = create_cluster();
+    let reader = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let admin = TestUser::sign_up(&cluster, "bashir", DHAKA);
+    let recover_cell = cluster.prepare_forced_recovery(reader.key.cell);
+    admin.send_text(admin.create_conversation(&[reader], Some("Kept")).unwrap(), "kept").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    recover_cell();
+    cluster.advance_time(60 * DELIVERY_TIME);
+    let rows = reader.list_conversations(SyncPosition::Newest, 20).items;
+    assert_eq!(rows.len(), 1, "the list lacks a group of a healthy cell");
+}
+
+#[test]
+#[should_panic(expected = "two accounts have the same id")]
+fn recovery_from_a_replica_that_lacks_the_previous_recovery_issues_no_id_again() {
+    let cluster = create_cluster();
+    let cell = TestUser::sign_up(&cluster, "amara", LAGOS).key.cell;
+    let recoveries = ["first", "second"].map(|it| (it, cluster.prepare_forced_recovery(cell)));
+    let [first_id, second_id] = recoveries.map(|(handle, recover_cell)| {
+        recover_cell();
+        TestUser::sign_up(&cluster, handle, LAGOS).id
+    });
+    assert_ne!(first_id, second_id, "two accounts have the same id");
+}

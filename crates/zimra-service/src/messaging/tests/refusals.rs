@@ -67,3 +67,14 @@ fn refusal_applies_only_to_the_group_of_its_key() {
     });
     assert_eq!(results, [Err(ErrorCode::NotFound), Ok(Response::Done)]);
 }
+
+#[test]
+#[should_panic(expected = "the blocker got the message")]
+fn block_stops_messages_in_a_shared_group() {
+    let cluster = create_cluster();
+    let (blocker, sender, _) = create_far_pair(&cluster);
+    let conversation_id = blocker.create_conversation(&[sender], Some("Group")).unwrap();
+    blocker.set_blocked(sender, true);
+    drop(sender.send_text(conversation_id, "hello"));
+    assert_eq!(blocker.list_history(conversation_id), [], "the blocker got the message");
+}

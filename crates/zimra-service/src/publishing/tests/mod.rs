@@ -2,9 +2,11 @@
 
 mod evicted_posts;
 mod fan_out;
+mod feed_contents;
 mod feeds;
 mod model;
 mod posts;
+mod reconciliation;
 mod recovery;
 mod relations;
 mod removals;

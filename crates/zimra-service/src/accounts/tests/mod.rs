@@ -1,5 +1,9 @@
 //! Sign-up, sessions, passwords, profiles and limits, through whole requests.
 
+mod limits;
+mod refusals;
+mod repeats;
+
 use std::time::Duration;
 
 use argon2::Argon2;
@@ -354,6 +358,33 @@ fn password_works_in_every_unicode_form() {
     }
 }
 
+fn compute_hash(password: &str, iteration_count: u32, salt: [u8; 16]) -> PasswordHash {
+    let mut hash = PasswordHash { memory_kib: 8, iteration_count, salt, output: [0; 32] };
+    Argon2::from(argon2::Params::new(8, iteration_count, 1, None).unwrap())
+        .hash_password_into(password.as_bytes(), &salt, &mut hash.output)
+        .unwrap();
+    hash
+}
+
+/// Creates the account "amara" as versions up to 0.3.0 did, which hashed `password` as it was sent.
+fn create_unnormalized_account(cluster: &TestCluster, password: &str) {
+    let (cell, service) = (CellId(1), cluster.get_holder(CellId(1)));
+    let password = compute_hash(password, 1, [1; 16]);
+    let command = CreateAccount { handle: "amara".into(), password, now: Timestamp(0) };
+    let index = cluster.block_on(service.propose_command(cell, command)).unwrap();
+    cluster.block_on(service.host.claim_handle("amara", AccountKey { cell, index })).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the password matches only as it was typed")]
+fn password_that_was_stored_in_a_mixed_form_works_in_every_form_after_a_sign_in() {
+    let cluster = TestCluster::new();
+    create_unnormalized_account(&cluster, MIXED_PASSWORD);
+    sign_in(&cluster, MIXED_PASSWORD).unwrap();
+    let errors = PASSWORD_FORMS.map(|form| sign_in(&cluster, form).err());
+    assert_eq!(errors, [None; 3], "the password matches only as it was typed");
+}
+
 #[test]
 fn password_that_was_stored_without_normalization_still_works() {
     let [composed, decomposed, _] = PASSWORD_FORMS;
@@ -361,15 +392,7 @@ fn password_that_was_stored_without_normalization_still_works() {
         [(decomposed, [composed, decomposed]), (MIXED_PASSWORD, [MIXED_PASSWORD; 2])]
     {
         let cluster = TestCluster::new();
-        let (cell, service) = (CellId(1), cluster.get_holder(CellId(1)));
-        let mut password =
-            PasswordHash { memory_kib: 8, iteration_count: 1, salt: [1; 16], output: [0; 32] };
-        Argon2::from(argon2::Params::new(8, 1, 1, None).unwrap())
-            .hash_password_into(stored.as_bytes(), &password.salt, &mut password.output)
-            .unwrap();
-        let command = CreateAccount { handle: "amara".into(), password, now: Timestamp(0) };
-        let index = cluster.block_on(service.propose_command(cell, command)).unwrap();
-        cluster.block_on(service.host.claim_handle("amara", AccountKey { cell, index })).unwrap();
+        create_unnormalized_account(&cluster, stored);
         assert_eq!(forms.map(|form| sign_in(&cluster, form).err()), [None; 2]);
     }
 }

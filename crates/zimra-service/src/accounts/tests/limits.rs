@@ -1,0 +1,55 @@
+//! Whom the limits on rates and latitude affect, and what a failed sign-up leaves in its cell.
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "the owner is locked out")]
+fn guesser_behind_the_same_proxy_does_not_lock_the_owner_out() {
+    let cluster = TestCluster::new();
+    TestUser::sign_up(&cluster, "amara", LAGOS);
+    // A terminal reports the proxy's address as the source of all these requests.
+    execute_concurrently(&cluster, &vec![build_sign_in("amara", "wrong one"); 10]);
+    assert_eq!(sign_in(&cluster, PASSWORD).err(), None, "the owner is locked out");
+}
+
+#[test]
+#[should_panic(expected = "the next holder granted another burst")]
+fn write_limit_spans_a_handoff() {
+    let cluster = TestCluster::with_config(|config| {
+        config.limits.account_writes = zimra_config::RateLimit { per_second: 0.01, burst: 1 };
+    });
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let rename = || user.execute(build_rename("Amara")).err();
+    assert_eq!([rename(), rename()], [None, Some(ErrorCode::RateLimited)]);
+    cluster.move_lease(user.key.cell);
+    assert_eq!(rename(), Some(ErrorCode::RateLimited), "the next holder granted another burst");
+}
+
+#[test]
+#[should_panic(expected = "an unreachable account keeps its password hash")]
+fn sign_up_that_loses_its_handle_leaves_no_password_hash() {
+    let cluster = TestCluster::new();
+    let cells = [("first", LAGOS), ("second", DHAKA)]
+        .map(|(handle, home)| TestUser::sign_up(&cluster, handle, home).key.cell);
+    let requests = [(PASSWORD, LAGOS), ("other password", DHAKA)]
+        .map(|(password, home)| build_sign_up("amara", password, home));
+    assert_eq!(execute_concurrently(&cluster, &requests), [None, Some(ErrorCode::HandleTaken)]);
+    for _ in 0..4 * 48 {
+        cluster.advance_time(Duration::from_secs(900));
+    }
+    let has_hash =
+        |cell| cluster.get_state(cell).accounts.get(1).is_some_and(|it| it.password.is_some());
+    assert!(has_hash(cells[0]));
+    assert!(!has_hash(cells[1]), "an unreachable account keeps its password hash");
+}
+
+#[test]
+#[should_panic(expected = "the limit does not apply to the latitude")]
+fn coverage_ends_at_the_configured_latitude() {
+    let cluster = TestCluster::new();
+    let errors = [("amara", 58.0), ("bashir", 58.01)].map(|(handle, latitude)| {
+        TestUser::open_session(&cluster, &build_sign_up(handle, PASSWORD, (latitude, 0.0))).err()
+    });
+    let expected = [None, Some(ErrorCode::OutsideCoverage)];
+    assert_eq!(errors, expected, "the limit does not apply to the latitude");
+}

@@ -1,0 +1,57 @@
+//! Accounts at their limits of conversations and event streams, and the size of an idle cell.
+
+use zimra_protocol::StateMachine;
+use zimra_protocol::limits::{MAX_EVENT_STREAMS, MAX_LISTED_CONVERSATIONS};
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "the stranger's groups evicted the account's own conversation")]
+fn stranger_evicts_no_conversation_that_the_account_has_written_to() {
+    let cluster = create_cluster();
+    let [user, friend, stranger] =
+        ["amara", "bashir", "chidi"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    user.send_text(user.create_conversation(&[friend], None).unwrap(), "hello").unwrap();
+    for _ in 0..MAX_LISTED_CONVERSATIONS {
+        _ = stranger.create_conversation(&[user], Some("Spam"));
+    }
+    let inboxes = &cluster.get_state(user.key.cell).messaging.inboxes;
+    let row = inboxes.get_row(user.key, ConversationKey::from_pair(user.key, friend.key));
+    assert!(row.is_some(), "the stranger's groups evicted the account's own conversation");
+}
+
+#[test]
+#[should_panic(expected = "the next holder refused a stream that moved")]
+fn all_permitted_streams_can_move_to_the_next_holder() {
+    let cluster = create_cluster();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let mut streams = Vec::from_iter((0..MAX_EVENT_STREAMS).map(|_| user.subscribe(None)));
+    assert!(streams.iter_mut().all(|stream| stream.take_error().is_none()));
+    cluster.move_lease(user.key.cell);
+    cluster.advance_time(DELIVERY_TIME);
+    for _ in 0..MAX_EVENT_STREAMS {
+        drop(streams.remove(0));
+        let mut stream = user.subscribe(None);
+        assert_eq!(stream.take_error(), None, "the next holder refused a stream that moved");
+        streams.push(stream);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cell keeps the groups of a deleted account")]
+fn groups_without_members_leave_their_cell() {
+    const GROUP_COUNT: usize = 1000;
+    let cluster = create_cluster();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    for _ in 0..GROUP_COUNT {
+        user.create_conversation(&[], Some("Group")).unwrap();
+    }
+    user.delete_account(crate::testing::user::PASSWORD).unwrap();
+    (0..4 * 48).for_each(|_| cluster.advance_time(Duration::from_secs(900)));
+    let chunks = cluster.get_state(user.key.cell).take_checkpoint();
+    let bytes_per_group = chunks.map(|chunk| chunk.len()).sum::<usize>() / GROUP_COUNT;
+    assert!(
+        bytes_per_group < 4,
+        "the cell keeps the groups of a deleted account: bytes_per_group is {bytes_per_group}"
+    );
+}

@@ -1,0 +1,97 @@
+//! An app that follows only `since` or the event stream ends with what a fresh load gives.
+
+use futures::FutureExt;
+use zimra_protocol::api::{AccountRequest, ConversationKind};
+
+use super::*;
+
+/// The lag that is promised for other accounts' writes.
+const MAX_LAG: Duration = Duration::from_secs(10);
+
+/// Leaves the open intent of a send that never reached the unreachable cell of `peer`.
+fn abandon_send(sender: TestUser, peer: TestUser, conversation_id: ConversationId) {
+    let (cluster, request) = (sender.cluster, sender.build_send(conversation_id, "lost"));
+    peer.set_cell_reachable(false);
+    let mut send = Box::pin(cluster.send_request(&request));
+    assert!(send.as_mut().now_or_never().is_none());
+    cluster.advance_time(DELIVERY_TIME / 4);
+    sender.set_cell_reachable(false);
+    cluster.move_lease(sender.key.cell);
+}
+
+fn list_with_unresolved(user: TestUser, position: SyncPosition) -> SyncPage<Conversation> {
+    let request =
+        ConversationRequest::ListConversations { position, limit: 1, allow_unresolved: true };
+    match user.execute(request) {
+        Ok(Response::Conversations(page)) => page,
+        result => panic!("expected conversations, got {result:?}"),
+    }
+}
+
+#[test]
+#[should_panic(expected = "since omits the resolved row")]
+fn since_delivers_a_row_again_once_it_is_resolved() {
+    let cluster = create_cluster();
+    let (peer, reader, conversation_id) = create_far_pair(&cluster);
+    let cursor = list_with_unresolved(reader, SyncPosition::Newest).since_cursor;
+    peer.send_text(conversation_id, "hello").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    abandon_send(reader, peer, conversation_id);
+    let page = list_with_unresolved(reader, SyncPosition::Since(cursor));
+    assert_eq!((&page.items[0].kind, page.has_more), (&ConversationKind::Unresolved, false));
+    peer.set_cell_reachable(true);
+    cluster.advance_time(2 * MAX_LAG);
+    let [changed, all] = [SyncPosition::Since(page.since_cursor), SyncPosition::Newest]
+        .map(|position| list_with_unresolved(reader, position).items);
+    assert_eq!(changed, all, "since omits the resolved row");
+}
+
+#[test]
+#[should_panic(expected = "no page has the row")]
+fn row_that_is_unresolved_between_two_pages_is_delivered() {
+    let cluster = create_cluster();
+    let (peer, reader, conversation_id) = create_far_pair(&cluster);
+    peer.send_text(conversation_id, "hello").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    reader.create_conversation(&[], Some("Newer")).unwrap();
+    let first = list_with_unresolved(reader, SyncPosition::Newest);
+    abandon_send(reader, peer, conversation_id);
+    let second = list_with_unresolved(reader, SyncPosition::Before(first.next_cursor.unwrap()));
+    assert_eq!(second.next_cursor, None);
+    peer.set_cell_reachable(true);
+    cluster.advance_time(2 * MAX_LAG);
+    let changed = list_with_unresolved(reader, SyncPosition::Since(second.since_cursor));
+    let rows = [first.items, second.items, changed.items].concat();
+    assert!(rows.iter().any(|row| row.conversation_id == conversation_id), "no page has the row");
+}
+
+#[test]
+#[should_panic(expected = "since omits the new name")]
+fn since_delivers_the_new_name_of_a_peer() {
+    let cluster = create_cluster();
+    let (reader, peer, conversation_id) = create_far_pair(&cluster);
+    peer.send_text(conversation_id, "hello").unwrap();
+    cluster.advance_time(MAX_LAG);
+    let cursor = reader.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    let display_name = Some("New".into());
+    peer.execute(AccountRequest::UpdateProfile { display_name, bio: None }).unwrap();
+    cluster.advance_time(MAX_LAG);
+    let [changed, all] = [SyncPosition::Since(cursor), SyncPosition::Newest]
+        .map(|position| reader.list_conversations(position, 20).items);
+    assert_eq!(changed, all, "since omits the new name");
+}
+
+#[test]
+#[should_panic(expected = "no read event reports the new position")]
+fn send_that_raises_the_read_position_emits_a_read_event() {
+    let cluster = create_cluster();
+    let (reader, peer, conversation_id) = create_far_pair(&cluster);
+    (0..3).for_each(|_| drop(peer.send_text(conversation_id, "hello").unwrap()));
+    let stream = reader.subscribe(None);
+    reader.send_text(conversation_id, "reply").unwrap();
+    cluster.advance_time(MAX_LAG);
+    assert_eq!(reader.get_conversation(conversation_id).unwrap().read_sequence, 4);
+    let expected = EventBody::Read { conversation_id, sequence: 4 };
+    let has_event = stream.take_events().iter().any(|event| event.body == expected);
+    assert!(has_event, "no read event reports the new position");
+}

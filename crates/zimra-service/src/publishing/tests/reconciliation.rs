@@ -1,0 +1,109 @@
+//! After a forced recovery, the recovered cell and the other cells agree again.
+
+use super::*;
+
+/// Runs `write`, whose effects on the cell of `user` a forced recovery then loses.
+fn lose_writes<T>([user, other]: [TestUser; 2], write: impl FnOnce() -> T) {
+    let cluster = user.cluster;
+    // Like each handoff, this removes the delivered entries, which a holder could send again.
+    let settle_outboxes = || {
+        wait_for_delivery(cluster);
+        for cell in [user.key.cell, other.key.cell] {
+            crate::outbox::settle_delivered(&cluster.get_holder(cell), cell);
+        }
+        wait_for_delivery(cluster);
+    };
+    settle_outboxes();
+    let recover_cell = cluster.prepare_forced_recovery(user.key.cell);
+    write();
+    settle_outboxes();
+    recover_cell();
+    wait_for_delivery(cluster);
+}
+
+#[test]
+#[should_panic(expected = "the other cell still enforces the lost block")]
+fn lost_block_can_be_lifted_in_the_other_cell() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    lose_writes([alice, bob], || set_blocked(alice, bob, true).unwrap());
+    set_blocked(alice, bob, false).unwrap();
+    let result = set_following(bob, alice, true);
+    assert_eq!(result, Ok(()), "the other cell still enforces the lost block");
+}
+
+#[test]
+#[should_panic(expected = "the recovered cell does not enforce the block")]
+fn repeated_block_reaches_the_recovered_cell() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    lose_writes([alice, bob], || set_blocked(bob, alice, true).unwrap());
+    set_blocked(bob, alice, true).unwrap();
+    let result = set_following(alice, bob, true);
+    assert_eq!(result, Err(ErrorCode::Blocked), "the recovered cell does not enforce the block");
+}
+
+#[test]
+#[should_panic(expected = "the follower gets no post of the recovered cell")]
+fn repeated_follow_reaches_the_recovered_cell() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    lose_writes([alice, bob], || set_following(bob, alice, true).unwrap());
+    set_following(bob, alice, true).unwrap();
+    create_post(alice, "new");
+    wait_for_delivery(&cluster);
+    assert_eq!(load_feed(bob), ["new"], "the follower gets no post of the recovered cell");
+}
+
+#[test]
+#[should_panic(expected = "the other cell still counts the lost follow")]
+fn lost_follow_can_be_ended_in_the_other_cell() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    lose_writes([alice, bob], || set_following(alice, bob, true).unwrap());
+    set_following(alice, bob, false).unwrap();
+    wait_for_delivery(&cluster);
+    assert_eq!(get_profile(bob).follower_count, 0, "the other cell still counts the lost follow");
+}
+
+#[test]
+#[should_panic(expected = "the feed lacks a post of a healthy cell")]
+fn recovered_feed_has_the_posts_that_other_cells_had_delivered() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(alice, bob, true).unwrap();
+    lose_writes([alice, bob], || create_post(bob, "kept"));
+    assert_eq!(load_feed(alice), ["kept"], "the feed lacks a post of a healthy cell");
+}
+
+#[test]
+#[should_panic(expected = "the feed has a lost post")]
+fn lost_post_leaves_the_feeds_of_other_cells() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    create_post(alice, "lost");
+    wait_for_delivery(&cluster);
+    assert_eq!(load_feed(bob), ["lost"]);
+    recover_cell();
+    wait_for_delivery(&cluster);
+    assert!(load_feed(bob).is_empty(), "the feed has a lost post");
+}
+
+#[test]
+#[should_panic(expected = "removed_post_ids lacks the deleted post")]
+fn refresh_reports_the_deletion_of_a_post_that_survived_a_recovery() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    let post_id = create_post(alice, "kept");
+    lose_writes([alice, bob], || ());
+    let page = load_page(bob, SyncPosition::Newest, 20).unwrap();
+    assert_eq!(list_texts(&page.items), ["kept"]);
+    create_post(alice, "new");
+    delete_post(alice, post_id).unwrap();
+    wait_for_delivery(&cluster);
+    let refresh = load_page(bob, SyncPosition::Since(page.since_cursor), 20).unwrap();
+    assert!(refresh.removed_post_ids.contains(&post_id), "removed_post_ids lacks the deleted post");
+}

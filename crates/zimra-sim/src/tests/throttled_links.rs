@@ -1,0 +1,56 @@
+//! A handoff to a satellite whose link carries a follower's traffic, but not a holder's.
+
+use std::time::Duration;
+
+use zimra_protocol::api::{ClientFrame, PostRequest, Request, Response, ServerFrame};
+use zimra_protocol::{IdempotencyKey, WorkerAddress};
+
+use super::failover::{build_sign_up, run_for, start_cluster};
+use crate::cluster::Condition;
+
+const WRITE_INTERVAL: Duration = Duration::from_millis(25);
+const TEXT_BYTES: usize = 2000;
+
+/// Limits the successor's link, and writes from 6 s before its handoff until 8 s after it.
+fn count_failed_writes(bytes_per_second: u64) -> usize {
+    let cluster = &mut start_cluster();
+    let (cell, frame) = build_sign_up();
+    let first = cluster.schedule.get_tenure(cell, cluster.get_time());
+    let address = WorkerAddress { satellite: first.owner, worker: 0 };
+    let (_, mut frames) = cluster.open_connection(address, frame);
+    let tenure = cluster.schedule.get_tenure(cell, first.end);
+    run_for(cluster, tenure.end - cluster.get_time() - Duration::from_secs(6));
+    let Ok(ServerFrame::Response { result: Ok(Response::Credentials(credentials)), .. }) =
+        frames.try_recv()
+    else {
+        panic!("the sign-up has no credentials");
+    };
+
+    let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
+    let throttle = Condition::LinkThrottle { bytes_per_second };
+    cluster.add_condition(successor, throttle, Duration::from_secs(60));
+    let mut replies = Vec::new();
+    while cluster.get_time() < tenure.end + Duration::from_secs(8) {
+        let key_bits = u128::from(cluster.get_time().0 / 1000) << 80;
+        let request = Request {
+            token: Some(credentials.token),
+            idempotency_key: Some(IdempotencyKey::TimeOrdered(key_bits.to_be_bytes())),
+            operation: PostRequest::CreatePost { text: "x".repeat(TEXT_BYTES), reply_to: None }
+                .into(),
+        };
+        let satellite = cluster.schedule.get_tenure(cell, cluster.get_time()).owner;
+        let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
+        replies.push(cluster.open_connection(WorkerAddress { satellite, worker: 0 }, frame).1);
+        run_for(cluster, WRITE_INTERVAL);
+    }
+    run_for(cluster, Duration::from_secs(2));
+    let replies = replies.iter_mut().map(|frames| frames.try_recv());
+    replies.filter(|it| !matches!(it, Ok(ServerFrame::Response { result: Ok(_), .. }))).count()
+}
+
+#[test]
+#[should_panic(expected = "the throttled successor failed writes")]
+fn throttled_successor_fails_no_write() {
+    assert_eq!(count_failed_writes(125_000_000), 0);
+    assert_eq!(count_failed_writes(125_000), 0, "the throttled successor failed writes");
+}
