@@ -80,6 +80,11 @@ impl Service {
         request: &Request,
         terminal: u64,
     ) -> Result<Response, Error> {
+        if let Some(token) = request.token.filter(|_| request.operation.is_write())
+            && let Some(session) = self.shared.cipher.decrypt_session(token.session_id)
+        {
+            archive::check_write_capacity(self, session.account)?;
+        }
         match &request.operation {
             Operation::Account(operation) => {
                 Box::pin(accounts::handle_request(self, request, operation, terminal)).await

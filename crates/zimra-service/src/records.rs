@@ -47,6 +47,7 @@ impl Service {
     where
         C: TypedRequest<Command, Outcome, Output = AppendOutcome>,
     {
+        archive::check_append_capacity(self, stream)?;
         let mut checked_sequence = 0;
         loop {
             let command =

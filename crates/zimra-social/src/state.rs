@@ -47,7 +47,10 @@ checkpoint_fields!(CellState {
     messaging.conversations,
     messaging.inboxes.inboxes,
     publishing,
-    streams,
+    streams.tails,
+    streams.erasures,
+    streams.partitions,
+    streams.refusals,
     outbox,
     send_intents,
     messaging.applied_deletions_v2,
@@ -61,6 +64,7 @@ checkpoint_fields!(CellState {
     erasures.conversations,
     clock.rules,
     erasures.rejoined_conversations,
+    streams.audits,
 });
 
 impl CellState {

@@ -1,4 +1,4 @@
-//! [`Archiver`]: moves the old records of a worker's cells to the archive, and audits its holders.
+//! [`Archiver`]: moves the old records of a worker's cells to the archive.
 //!
 //! A lease is shorter than the time between two batches of a small cell, so the archiver remembers
 //! nothing: what is due follows from the cell's state and the wall clock. Each shard has its own
@@ -12,21 +12,20 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::oneshot;
-use futures::future::{Either, join_all, select, try_join_all};
+use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
-use zimra_social::streams::{EvictReplyLists, Manifest, Partition, SealBatch, TrimBatch};
+use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp, WorkClass};
+use zimra_social::CellState;
+use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
 
-use super::PartitionId;
-use super::calls::{AuditPartition, BACKGROUND_OPTIONS, WriteBatch};
+use super::calls::{BACKGROUND_OPTIONS, WriteBatch};
 use super::holder::Batch;
 use super::reader::estimate_reply_time;
+use super::{PartitionId, audit};
 use crate::Service;
 use crate::service::EXPIRY_INTERVAL;
-use crate::steps::Pacer;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-const INSPECTIONS_PER_AUDIT: u64 = 40;
 const MAX_RUNNERS: usize = 8;
 /// A batch is due once old records add this much to each account's share of a handoff.
 const BATCH_BYTES_PER_ACCOUNT: usize = 256;
@@ -54,8 +53,6 @@ pub(super) struct Archiver {
 #[derive(Clone, Copy)]
 struct Inspection {
     partition: PartitionId,
-    /// An audit archives even a few old records, and checks all three holders.
-    is_audit: bool,
     /// A full batch has just opened the connections, so even a small remainder follows it.
     is_continuation: bool,
 }
@@ -66,6 +63,14 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
     if !archiver.is_ticking.replace(true) {
         service.spawn_task(async |service| run_ticks(&service).await);
     }
+    // The predecessor may have missed an inspection, or not have finished it.
+    queue_inspections(service, cell, |state, number, partition| {
+        partition.sealed_batch.is_some()
+            || partition.is_under_replicated
+            || partition.tail_bytes > MAX_TAIL_BYTES
+            || has_pending_erasure(state, number)
+            || audit::find_due_period(service, state, number).is_some()
+    });
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
@@ -83,10 +88,7 @@ pub(crate) async fn archive_due_records(service: &Service, cell: CellId) -> Resu
         .map(|(number, _)| PartitionId { cell, number })
         .collect();
     for &partition in &partitions {
-        queue_inspection(
-            service,
-            Inspection { partition, is_audit: false, is_continuation: false },
-        );
+        queue_inspection(service, Inspection { partition, is_continuation: false });
     }
     start_runner(service);
     for partition in partitions {
@@ -127,42 +129,69 @@ fn count_reported_partitions(service: &Service, is_counted: impl Fn(&Partition) 
     states.map(|it| it.streams.list_partitions().filter(|it| is_counted(it.1)).count() as u64).sum()
 }
 
-fn visit_held_partitions(service: &Service, mut visit: impl FnMut(PartitionId, &Partition)) {
-    let held_cells = service.archive.archiver.held_cells.borrow();
-    for state in held_cells.iter().filter_map(|&cell| service.host.peek_cell(cell)) {
-        for (number, partition) in state.streams.list_partitions() {
-            visit(PartitionId { cell: state.cell, number }, partition);
-        }
-    }
+fn has_pending_erasure(state: &CellState, number: u32) -> bool {
+    state.streams.list_pending_erasures(number).next().is_some()
 }
 
 /// A partition is inspected four times in `archive_tail_age_s`, and at least as often as a cache.
-fn get_inspection_interval(service: &Service) -> Duration {
+pub(super) fn get_inspection_interval(service: &Service) -> Duration {
     (Duration::from_secs(service.cluster.archive_tail_age_s.into()) / 4)
         .clamp(TICK_INTERVAL, EXPIRY_INTERVAL)
 }
 
+/// Returns how many times `interval` has passed at `time`, in the phase of the shard of `partition`.
+pub(super) fn compute_period(
+    service: &Service,
+    partition: PartitionId,
+    time: Timestamp,
+    interval: Duration,
+) -> u64 {
+    let shard = partition.select_shard(service.cluster.archive_shard_count);
+    (time + TICK_INTERVAL * shard.into()).0 / interval.as_micros() as u64
+}
+
 async fn run_ticks(service: &Service) {
     let archiver = &service.archive.archiver;
-    let interval_ticks = get_inspection_interval(service).div_duration_f64(TICK_INTERVAL) as u64;
+    let inspection_interval = get_inspection_interval(service);
+    // A holder starts its purge half of the retention after an erasure has reached it.
+    let erasure_interval = Duration::from_secs(service.cluster.deleted_text_retention_s.into()) / 8;
+    let tick_interval = TICK_INTERVAL.min(erasure_interval);
+    let mut previous_time = service.host.get_time().wall;
     let mut deadline = service.host.get_time().monotonic;
     while !archiver.held_cells.borrow().is_empty() {
-        deadline = service.host.get_time().monotonic.max(deadline + TICK_INTERVAL);
+        deadline = service.host.get_time().monotonic.max(deadline + tick_interval);
         service.host.sleep_until(deadline).await;
-        let tick = service.host.get_time().wall.0 / TICK_INTERVAL.as_micros() as u64;
-        visit_held_partitions(service, |partition, _| {
-            let tick =
-                tick + u64::from(partition.select_shard(service.cluster.archive_shard_count));
-            if tick.is_multiple_of(interval_ticks) {
-                let is_audit = tick.is_multiple_of(interval_ticks * INSPECTIONS_PER_AUDIT);
-                queue_inspection(
-                    service,
-                    Inspection { partition, is_audit, is_continuation: false },
-                );
-            }
-        });
+        let time = service.host.get_time().wall;
+        for &cell in archiver.held_cells.borrow().iter() {
+            queue_inspections(service, cell, |state, number, partition| {
+                let id = PartitionId { cell, number };
+                let has_passed = |interval| {
+                    compute_period(service, id, previous_time, interval)
+                        != compute_period(service, id, time, interval)
+                };
+                has_passed(inspection_interval)
+                    || partition.tail_bytes > MAX_TAIL_BYTES
+                    || (has_passed(erasure_interval) && has_pending_erasure(state, number))
+            });
+        }
+        previous_time = time;
     }
     archiver.is_ticking.set(false);
+}
+
+/// Queues an inspection of each partition of `cell` for which `is_due` holds.
+fn queue_inspections(
+    service: &Service,
+    cell: CellId,
+    is_due: impl Fn(&CellState, u32, &Partition) -> bool,
+) {
+    let Some(state) = service.host.peek_cell(cell) else { return };
+    for (number, partition) in state.streams.list_partitions() {
+        if is_due(&state, number, partition) {
+            let partition = PartitionId { cell, number };
+            queue_inspection(service, Inspection { partition, is_continuation: false });
+        }
+    }
 }
 
 fn queue_inspection(service: &Service, inspection: Inspection) {
@@ -199,8 +228,13 @@ async fn run_inspections(service: &Service) {
 /// Archives at most one batch, and returns whether another is due at once.
 async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<bool, Error> {
     let id = inspection.partition;
+    let audit_period =
+        audit::find_due_period(service, &*service.host.read_cell(id.cell)?, id.number);
+    let is_any_size_due = audit_period.is_some() || inspection.is_continuation;
     let mut has_more = get_partition(service, id)?.sealed_batch.is_some();
-    if !has_more && let Some((manifest, is_full)) = plan_due_batch(service, inspection).await? {
+    if !has_more
+        && let Some((manifest, is_full)) = plan_due_batch(service, id, is_any_size_due).await?
+    {
         service.propose_command(id.cell, SealBatch { partition: id.number, manifest }).await?;
         has_more = is_full;
     }
@@ -208,29 +242,18 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
         archive_batch(service, id, &manifest).await?;
     }
     let partition = get_partition(service, id)?;
-    if !has_more && partition.version > 0 && (inspection.is_audit || partition.is_under_replicated)
-    {
-        // An unreachable holder must not occupy a runner. There is one such task per inspection.
-        service.spawn_task(async move |service| audit_holders(&service, id, &partition).await);
-    }
-    if !has_more && inspection.is_audit {
-        evict_reply_lists(service, id).await?;
+    // An audit follows the last batch of old records, but a tail may exceed its size for any time.
+    match audit_period {
+        Some(period) if !has_more || partition.tail_bytes > MAX_TAIL_BYTES => {
+            audit::start_audit(service, id, period)
+        }
+        _ if !has_more && partition.is_under_replicated => audit::start_probe(service, id),
+        _ => {}
     }
     Ok(has_more)
 }
 
-async fn evict_reply_lists(service: &Service, id: PartitionId) -> Result<(), Error> {
-    let authors = service.host.read_cell(id.cell)?.streams.list_evictable_authors(id.number);
-    let pacer = Pacer::new(service, authors.len(), get_inspection_interval(service));
-    let evictions = authors.into_iter().enumerate().map(async |(index, author_index)| {
-        pacer.wait_for_step(index, id.cell).await?;
-        let (author_indexes, now) = (vec![author_index], service.host.get_time().wall);
-        service.propose_in_background(id.cell, EvictReplyLists { author_indexes, now }).await
-    });
-    try_join_all(evictions).await.map(drop)
-}
-
-fn get_partition(service: &Service, id: PartitionId) -> Result<Partition, Error> {
+pub(super) fn get_partition(service: &Service, id: PartitionId) -> Result<Partition, Error> {
     Ok(service
         .host
         .read_cell(id.cell)?
@@ -243,7 +266,8 @@ fn get_partition(service: &Service, id: PartitionId) -> Result<Partition, Error>
 /// Returns the next batch if it is worth its connections and syncs, and whether it is full.
 async fn plan_due_batch(
     service: &Service,
-    Inspection { partition: id, is_audit, is_continuation }: Inspection,
+    id: PartitionId,
+    is_any_size_due: bool,
 ) -> Result<Option<(Manifest, bool)>, Error> {
     let now = service.host.get_time().wall;
     let age = if get_partition(service, id)?.tail_bytes > MAX_TAIL_BYTES {
@@ -264,7 +288,7 @@ async fn plan_due_batch(
         service.sleep_for(Duration::ZERO).await;
     }
     let account_bytes = read_cell()?.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;
-    let due_bytes = if is_audit || is_continuation { 1 } else { account_bytes.max(MIN_DUE_BYTES) };
+    let due_bytes = if is_any_size_due { 1 } else { account_bytes.max(MIN_DUE_BYTES) };
     let is_due = plan.is_full || plan.size_bytes >= due_bytes || !plan.manifest.erasures.is_empty();
     Ok(is_due.then_some((plan.manifest, plan.is_full)))
 }
@@ -296,19 +320,4 @@ async fn archive_batch(
     service.archive.batch_count.update(|count| count + 1);
     service.archive.record_count.update(|count| count + record_count);
     Ok(())
-}
-
-/// Tells every holder the current version, which starts its repair if it is behind.
-async fn audit_holders(service: &Service, id: PartitionId, partition: &Partition) {
-    let call = AuditPartition { partition: id, version: partition.version };
-    let calls = id
-        .list_holders(service)
-        .map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
-    let is_under_replicated = join_all(calls).await.iter().any(Result::is_err);
-    if is_under_replicated != partition.is_under_replicated {
-        let command =
-            TrimBatch { partition: id.number, version: partition.version, is_under_replicated };
-        // The next audit repeats a change that is not applied.
-        let _ = service.propose_command(id.cell, command).await;
-    }
 }

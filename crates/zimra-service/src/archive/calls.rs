@@ -52,11 +52,13 @@ pub struct FindKey {
 /// A sequence number from the key index, and its record unless the cell has not archived it.
 pub(crate) type IndexMatch = (u64, Option<Record>);
 
-/// Succeeds if the holder has `version` and finds no damage.
+/// Succeeds if the holder has `version` and finds no damage. Returns the last version verified, or 0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AuditPartition {
     pub(super) partition: PartitionId,
     pub(super) version: u64,
+    /// The holder verifies the next few batches after this version, if there is one.
+    pub(super) verified_version: Option<u64>,
 }
 
 /// Returns the batches that follow `version` to another holder.
@@ -78,7 +80,7 @@ define_requests! {
         WriteBatch -> (),
         ReadRecords -> (u64, Vec<Record>),
         FindKey -> (u64, Option<IndexMatch>),
-        AuditPartition -> (),
+        AuditPartition -> u64,
         ReadBatches -> Vec<Batch>,
         PushRecords -> (),
         PushedRecords -> (),
@@ -156,8 +158,12 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
                 })
                 .map(WorkerReply::FindKey)
         }
-        WorkerCall::AuditPartition(AuditPartition { partition, version }) => {
-            holder.scrub_partition(partition, version).map(WorkerReply::AuditPartition)
+        WorkerCall::AuditPartition(AuditPartition { partition, version, verified_version }) => {
+            holder
+                .read_partition(partition, version, |stored| {
+                    verified_version.map_or(Ok(0), |it| stored.verify_batches(it))
+                })
+                .map(WorkerReply::AuditPartition)
         }
         // Any intact batch is valid, so holders with damage in different batches repair each other.
         WorkerCall::ReadBatches(ReadBatches { partition, version }) => holder

@@ -4,9 +4,8 @@
 //! have checksums, so a lost or corrupt record is detected when it is read. The partition's version
 //! then drops to 0: it answers no further read, and repair overwrites it batch by batch.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::sync::{Arc, PoisonError, RwLock};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -53,8 +52,6 @@ pub(crate) struct Holder {
     /// The same store, for a check that must not wait for a write.
     unlocked_store: Arc<dyn KeyValueStore>,
     pub(super) confirmation: Confirmation,
-    /// For each partition whose scrub is incomplete, the last version verified.
-    scrub_cursors: Mutex<BTreeMap<PartitionId, u64>>,
 }
 
 impl Holder {
@@ -63,7 +60,6 @@ impl Holder {
             store: RwLock::new(store.clone()),
             unlocked_store: store,
             confirmation: Confirmation::default(),
-            scrub_cursors: Mutex::default(),
         }
     }
 
@@ -114,23 +110,6 @@ impl Holder {
     ) -> Result<(), HolderError> {
         let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
         StoredPartition { store: &**store, partition }.write_batch(batch)
-    }
-
-    /// Verifies that `partition` has `required_version`, and that its next few batches are intact.
-    pub(super) fn scrub_partition(
-        &self,
-        partition: PartitionId,
-        required_version: u64,
-    ) -> Result<(), HolderError> {
-        let lock_cursors = || self.scrub_cursors.lock().unwrap_or_else(PoisonError::into_inner);
-        let start_version = lock_cursors().remove(&partition).unwrap_or(0);
-        let end_version = self.read_partition(partition, required_version, |stored| {
-            stored.verify_batches(start_version)
-        })?;
-        if end_version < required_version {
-            lock_cursors().insert(partition, end_version);
-        }
-        Ok(())
     }
 
     /// Invalidates the data that `error` shows to be wrong.
@@ -249,7 +228,7 @@ impl StoredPartition<'_> {
 
     /// Verifies the manifests, records and index entries after `version`, and returns the last
     /// version verified.
-    fn verify_batches(&self, mut version: u64) -> Result<u64, HolderError> {
+    pub(super) fn verify_batches(&self, mut version: u64) -> Result<u64, HolderError> {
         let mut size_bytes = 0;
         while size_bytes < STEP_BYTES
             && let Some(batch) = self.read_next_batch(version)?

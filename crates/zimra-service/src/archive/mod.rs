@@ -1,8 +1,8 @@
 //! The archive: old records, on three fixed satellites for each partition of a cell.
 //!
-//! On the cell's holder, the `archiver` writes batches and the `reader` fetches records. On an
-//! archive satellite, the [`Holder`] stores them, and `repair` copies missing batches from its peers.
-//! `reconciliation` finds out which those are after a start or a loss.
+//! On the cell's holder, the `archiver` writes batches, an `audit` checks their holders, and the
+//! `reader` fetches records. On an archive satellite, the [`Holder`] stores them, and `repair` copies
+//! missing batches from its peers. `reconciliation` finds out which those are after a start or a loss.
 //!
 //! A holder applies a batch only on top of the batch's base version, so a holder at version N has
 //! every batch up to N. The cell trims a batch only after two holders have synced it, and sends the
@@ -10,7 +10,9 @@
 //! rolled back or was wiped, refuses to answer and repairs itself.
 
 mod archiver;
+mod audit;
 mod calls;
+mod capacity;
 mod chunks;
 mod holder;
 mod key_index;
@@ -29,6 +31,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use archiver::{archive_due_records, handle_lease_acquired, handle_lease_released};
 pub(crate) use calls::{IndexMatch, WorkerCall, WorkerReply, handle_worker_call};
+pub(crate) use capacity::{check_append_capacity, check_write_capacity};
 pub(crate) use holder::Holder;
 pub use memory_store::MemoryStore;
 pub use placement::select_first_archive_shard;
@@ -44,6 +47,7 @@ use placement::PartitionId;
 #[derive(Default)]
 pub(crate) struct WorkerState {
     archiver: Archiver,
+    auditing_partitions: RefCell<BTreeSet<PartitionId>>,
     repairing_partitions: RefCell<BTreeSet<PartitionId>>,
     push_waiters: RefCell<prefetch::Waiters>,
     batch_count: Cell<u64>,

@@ -5,6 +5,7 @@
 //! key that may be archived is accepted only if the proposer searched the archive up to the
 //! boundary that is current at that moment.
 
+mod audits;
 mod block;
 mod key;
 mod partition;
@@ -21,6 +22,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Error, ErrorCode};
 
+pub use audits::{Audit, RecordAudit};
 pub use key::{StreamId, StreamKey};
 pub use partition::{
     BatchPlan, Command, Manifest, Outcome, Partition, RecordRange, SealBatch, TrimBatch,
@@ -28,7 +30,6 @@ pub use partition::{
 pub use record::{Body, Record, RecordRef};
 pub use reply_lists::{EvictReplyLists, RestoreReplyList, build_header_record};
 
-use crate::checkpoint::checkpoint_fields;
 use crate::table::FlatTable;
 use crate::{CellClock, Gaps, Table};
 use refusals::Refusals;
@@ -62,16 +63,15 @@ pub enum AppendOutcome {
 /// The streams whose home is one cell. A stream of another cell reads as empty.
 pub struct Streams {
     cell: CellId,
-    tails: Tails,
+    pub(crate) tails: Tails,
     /// Deleted records whose payload an archive holder may still have.
-    erasures: Table<RecordId, ()>,
-    partitions: FlatTable<u32, Partition>,
+    pub(crate) erasures: Table<RecordId, ()>,
+    pub(crate) partitions: FlatTable<u32, Partition>,
+    pub(crate) audits: FlatTable<u32, Audit>,
     pub(crate) refusals: Refusals,
     /// The numbers that were skipped. The cell checkpoints them apart from the streams.
     pub gaps: Gaps,
 }
-
-checkpoint_fields!(Streams { tails, erasures, partitions, refusals });
 
 impl Streams {
     pub(crate) fn new(cell: CellId) -> Self {
@@ -80,6 +80,7 @@ impl Streams {
             tails: Tails::default(),
             erasures: Table::default(),
             partitions: FlatTable::default(),
+            audits: FlatTable::default(),
             refusals: Refusals::default(),
             gaps: Gaps::default(),
         }

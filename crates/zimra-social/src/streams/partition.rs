@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{Timestamp, codec};
 
 use super::tail::{Tail, Tails};
-use super::{EvictReplyLists, Record, RecordId, RecordRef, RestoreReplyList, StreamId, Streams};
+use super::{
+    EvictReplyLists, Record, RecordAudit, RecordId, RecordRef, RestoreReplyList, StreamId, Streams,
+};
 use crate::{PREFETCH_BATCH_LENGTH, Shared, define_requests};
 
 /// Bounds the time for which trimming a batch occupies a worker.
@@ -119,6 +121,7 @@ define_requests! {
         TrimBatch -> (),
         EvictReplyLists -> (),
         RestoreReplyList -> (),
+        RecordAudit -> (),
     }
 }
 
@@ -133,11 +136,17 @@ impl Streams {
         self.partitions.iter().map(|(number, partition)| (*number, partition))
     }
 
+    /// Lists the deleted records of `partition` whose payload the archive may still have.
+    pub fn list_pending_erasures(&self, partition: u32) -> impl Iterator<Item = RecordId> {
+        let (first, last) = StreamId::get_range(StreamId::list_owners(partition)).into_inner();
+        self.erasures.range((first, 0)..=(last, u64::MAX)).map(|(id, ())| *id)
+    }
+
     /// Starts the plan of a batch with the pending erasures of `partition`.
     pub fn start_plan(&self, partition: u32, now: Timestamp) -> BatchPlan {
         let (first, last) = StreamId::get_range(StreamId::list_owners(partition)).into_inner();
-        let erasures = self.erasures.range((first, 0)..=(last, u64::MAX)).map(|(id, ())| *id);
-        let erasures: Vec<_> = erasures.take(MAX_BATCH_RECORDS).collect();
+        let erasures: Vec<_> =
+            self.list_pending_erasures(partition).take(MAX_BATCH_RECORDS).collect();
         let base_version = self.get_partition(partition).map_or(0, |partition| partition.version);
         let recovery_floor = u64::from(self.gaps.count_recoveries()) << VERSION_TIME_BITS;
         let version = (recovery_floor + now.0).max(base_version + 1);
@@ -216,6 +225,10 @@ impl Streams {
             Command::RestoreReplyList(command) => {
                 self.restore_reply_list(&command);
                 Outcome::RestoreReplyList(())
+            }
+            Command::RecordAudit(RecordAudit { partition, audit }) => {
+                *self.audits.get_or_default(partition) = audit;
+                Outcome::RecordAudit(())
             }
         }
     }

@@ -37,7 +37,7 @@ pub(super) struct EvictedHeader {
 }
 
 #[derive(Default)]
-pub(super) struct Tails {
+pub(crate) struct Tails {
     headers: Table<StreamId, Header>,
     /// By the id of each block's last record.
     closed_blocks: Table<RecordId, Shared<Block>>,

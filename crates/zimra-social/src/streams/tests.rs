@@ -3,7 +3,9 @@ use rand_chacha::ChaCha8Rng;
 use zimra_protocol::{AccountKey, ConversationKey, IdempotencyKey, PostKey, Timestamp, codec};
 
 use super::*;
-use crate::checkpoint::{load_chunk, take_checkpoint};
+use crate::checkpoint::{checkpoint_fields, load_chunk, take_checkpoint};
+
+checkpoint_fields!(Streams { tails, erasures, partitions, refusals, audits });
 
 const CELL: CellId = CellId(1);
 const ALICE: AccountKey = AccountKey { cell: CELL, index: 0 };

@@ -1,5 +1,7 @@
 //! The archive as users see it, through sends, deletions and history pages.
 
+mod capacity;
+mod inspections;
 mod reconciliation;
 
 use std::collections::BTreeMap;
@@ -25,6 +27,11 @@ const AUDIT_TIME: Duration = Duration::from_secs(55);
 
 fn create_cluster() -> TestCluster {
     TestCluster::with_config(|config| config.archive_tail_age_s = 4)
+}
+
+/// Returns a cluster with an inspection every 15 s and an audit every 10 minutes.
+fn create_slow_cluster() -> TestCluster {
+    TestCluster::with_config(|config| config.archive_tail_age_s = 60)
 }
 
 /// A direct conversation within one cell, whose lease avoids the cell's archive holders.

@@ -4,14 +4,9 @@ use super::*;
 
 const REPAIR_TIME: Duration = Duration::from_secs(8);
 
-/// Returns a cluster whose next audit is minutes away, and so repairs nothing.
-fn create_slow_cluster() -> TestCluster {
-    TestCluster::with_config(|config| config.archive_tail_age_s = 60)
-}
-
 impl Chat<'_> {
     /// Returns just after the audit that archives `text`.
-    fn archive_at_audit(&self, text: &str) {
+    pub(super) fn archive_at_audit(&self, text: &str) {
         self.send_request(&self.build_send(text)).unwrap();
         while self.get_partition().tail_bytes > 0 {
             self.cluster.advance_time(Duration::from_secs(5));

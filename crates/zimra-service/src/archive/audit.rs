@@ -1,0 +1,89 @@
+//! Audits: once in each period, a cell checks the three holders of a partition and evicts its old
+//! reply lists.
+//!
+//! An audit is due until a command has recorded it as complete, so no handoff, restart or error
+//! skips one.
+
+use futures::future::{join_all, try_join, try_join_all};
+use zimra_protocol::Error;
+use zimra_social::CellState;
+use zimra_social::streams::{Audit, EvictReplyLists, RecordAudit, TrimBatch};
+
+use super::PartitionId;
+use super::archiver::{compute_period, get_inspection_interval, get_partition};
+use super::calls::{AuditPartition, BACKGROUND_OPTIONS};
+use crate::Service;
+use crate::steps::Pacer;
+
+const INSPECTIONS_PER_AUDIT: u32 = 40;
+
+/// Returns the current period, unless its audit of the partition `number` is complete or running.
+/// An audit of a later period comes from a wrong clock, and does not count.
+pub(super) fn find_due_period(service: &Service, state: &CellState, number: u32) -> Option<u64> {
+    let id = PartitionId { cell: state.cell, number };
+    let interval = get_inspection_interval(service) * INSPECTIONS_PER_AUDIT;
+    let period = compute_period(service, id, service.host.get_time().wall, interval);
+    let is_due = state.streams.get_last_audit(number).period != period
+        && !service.archive.auditing_partitions.borrow().contains(&id);
+    is_due.then_some(period)
+}
+
+/// The audit is a task, because an unreachable holder must not occupy a runner of the archiver.
+pub(super) fn start_audit(service: &Service, id: PartitionId, period: u64) {
+    service.archive.auditing_partitions.borrow_mut().insert(id);
+    service.spawn_task(async move |service| {
+        // After a failure the audit is still due.
+        let _ = run_audit(&service, id, period).await;
+        service.archive.auditing_partitions.borrow_mut().remove(&id);
+    });
+}
+
+/// Checks only the versions of the holders.
+pub(super) fn start_probe(service: &Service, id: PartitionId) {
+    service.spawn_task(async move |service| _ = check_holders(&service, id, None).await);
+}
+
+async fn run_audit(service: &Service, id: PartitionId, period: u64) -> Result<(), Error> {
+    let last_audit = service.host.read_cell(id.cell)?.streams.get_last_audit(id.number);
+    let check = check_holders(service, id, Some(last_audit.verified_version));
+    let (verified_version, ()) = try_join(check, evict_reply_lists(service, id)).await?;
+    let command = RecordAudit { partition: id.number, audit: Audit { period, verified_version } };
+    service.propose_in_background(id.cell, command).await
+}
+
+/// Tells every holder the current version, which starts its repair if it is behind, and lets it
+/// verify the batches that follow `verified_version`. Returns the version after which to continue.
+async fn check_holders(
+    service: &Service,
+    id: PartitionId,
+    verified_version: Option<u64>,
+) -> Result<u64, Error> {
+    let partition = get_partition(service, id)?;
+    let version = partition.version;
+    if version == 0 {
+        return Ok(0);
+    }
+    let call = AuditPartition { partition: id, version, verified_version };
+    let calls = id
+        .list_holders(service)
+        .map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
+    let replies = join_all(calls).await;
+    let is_under_replicated = replies.iter().any(Result::is_err);
+    if is_under_replicated != partition.is_under_replicated {
+        let command = TrimBatch { partition: id.number, version, is_under_replicated };
+        service.propose_command(id.cell, command).await?;
+    }
+    let verified_version = replies.into_iter().flatten().min().or(verified_version);
+    Ok(verified_version.filter(|&it| it < version).unwrap_or(0))
+}
+
+async fn evict_reply_lists(service: &Service, id: PartitionId) -> Result<(), Error> {
+    let authors = service.host.read_cell(id.cell)?.streams.list_evictable_authors(id.number);
+    let pacer = Pacer::new(service, authors.len(), get_inspection_interval(service));
+    let evictions = authors.into_iter().enumerate().map(async |(index, author_index)| {
+        pacer.wait_for_step(index, id.cell).await?;
+        let (author_indexes, now) = (vec![author_index], service.host.get_time().wall);
+        service.propose_in_background(id.cell, EvictReplyLists { author_indexes, now }).await
+    });
+    try_join_all(evictions).await.map(drop)
+}

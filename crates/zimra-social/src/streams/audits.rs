@@ -1,0 +1,31 @@
+//! The last completed audit of each partition. It is replicated, so that a holder of the cell runs
+//! the audit that its predecessor missed or did not finish.
+
+use serde::{Deserialize, Serialize};
+
+use super::Streams;
+
+/// A completed audit of a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// The number of the audit interval in which it began, by the holder's wall clock.
+    pub period: u64,
+    /// The next audit verifies the batches after this version.
+    pub verified_version: u64,
+}
+
+/// Replaces the last audit of a partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordAudit {
+    /// The partition's number.
+    pub partition: u32,
+    /// The audit.
+    pub audit: Audit,
+}
+
+impl Streams {
+    /// Returns the default if `partition` was never audited.
+    pub fn get_last_audit(&self, partition: u32) -> Audit {
+        self.audits.get(&partition).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,20 @@
+# Each handoff suspended archiving, and nothing bounded the tail (stress-4)
+
+**Found by** a model tester of heavy use.
+
+**Symptom.** Sixteen accounts posted 16 KiB texts within their rate limit. After 130 s, 953 MiB were not archived, and the satellites had 9.8 GiB of memory.
+
+**Cause.** A batch followed the previous one only through a continuation in the holder's memory. After a handoff or an error, the next began
+up to 15 s later. No limit refused a write for the size of the tail.
+
+**Fix.** A tail above 8 MiB is inspected at the start of a lease and at every tick. A partition refuses messages and posts at 64 MiB, and
+every write of its accounts at 128 MiB.
+
+The first check is in `append_record`, not in the core's `has_write_capacity`. That sees only the clients of the cell itself, so senders in other cells
+could still fill a conversation's tail. It would also refuse sign-outs, blocks and deletions as early as posts, and for all partitions of the cell.
+The links of replies, event positions and group changes that come from other cells are not refused, so those small records can still accumulate while two holders are down.
+
+**Cost.** While two archive holders are down, a busy partition stops accepting messages and posts, where it used to grow. The refusal reaches
+the client as `outcome_unknown`, like every retry signal from inside a write's handler.
+
+**Tests.** `large_tail_is_archived_across_handoffs` and `full_tail_refuses_messages_and_then_all_writes_until_it_is_archived` fail without the fix.
