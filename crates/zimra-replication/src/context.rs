@@ -96,6 +96,11 @@ impl<M: StateMachine> Context<M> {
         (1..hosts.len()).all(|index| !hosts[..index].contains(&hosts[index]))
     }
 
+    /// Returns whether there are enough hosts for every voter of a group to have its own.
+    pub(crate) fn has_three_hosts(&self) -> bool {
+        self.hosts.iter().any(|&host| host >= 2)
+    }
+
     pub(crate) fn exclude_pause(&mut self, pause: Duration) {
         self.promises.exclude_pause(pause);
         self.disk.exclude_pause(pause);

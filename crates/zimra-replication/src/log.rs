@@ -16,6 +16,14 @@ pub(crate) type Term = zimra_protocol::LeaseNumber;
 /// By how much the term of a voter's vote, or of a transfer, may exceed the term on its disk.
 pub(crate) const MAX_UNSYNCED_TERM_COUNT: Term = 2;
 
+/// How far a forced recovery raises the term, to pass any that unreachable replicas have used.
+pub(crate) const FORCED_TERM_INCREMENT: Term = 1_000_000;
+
+/// The least lead in terms that shows a forced recovery. An election raises the highest term that
+/// it has seen by at most `MAX_UNSYNCED_TERM_COUNT + 1`, and logs of directory format 4 and earlier
+/// have forced recoveries that raised it by 1,000.
+const MIN_FORCED_TERM_LEAD: Term = 500;
+
 /// The size at which a sequence of entries is split into several messages or records.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
 
@@ -27,6 +35,15 @@ const IDLE_CAPACITY: usize = 16;
 pub(crate) struct Position {
     pub(crate) term: Term,
     pub(crate) index: u64,
+}
+
+impl Position {
+    /// Returns whether a log with this entry lacks the entry `committed`, although no forced
+    /// recovery has discarded that. Terms ascend within a log, so a later term needs a later index.
+    pub(crate) fn conflicts_with(self, committed: Self) -> bool {
+        let term_lead = self.term.saturating_sub(committed.term);
+        self.index <= committed.index && (1..MIN_FORCED_TERM_LEAD).contains(&term_lead)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

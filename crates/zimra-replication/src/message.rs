@@ -102,6 +102,10 @@ pub(crate) enum GroupMessage {
     LeaseEnded {
         term: Term,
     },
+    /// Answers an `Append` whose commit position conflicts with the sender's `history`.
+    Conflict {
+        history: History,
+    },
 }
 
 /// The leader's commit state.
@@ -258,6 +262,7 @@ impl GroupMessage {
             Self::VoteResponse { response, .. } => {
                 response.min_term.max(response.history.get_position().term)
             }
+            Self::Conflict { history } => history.get_position().term,
             Self::Stream(StreamMessage { part: Some(StreamPart::Begin(header)), .. }) => {
                 header.position.index.max(header.position.term)
             }

@@ -157,6 +157,7 @@ impl<M: StateMachine> Engine<M> {
             GroupMessage::StreamResponse { .. } => {}
             GroupMessage::LeaseQuery { term } => replica.handle_lease_query(context, from, term),
             GroupMessage::LeaseEnded { term } => replica.handle_resignation(context, term),
+            GroupMessage::Conflict { history } => replica.handle_conflict(context, history),
         });
     }
 
@@ -165,6 +166,11 @@ impl<M: StateMachine> Engine<M> {
         let response = match message {
             GroupMessage::Append(append) if append.term < tombstone.term => {
                 GroupMessage::StaleTerm { term: tombstone.term }
+            }
+            GroupMessage::Append(append)
+                if append.commit.position.conflicts_with(tombstone.history.get_position()) =>
+            {
+                GroupMessage::Conflict { history: tombstone.history }
             }
             GroupMessage::Append(append) if append.may_create => {
                 return self.create_learner(sender, group, tombstone, append);
@@ -209,7 +215,8 @@ impl<M: StateMachine> Engine<M> {
         request: VoteRequest,
     ) {
         let min_term = tombstone.term.max(tombstone.skipped_term) + 1;
-        let is_covered = tombstone.history.is_covered_by(request.last);
+        let is_covered = tombstone.history.is_covered_by(request.last)
+            && !request.last.conflicts_with(tombstone.history.get_position());
         let is_granted = match request.kind {
             VoteKind::PreVote => is_covered,
             VoteKind::Forced => true,

@@ -113,7 +113,8 @@ impl<M: StateMachine> Engine<M> {
 
     /// Sets the host of each satellite, by its id. Voters on distinct hosts then stay on distinct
     /// hosts at every step toward a placement that has them so. No such step adds a voter on the
-    /// holder's own host, so the placement must first name a leader on another one.
+    /// holder's own host, so the placement must first name a leader on another one. Hosts are
+    /// numbered from 0. A recovery that relies on a bad disk asks every satellite of this list.
     pub fn set_hosts(&mut self, hosts: Arc<[u16]>) {
         self.context.hosts = hosts;
     }

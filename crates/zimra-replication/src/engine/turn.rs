@@ -155,10 +155,18 @@ impl<M: StateMachine> Engine<M> {
     fn send_checkpoints(&mut self) {
         let context = &mut self.context;
         context.checkpoint_sender.remove_timed_out(context.now);
+        let mut postponed_requests = Vec::new();
         while let Some((group, to)) = context.checkpoint_sender.pop_request() {
-            if let Some(replica) = self.replicas.get_mut(&group) {
-                replica.start_stream(context, to);
+            match self.replicas.get_mut(&group) {
+                Some(replica) if replica.is_unconfirmed_leader(context) => {
+                    postponed_requests.push((group, to));
+                }
+                Some(replica) => replica.start_stream(context, to),
+                None => {}
             }
+        }
+        for (group, to) in postponed_requests {
+            context.checkpoint_sender.enqueue(group, to);
         }
         let repair_slowdown = self.repair.get_slowdown(context.now);
         context.checkpoint_sender.send_parts(

@@ -70,13 +70,14 @@ impl Ballot {
     }
 
     /// Returns the satellites that have not granted, or whose grant shows a bad disk: they know
-    /// nothing of the group, or only what they knew before their voter existed.
+    /// nothing of the group, or only what they knew before their voter existed. A fixed group's
+    /// replica on an empty disk has the history of index 0.
     fn list_unusable_grants(&self, log: &Log) -> Vec<SatelliteId> {
         let membership = log.get_membership();
         let has_usable_grant = |voter: Member| {
             self.find_grant(voter.satellite).is_some_and(|grant| {
                 grant.history != History::Unknown
-                    && (grant.history.get_position().index >= voter.replica.first_index
+                    && (grant.history.get_position().index >= voter.replica.first_index.max(1)
                         || grant.term >= log.get_membership_position().term)
             })
         };
@@ -84,6 +85,11 @@ impl Ballot {
         satellites
             .retain(|&satellite| !membership.find_voter(satellite).is_some_and(has_usable_grant));
         satellites
+    }
+
+    /// Returns whether a satellite has granted from a bad disk.
+    pub(super) fn has_unusable_grant(&self, log: &Log) -> bool {
+        self.list_unusable_grants(log).into_iter().any(|it| self.find_grant(it).is_some())
     }
 
     /// Returns the satellites that have not responded or, if all have, those that prevent recovery.

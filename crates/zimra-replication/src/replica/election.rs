@@ -10,6 +10,7 @@
 //!   at most one bad disk one of them would refuse. A surviving leader or bound follower refuses
 //!   too, so no lease survives. The winner's first entry makes the responding replicas the voters.
 //!   Every surviving old voter is among them, so old and new quorums intersect.
+//!   If a grant comes from a bad disk, the candidate first asks all other satellites: `witnesses.rs`.
 //!
 //! A voter's vote waits for no sync, so that a slow disk does not prolong a failover. A voter never
 //! forgets it, and its disk is at most `MAX_UNSYNCED_TERM_COUNT` terms behind. Whatever replaces it
@@ -22,9 +23,10 @@ use std::time::Duration;
 use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 
 use super::ballot::{Ballot, ElectionResult};
+use super::witnesses::Witnesses;
 use super::{Replica, RoleState};
 use crate::context::Context;
-use crate::log::{MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
+use crate::log::{FORCED_TERM_INCREMENT, MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Membership, ReplicaId};
 use crate::message::{GroupMessage, VoteKind, VoteRequest, VoteResponse};
 use crate::tombstones::History;
@@ -32,9 +34,6 @@ use crate::tombstones::History;
 /// The least delay before the second attempt. It doubles up to `MAX_RETRY_DOUBLING_COUNT` times.
 const RETRY_DELAY: Duration = Duration::from_millis(75);
 const MAX_RETRY_DOUBLING_COUNT: u32 = 3;
-
-/// How far a forced recovery raises the term, to pass any that unreachable replicas have used.
-const FORCED_TERM_INCREMENT: Term = 1000;
 
 pub(super) struct Election {
     next_attempt_at: MonotonicTime,
@@ -49,6 +48,8 @@ pub(super) struct Election {
     /// The newest history in any response. Its satellites are asked too, so that a replica that
     /// missed its retirement follows the group until it finds proof of it.
     newest_history: History,
+    /// The other satellites, once a recovery needs their answers.
+    witnesses: Option<Witnesses>,
     /// When a forced recovery takes effect, unless a replica objects first.
     force_at: Option<MonotonicTime>,
 }
@@ -63,6 +64,7 @@ impl Election {
             pre_votes: Ballot::default(),
             votes: None,
             newest_history: History::Unknown,
+            witnesses: None,
             force_at: None,
         })
     }
@@ -119,7 +121,11 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn list_awaited_satellites(&self, context: &Context<M>) -> Vec<SatelliteId> {
         match &self.role {
             RoleState::Leaderless(election) if election.attempt_count > 0 => {
-                election.pre_votes.list_awaited(&self.log)
+                match (&election.witnesses, election.pre_votes.count_votes(&self.log, self.member))
+                {
+                    (Some(witnesses), Some(_)) => witnesses.list_unanswered(),
+                    _ => election.pre_votes.list_awaited(&self.log),
+                }
             }
             RoleState::Leader(leader) => {
                 let lost_voters = self.log.get_membership().iter().filter(|voter| {
@@ -169,10 +175,57 @@ impl<M: StateMachine> Replica<M> {
             && *position > self.commit
         {
             recipients.extend_from_slice(satellites);
-            recipients.sort_unstable();
-            recipients.dedup();
         }
+        if kind == VoteKind::PreVote {
+            recipients.extend(self.select_witnesses(context));
+        }
+        recipients.sort_unstable();
+        recipients.dedup();
         self.send_vote_requests(context, self.storage.term_batch_number, kind, &recipients);
+    }
+
+    /// Returns whether the grants in `ballot` may hide a newer membership: one comes from a bad
+    /// disk, or two come from one host, which may have been restored from a backup.
+    fn needs_witnesses(&self, context: &Context<M>, ballot: &Ballot) -> bool {
+        let membership = self.log.get_membership();
+        let shares_host = context.has_three_hosts()
+            && [&membership.voters, &membership.outgoing].into_iter().any(|voters| {
+                !context.are_hosts_distinct(voters.iter().map(|voter| voter.satellite))
+            });
+        let is_recovery =
+            matches!(ballot.count_votes(&self.log, self.member), Some(ElectionResult::Recovery(_)));
+        self.fixed_satellites.is_none()
+            && (ballot.has_unusable_grant(&self.log) || (shares_host && is_recovery))
+    }
+
+    /// Returns the witnesses to ask in this attempt. A replica that cannot win asks each until it
+    /// has answered once, which tells a rolled-back replica to remove itself.
+    fn select_witnesses(&mut self, context: &Context<M>) -> Vec<SatelliteId> {
+        let RoleState::Leaderless(election) = &self.role else { return Vec::new() };
+        if !self.needs_witnesses(context, &election.pre_votes) {
+            return Vec::new();
+        }
+        let RoleState::Leaderless(election) = &mut self.role else { return Vec::new() };
+        if election.pre_votes.count_votes(&self.log, self.member).is_some() {
+            election.witnesses.take_if(|witnesses| witnesses.is_expired(context.now));
+        }
+        let create_witnesses = || Witnesses::new(context, self.log.get_membership());
+        election.witnesses.get_or_insert_with(create_witnesses).list_unanswered()
+    }
+
+    /// Returns the result of `ballot`, unless it is a recovery of a membership that may be superseded.
+    fn decide_election(&self, context: &Context<M>, ballot: &Ballot) -> Option<ElectionResult> {
+        let RoleState::Leaderless(election) = &self.role else { return None };
+        let result = ballot.count_votes(&self.log, self.member)?;
+        let is_confirmed = |witnesses: &Witnesses| {
+            !witnesses.is_expired(context.now) && witnesses.has_enough_answers(context)
+        };
+        let may_recover = || {
+            election.newest_history.is_covered_by(self.log.get_last())
+                && (!self.needs_witnesses(context, ballot)
+                    || election.witnesses.as_ref().is_some_and(is_confirmed))
+        };
+        (matches!(result, ElectionResult::Quorum) || may_recover()).then_some(result)
     }
 
     /// Pre-votes wait for the term's batch, so that they cannot overtake the votes of an earlier round.
@@ -275,6 +328,7 @@ impl<M: StateMachine> Replica<M> {
         if self.is_on_voter_satellite() {
             self.remove_if_superseded(&response.history);
         }
+        self.handle_conflict(context, response.history.clone());
         let (RoleState::Leaderless(election), None) = (&mut self.role, &self.removal) else {
             return;
         };
@@ -287,8 +341,17 @@ impl<M: StateMachine> Replica<M> {
 
         if !matches!(response.kind, VoteKind::Vote(_)) {
             let may_proceed = election.is_campaigning && response.is_granted;
-            election.pre_votes.record_response(from, response);
-            if may_proceed && election.pre_votes.count_votes(&self.log, self.member).is_some() {
+            if let Some(witnesses) = &mut election.witnesses {
+                witnesses.record_answer(from);
+            }
+            let is_member = self.log.get_membership().contains_satellite(from);
+            if is_member || response.kind == VoteKind::Forced {
+                election.pre_votes.record_response(from, response);
+            }
+            if may_proceed
+                && let RoleState::Leaderless(election) = &self.role
+                && self.decide_election(context, &election.pre_votes).is_some()
+            {
                 let min_term = election.pre_votes.get_min_term();
                 self.request_votes(context, min_term);
             }
@@ -297,7 +360,9 @@ impl<M: StateMachine> Replica<M> {
             && let Some(votes) = &mut election.votes
         {
             votes.record_response(from, response);
-            let payload = match votes.count_votes(&self.log, self.member) {
+            let RoleState::Leaderless(election) = &self.role else { return };
+            let Some(votes) = &election.votes else { return };
+            let payload = match self.decide_election(context, votes) {
                 None => return,
                 Some(ElectionResult::Quorum) => Payload::Empty,
                 Some(ElectionResult::Recovery(membership)) => Payload::Membership(membership),

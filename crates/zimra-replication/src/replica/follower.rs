@@ -22,10 +22,25 @@ impl<M: StateMachine> Replica<M> {
                 return;
             }
         }
+        if self.conflicts_with_commit(&append) {
+            let message = GroupMessage::Conflict { history: self.get_history() };
+            return context.outbox.send_to_group(from.satellite, self.group, message);
+        }
         self.set_role(context, RoleState::Follower { leader: from });
         self.raise_term(context, term);
         let outcome = self.accept_entries(context, append);
         self.respond_to_leader(context, from, term, outcome);
+    }
+
+    /// Returns whether the sender of `append` lacks an entry that is committed here. It then leads
+    /// a superseded membership, and its term must not depose the group's leader.
+    fn conflicts_with_commit(&self, append: &Append) -> bool {
+        let committed = self.get_committed_position();
+        let entries = (append.previous.index.saturating_add(1)..=committed.index)
+            .zip(&append.entries)
+            .map(|(index, entry)| Position { term: entry.term, index });
+        let mut positions = entries.chain([append.previous, append.commit.position]);
+        positions.any(|position| position.conflicts_with(committed))
     }
 
     pub(super) fn respond_to_leader(

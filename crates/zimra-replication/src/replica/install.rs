@@ -82,6 +82,7 @@ impl<M: StateMachine> Replica<M> {
     ) -> bool {
         let position = header.position;
         let is_needed = self.get_history().is_covered_by(position)
+            && !position.conflicts_with(self.get_committed_position())
             && (self.state.is_none() || !self.log.contains(position));
         let may_replace = self.installation.is_none() || self.get_lease().holder == Some(source);
         if !is_needed || !may_replace || self.is_leader() {

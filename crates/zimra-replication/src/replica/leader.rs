@@ -164,13 +164,18 @@ impl<M: StateMachine> Replica<M> {
         self.log.count_bytes_after(self.commit.index)
     }
 
-    fn is_readable(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
+    /// Returns whether a quorum of voters is bound to `leader`, so that no later leader exists.
+    fn has_promised_quorum(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
         let is_bound = |voter| {
             voter == self.member
                 || leader.find_voter_progress(voter).is_some_and(|it| it.has_promise(peers, now))
         };
+        self.log.get_membership().has_quorum(is_bound)
+    }
+
+    fn is_readable(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
         (leader.is_by_transfer || self.commit.term == self.term)
-            && (self.log.get_membership().has_quorum(is_bound)
+            && (self.has_promised_quorum(leader, peers, now)
                 || Defect::ReadWithoutLease.is_enabled())
     }
 
@@ -263,6 +268,13 @@ impl<M: StateMachine> Replica<M> {
             own_copy.into_iter().chain(other_copies.map(|it| it.satellite)).take(3).collect();
         context.catch_up.entry_count += index - self.commit.index;
         self.commit_through(context, index);
+    }
+
+    /// Returns whether this replica leads, but may have been deposed. Its checkpoint would make a
+    /// satellite that has lost a newer state look like a good disk in a recovery election.
+    pub(crate) fn is_unconfirmed_leader(&self, context: &Context<M>) -> bool {
+        let RoleState::Leader(leader) = &self.role else { return false };
+        !self.has_promised_quorum(leader, &context.peers, context.now)
     }
 
     /// Starts the checkpoint stream that the follower on `to` is queued for.

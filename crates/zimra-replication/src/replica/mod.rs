@@ -12,6 +12,7 @@ mod quorum_choice;
 mod resignation;
 mod storage;
 mod transfer;
+mod witnesses;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -261,6 +262,11 @@ impl<M: StateMachine> Replica<M> {
         History::Committed { position: self.commit, satellites }
     }
 
+    /// Returns the position of `get_history`.
+    fn get_committed_position(&self) -> Position {
+        if self.state.is_none() { self.previous_history.get_position() } else { self.commit }
+    }
+
     fn describe_commit(&self) -> Commit {
         Commit {
             position: self.commit,
@@ -320,11 +326,22 @@ impl<M: StateMachine> Replica<M> {
                 !satellites.contains(&self.member.satellite)
                     && *position >= self.log.get_membership_position()
                     && self.get_history().is_covered_by(*position)
+                    && !position.conflicts_with(self.get_committed_position())
             }
             History::Dissolved => true,
         };
         if is_superseded && self.fixed_satellites.is_none() {
             self.removal = Some(history.clone());
+        }
+    }
+
+    /// Removes this replica if it has committed an entry that conflicts with `history`, which
+    /// another satellite committed in an earlier term. Only a superseded membership can do so.
+    pub(crate) fn handle_conflict(&mut self, context: &mut Context<M>, history: History) {
+        if self.commit.conflicts_with(history.get_position()) && self.fixed_satellites.is_none() {
+            tracing::error!(group = ?self.group, "removing a replica of a superseded membership");
+            self.become_leaderless(context);
+            self.removal = Some(history);
         }
     }
 

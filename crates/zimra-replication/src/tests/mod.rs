@@ -10,3 +10,4 @@ mod random;
 mod restart;
 mod steady_state;
 mod time_limits;
+mod superseded;

@@ -114,12 +114,14 @@ fn tombstones_from_an_earlier_orbit_do_not_support_a_recovery() {
         cluster.wait_for_convergence();
         operation_counts.push([0, 1, 2].map(|node| cluster.count_operations(node)));
     }
+    cluster.cut_links.extend((3..7).map(|node| (node, 2)));
     cluster.restart_with_old_disk(0, operation_counts[0][0]);
     cluster.restart_with_old_disk(1, operation_counts[0][1]);
     cluster.restart_with_old_disk(2, operation_counts[1][2]);
     cluster.run_for(from_ms(30_000));
     assert_eq!(cluster.statistics.election_count, 0);
     assert_eq!(cluster.get_status(2).unwrap().waiting_for, [0, 1].map(SatelliteId));
+    cluster.heal_and_check().unwrap();
 }
 
 #[test]

@@ -65,6 +65,8 @@ pub(crate) struct Cluster {
     pub(crate) random: ChaCha8Rng,
     /// Whether the group is fixed on nodes 0 to 2.
     pub(crate) is_fixed: bool,
+    /// The host of each node, for the engines that start from now on.
+    pub(crate) hosts: Vec<u16>,
     /// What the schedule tells each holder.
     pub(crate) placement: Option<Placement>,
     pub(crate) latency: Duration,
@@ -100,6 +102,7 @@ impl Cluster {
             config,
             random: ChaCha8Rng::seed_from_u64(seed),
             is_fixed: false,
+            hosts: vec![0; node_count],
             placement: None,
             latency: from_ms(3),
             loss_probability: 0.0,
@@ -138,6 +141,7 @@ impl Cluster {
         let records = self.nodes[node].disk.read_records();
         let (satellite, seed) = (SatelliteId(node as u16), self.random.random());
         let mut engine = Engine::new(self.config.clone(), satellite, seed, records, self.now);
+        engine.set_hosts(self.hosts.as_slice().into());
         if self.is_fixed && node < 3 {
             engine.ensure_fixed_group(self.now, GROUP, [0, 1, 2].map(SatelliteId));
         }

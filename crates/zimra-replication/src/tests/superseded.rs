@@ -1,0 +1,150 @@
+//! A membership that the group has left never serves again, whatever its satellites have forgotten.
+
+use zimra_protocol::SatelliteId;
+
+use super::harness::{Checker, Cluster, GROUP, build_placement, from_ms};
+use crate::{Config, Role};
+
+/// Returns a group that has moved from nodes 0 to 2 to nodes 3 to 5 while `stop_node` kept node 0
+/// from noticing, and the length of each first disk before that.
+fn start_with_missed_retirement(
+    hosts: [u16; 7],
+    stop_node: fn(&mut Cluster, usize),
+) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::new(hosts.len(), Config::default(), 1);
+    cluster.hosts = hosts.into();
+    cluster.create_group();
+    cluster.wait_for_convergence();
+    cluster.run_for(from_ms(1000));
+    let operation_counts = [0, 1, 2].map(|node| cluster.count_operations(node));
+    stop_node(&mut cluster, 0);
+    cluster.set_placement(build_placement(3, [3, 4, 5], &[]));
+    cluster.wait_until(from_ms(10_000), |cluster| {
+        cluster.is_readable(3) && [1, 2].iter().all(|&node| cluster.get_status(node).is_none())
+    });
+    (0..50).for_each(|_| cluster.write(3, 0));
+    cluster.run_for(from_ms(1000));
+    cluster.statistics = Default::default();
+    (cluster, operation_counts)
+}
+
+#[track_caller]
+fn assert_group_is_undisturbed(cluster: &mut Cluster) {
+    cluster.run_for(from_ms(15_000));
+    cluster.heal_and_check().unwrap();
+    assert_eq!((cluster.count_commands(3), cluster.statistics.election_count), (Some(52), 0));
+}
+
+#[test]
+fn empty_disk_and_later_old_disk_of_retired_voters_do_not_revive_their_membership() {
+    let (mut cluster, operation_counts) = start_with_missed_retirement([0; 7], Cluster::crash);
+    cluster.restart_with_old_disk(1, 0);
+    cluster.run_for(from_ms(15_000));
+    cluster.restart_with_old_disk(2, operation_counts[2]);
+    cluster.restart(0);
+    assert_group_is_undisturbed(&mut cluster);
+}
+
+#[test]
+fn rolled_back_replica_removes_itself_although_no_former_voter_knows_the_group() {
+    let (mut cluster, operation_counts) = start_with_missed_retirement([0; 7], Cluster::crash);
+    cluster.restart_with_old_disk(1, 0);
+    cluster.restart_with_old_disk(2, operation_counts[2]);
+    cluster.wait_until(from_ms(1000), |cluster| cluster.get_role(2).is_none());
+}
+
+#[test]
+fn superseded_membership_waits_while_the_current_voters_are_unreachable() {
+    let (mut cluster, operation_counts) = start_with_missed_retirement([0; 7], Cluster::crash);
+    (3..6).for_each(|node| cluster.crash(node));
+    cluster.restart_with_old_disk(1, 0);
+    cluster.restart_with_old_disk(2, operation_counts[2]);
+    cluster.restart(0);
+    cluster.run_for(from_ms(35_000));
+    assert_eq!(cluster.statistics.election_count, 0);
+    assert_eq!(cluster.get_status(0).unwrap().waiting_for, [3, 4, 5].map(SatelliteId));
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn recovery_with_an_empty_disk_tolerates_the_loss_of_another_host() {
+    let mut cluster = Cluster::new(7, Config::default(), 1);
+    cluster.hosts = vec![0, 1, 2, 3, 3, 3, 0];
+    cluster.create_group();
+    cluster.wait_for_convergence();
+    (0..6).for_each(|node| cluster.crash(node));
+    cluster.restart_with_old_disk(0, 0);
+    (1..3).for_each(|node| cluster.restart(node));
+    cluster.wait_until(from_ms(2000), |cluster| cluster.find_readable().is_some());
+}
+
+#[test]
+fn evicted_tombstone_and_one_old_disk_do_not_revive_a_membership() {
+    let (mut cluster, operation_counts) = start_with_missed_retirement([0; 7], Cluster::crash);
+    // An eviction discards all records of the group.
+    cluster.restart_with_old_disk(1, 0);
+    cluster.crash(2);
+    cluster.isolate(0);
+    cluster.restart(0);
+    cluster.restart_with_old_disk(2, operation_counts[2]);
+    cluster.cut_links.clear();
+    assert_group_is_undisturbed(&mut cluster);
+}
+
+#[test]
+fn paused_holder_sends_no_checkpoint_to_emptied_satellites() {
+    let (mut cluster, _) = start_with_missed_retirement([0; 7], |cluster, node| {
+        cluster.intercept = |frame| frame.to == 0;
+        cluster.nodes[node].paused_until = cluster.now + from_ms(20_000);
+    });
+    (1..3).for_each(|node| cluster.restart_with_old_disk(node, 0));
+    cluster.run_for(cluster.nodes[0].paused_until - cluster.now);
+    cluster.intercept = |_| false;
+    cluster.propose(0, 0).unwrap();
+    assert_group_is_undisturbed(&mut cluster);
+    assert_eq!(cluster.statistics.installation_count, 0);
+}
+
+#[test]
+fn host_restored_with_two_voters_does_not_revive_their_membership() {
+    let hosts = [0, 1, 1, 0, 1, 2, 2];
+    let (mut cluster, operation_counts) = start_with_missed_retirement(hosts, Cluster::crash);
+    (1..3).for_each(|node| cluster.restart_with_old_disk(node, operation_counts[node]));
+    cluster.restart(0);
+    assert_group_is_undisturbed(&mut cluster);
+}
+
+#[test]
+fn membership_revived_by_two_old_disks_at_once_does_not_overwrite_the_group() {
+    let (mut cluster, operation_counts) = start_with_missed_retirement([0; 7], Cluster::crash);
+    (1..3).for_each(|node| cluster.restart_with_old_disk(node, operation_counts[node]));
+    cluster.restart(0);
+    // These faults exceed the fault model, so the revived membership serves stale reads at first.
+    cluster.panics_on_violation = false;
+    cluster.run_for(from_ms(15_000));
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.count_commands(3), Some(52));
+}
+
+/// Returns a fixed group whose second command was only on nodes 0 and 1, which now have empty disks.
+fn start_fixed_with_two_empty_disks() -> Cluster {
+    let mut cluster = Cluster::start_fixed(Config::default(), 1);
+    cluster.crash(2);
+    cluster.wait_until(from_ms(2000), |cluster| cluster.find_readable().is_some());
+    cluster.write(cluster.find_readable().unwrap(), 0);
+    (0..2).for_each(|node| cluster.restart_with_old_disk(node, 0));
+    cluster
+}
+
+#[test]
+fn fixed_group_with_two_empty_disks_waits_for_a_forced_recovery() {
+    let mut cluster = start_fixed_with_two_empty_disks();
+    cluster.restart(2);
+    cluster.run_for(from_ms(30_000));
+    assert_eq!(cluster.get_role(2), Some(Role::Booting));
+    assert_eq!(cluster.get_status(2).unwrap().waiting_for, [0, 1].map(SatelliteId));
+    cluster.checker = Checker::default();
+    cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.count_commands(0), Some(2));
+}
