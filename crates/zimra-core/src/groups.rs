@@ -17,6 +17,7 @@ use crate::failovers::Failovers;
 use crate::group_state::GroupState;
 use crate::proposals::{ProposalResult, Proposals};
 use crate::wire::{Holder, Resolution, Target};
+use crate::witnesses::create_witness_sorter;
 use crate::worker::Worker;
 
 /// A cell takes no new write while its outbox has this many unsettled entries, about 50 MB.
@@ -47,7 +48,8 @@ pub(crate) struct Groups {
 }
 
 impl Groups {
-    pub(crate) fn new(worker: Rc<Worker>, engine: Engine<GroupState>) -> Self {
+    pub(crate) fn new(worker: Rc<Worker>, mut engine: Engine<GroupState>) -> Self {
+        engine.set_witness_sorter(create_witness_sorter(worker.clone()));
         let commit_interval = Duration::from_millis(worker.cluster.commit_interval_ms.into());
         Self {
             worker,

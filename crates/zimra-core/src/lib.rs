@@ -47,6 +47,7 @@ mod slowdown;
 mod status;
 mod timers;
 mod wire;
+mod witnesses;
 mod worker;
 
 pub use admission::BURST_DURATION;

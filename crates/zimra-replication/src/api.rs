@@ -16,6 +16,10 @@ pub struct Placement {
     pub learners: SmallVec<[SatelliteId; 2]>,
 }
 
+/// Given a group and the satellites of one of its memberships, sorts other satellites so that those
+/// most likely to have had a later replica come first.
+pub type WitnessSorter = Box<dyn Fn(GroupId, &[SatelliteId], &mut [SatelliteId])>;
+
 /// Identifies a proposal within one engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProposalId(pub(crate) u64);

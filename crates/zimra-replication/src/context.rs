@@ -18,7 +18,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::promises::Promises;
 use crate::tombstones::{Tombstone, Tombstones};
-use crate::{Config, Event};
+use crate::{Config, Event, WitnessSorter};
 
 pub(crate) struct Context<M: StateMachine> {
     pub(crate) config: Config,
@@ -32,6 +32,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) is_accepting_replicas: bool,
     /// The host of each satellite, by its id. Those that are not listed share one.
     pub(crate) hosts: Arc<[u16]>,
+    pub(crate) sort_witnesses: WitnessSorter,
     pub(crate) outbox: Outbox,
     pub(crate) disk: Disk,
     pub(crate) peers: Peers,
@@ -62,6 +63,7 @@ impl<M: StateMachine> Context<M> {
             catch_up: CatchUp::default(),
             is_accepting_replicas: true,
             hosts: Arc::default(),
+            sort_witnesses: Box::new(|_, _, _| ()),
             outbox: Outbox::new(Incarnation(incarnation)),
             disk: Disk::default(),
             peers: Peers::default(),
@@ -94,6 +96,10 @@ impl<M: StateMachine> Context<M> {
         let get_host = |satellite: SatelliteId| self.hosts.get(usize::from(satellite.0));
         let hosts: SmallVec<[_; 3]> = satellites.into_iter().map(get_host).collect();
         (1..hosts.len()).all(|index| !hosts[..index].contains(&hosts[index]))
+    }
+
+    pub(crate) fn list_satellites(&self) -> impl Iterator<Item = SatelliteId> + use<M> {
+        (0..=u16::MAX).take(self.hosts.len()).map(SatelliteId)
     }
 
     /// Returns whether there are enough hosts for every voter of a group to have its own.

@@ -36,7 +36,10 @@ mod replica;
 mod tests;
 mod tombstones;
 
-pub use api::{Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError, Role};
+pub use api::{
+    Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError, Role,
+    WitnessSorter,
+};
 pub use config::Config;
 pub use defects::Defect;
 #[cfg(any(test, feature = "defects"))]

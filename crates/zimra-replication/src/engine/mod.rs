@@ -18,7 +18,10 @@ use crate::log::MAX_UNSYNCED_TERM_COUNT;
 use crate::record::{self, Stored};
 use crate::replica::Replica;
 use crate::tombstones::Tombstone;
-use crate::{Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError};
+use crate::{
+    Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError,
+    WitnessSorter,
+};
 
 /// The replicas of one worker thread, each with its own state machine `M`.
 ///
@@ -114,9 +117,15 @@ impl<M: StateMachine> Engine<M> {
     /// Sets the host of each satellite, by its id. Voters on distinct hosts then stay on distinct
     /// hosts at every step toward a placement that has them so. No such step adds a voter on the
     /// holder's own host, so the placement must first name a leader on another one. Hosts are
-    /// numbered from 0. A recovery that relies on a bad disk asks every satellite of this list.
+    /// numbered from 0.
     pub fn set_hosts(&mut self, hosts: Arc<[u16]>) {
         self.context.hosts = hosts;
+    }
+
+    /// Sets the order of the satellites that a recovery asks for a newer membership, if it relies on
+    /// a bad disk and there are too many to ask all.
+    pub fn set_witness_sorter(&mut self, sorter: WitnessSorter) {
+        self.context.sort_witnesses = sorter;
     }
 
     /// Sets where the group should be. Only the holder acts on it, and only during its current lease.

@@ -209,7 +209,7 @@ impl<M: StateMachine> Replica<M> {
         if election.pre_votes.count_votes(&self.log, self.member).is_some() {
             election.witnesses.take_if(|witnesses| witnesses.is_expired(context.now));
         }
-        let create_witnesses = || Witnesses::new(context, self.log.get_membership());
+        let create_witnesses = || Witnesses::new(context, self.group, self.log.get_membership());
         election.witnesses.get_or_insert_with(create_witnesses).list_unanswered()
     }
 

@@ -5,13 +5,18 @@
 //! have lost it long ago, and another disk may have been rolled back since. The three voters of a
 //! newer membership can be anywhere, so the candidate asks every satellite, and continues only when
 //! those that have not answered cannot include all that know of such a membership.
+//!
+//! Connections between all pairs of a large constellation would exhaust its hosts. There the
+//! candidate asks the `MAX_WITNESS_COUNT` satellites to which the group most likely moved.
 
 use std::collections::BTreeSet;
 
-use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use crate::context::Context;
 use crate::membership::Membership;
+
+const MAX_WITNESS_COUNT: usize = 128;
 
 pub(super) struct Witnesses {
     unanswered: BTreeSet<SatelliteId>,
@@ -20,10 +25,16 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    pub(super) fn new<M: StateMachine>(context: &Context<M>, membership: &Membership) -> Self {
-        let satellites = (0..=u16::MAX).take(context.hosts.len()).map(SatelliteId);
+    pub(super) fn new<M: StateMachine>(
+        context: &Context<M>,
+        group: GroupId,
+        membership: &Membership,
+    ) -> Self {
+        let mut satellites = Vec::from_iter(context.list_satellites());
+        satellites.retain(|&satellite| !membership.contains_satellite(satellite));
+        (context.sort_witnesses)(group, &membership.list_satellites(), &mut satellites);
         Self {
-            unanswered: satellites.filter(|&it| !membership.contains_satellite(it)).collect(),
+            unanswered: satellites.into_iter().take(MAX_WITNESS_COUNT).collect(),
             expires_at: context.now + context.config.orphan_timeout,
         }
     }

@@ -9,5 +9,5 @@ mod model;
 mod random;
 mod restart;
 mod steady_state;
-mod time_limits;
 mod superseded;
+mod time_limits;
