@@ -32,7 +32,7 @@ pub(crate) fn start_healthy_hosts<const COUNT: usize>(
     hosts
 }
 
-fn initialize_cluster(environment: &Environment, host_count: u8) {
+pub(crate) fn initialize_cluster(environment: &Environment, host_count: u8) {
     let hosts: Vec<_> = (1..=host_count).map(|number| format!("127.0.0.{number}")).collect();
     let hosts = hosts.join(",");
     environment.expect_success(&format!(
