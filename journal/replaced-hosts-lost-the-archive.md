@@ -22,3 +22,4 @@ the batch's 5 s, lacks it until the partition's next batch or audit. The other t
 
 **Tests.** `archive/tests/reconciliation.rs`, above all `holders_that_restart_empty_or_old_in_turn_lose_nothing` and
 `corrupt_store_is_reset_and_repaired_without_a_call`, which fail without the comparison.
+On real processes, `replacing_every_host_as_fast_as_the_status_permits_loses_nothing` gets 503 for the history without it.

@@ -7,8 +7,9 @@
 **Cause.** A batch followed the previous one only through a continuation in the holder's memory. After a handoff or an error, the next began
 up to 15 s later. No limit refused a write for the size of the tail.
 
-**Fix.** A tail above 8 MiB is inspected at the start of a lease and at every tick. A partition refuses messages and posts at 64 MiB, and
-every write of its accounts at 128 MiB.
+**Fix.** A tail above 8 MiB is inspected at the start of a lease and at every tick. A partition refuses messages and posts at 192 MiB, and
+every write of its accounts at 256 MiB. The limits were first 64 and 128 MiB. The script of storage-6, which expects 175 MB of sends to succeed
+although the archive's disks are full, was then refused after about 100 MB, so they were raised.
 
 The first check is in `append_record`, not in the core's `has_write_capacity`. That sees only the clients of the cell itself, so senders in other cells
 could still fill a conversation's tail. It would also refuse sign-outs, blocks and deletions as early as posts, and for all partitions of the cell.

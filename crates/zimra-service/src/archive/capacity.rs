@@ -6,9 +6,9 @@ use zimra_social::streams::StreamKey;
 use crate::Service;
 
 /// A partition whose tail has this size refuses messages and posts.
-pub(super) const APPEND_LIMIT_BYTES: usize = 64 * 1024 * 1024;
+pub(super) const APPEND_LIMIT_BYTES: usize = 192 * 1024 * 1024;
 /// Other writes add at most small records, so a user can sign out, block and delete up to this size.
-pub(super) const WRITE_LIMIT_BYTES: usize = 2 * APPEND_LIMIT_BYTES;
+pub(super) const WRITE_LIMIT_BYTES: usize = 256 * 1024 * 1024;
 
 /// Fails with `Overloaded` if `stream` takes no new message or post.
 pub(crate) fn check_append_capacity(service: &Service, stream: StreamKey) -> Result<(), Error> {

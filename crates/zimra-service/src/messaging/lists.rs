@@ -14,7 +14,8 @@ use zimra_protocol::api::{
 use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode};
 use zimra_social::CellState;
 use zimra_social::messaging::{
-    Preview, Progress, ReadState, Row, RowRange, SetPreview, Summary, find_peer_names, find_summary,
+    LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview, StorePreviews, Summary,
+    find_peer_names, find_summary,
 };
 
 use super::Membership;
@@ -119,8 +120,13 @@ fn store_preview(Membership { service, caller, conversation }: Membership<'_>, p
     if preview.get_record().is_some() == record.is_some()
         && state.messaging.previews.is_newer(conversation, &preview)
     {
-        let command = SetPreview { conversation, preview: Some(preview) };
-        drop(service.propose_in_background(caller.cell, command));
+        if conversation.get_home_cell() == caller.cell {
+            let command = SetPreview { conversation, preview: Some(preview) };
+            drop(service.propose_in_background(caller.cell, command));
+        } else {
+            let preview = LatePreview { index: caller.index, conversation, preview };
+            drop(service.propose_in_background(caller.cell, StorePreviews(vec![preview])));
+        }
     }
 }
 

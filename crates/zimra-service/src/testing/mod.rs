@@ -154,6 +154,11 @@ impl TestCluster {
         self.world.faults.set(faults);
     }
 
+    /// Delays each message between two satellites by its size at `bytes_per_second`.
+    pub(crate) fn set_link_rate(&self, bytes_per_second: u32) {
+        self.world.byte_delay.set(Duration::from_secs(1) / bytes_per_second);
+    }
+
     /// Delays the commands that no request waits for, as the node core does.
     pub(crate) fn set_background_delay(&self, delay: Duration) {
         self.world.background_delay.set(delay);

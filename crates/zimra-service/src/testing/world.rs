@@ -70,6 +70,8 @@ pub(super) struct World {
     pub(super) cells: RefCell<BTreeMap<CellId, TestCell>>,
     pub(super) handles: RefCell<BTreeMap<String, AccountKey>>,
     pub(super) faults: Cell<NetworkFaults>,
+    /// The time that each byte adds to the delay of a message between two satellites.
+    pub(super) byte_delay: Cell<Duration>,
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
     pub(super) background_delay: Cell<Duration>,
     pub(super) expedited_round_count: Cell<u32>,
@@ -97,6 +99,7 @@ impl World {
             cells: RefCell::default(),
             handles: RefCell::default(),
             faults: Cell::default(),
+            byte_delay: Cell::default(),
             background_delay: Cell::default(),
             expedited_round_count: Cell::default(),
             proposed_bytes: Cell::default(),
@@ -285,6 +288,7 @@ impl World {
     ) {
         let bytes = codec::encode(message);
         assert!(bytes.len() <= zimra_protocol::limits::MAX_FRAME_BYTES);
+        let size_bytes = bytes.len() as u32;
         let deliver = move || deliver(codec::decode(&bytes).unwrap());
         if from == to {
             return self.schedule_event(Duration::ZERO, deliver);
@@ -294,7 +298,7 @@ impl World {
         for _ in 0..=u8::from(random.random_bool(faults.duplication_probability)) {
             if is_connected && !random.random_bool(faults.loss_probability) {
                 let delay = LINK_DELAY + faults.jitter.mul_f64(random.random());
-                self.schedule_event(delay, deliver.clone());
+                self.schedule_event(delay + self.byte_delay.get() * size_bytes, deliver.clone());
             }
         }
     }

@@ -18,7 +18,7 @@ use super::previews::Preview;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
 use crate::streams::Record;
-use crate::{CellClock, CellState, Effects};
+use crate::{CellClock, CellState, Effects, Rules};
 
 /// A change that other cells must learn. Its outbox version is a sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -278,7 +278,7 @@ pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Ite
 
 pub(crate) fn apply_conversation_notice(
     state: &mut CellState,
-    ConversationNotice { notice, kind, preview }: ConversationNotice,
+    ConversationNotice { notice, kind, mut preview }: ConversationNotice,
     effects: &mut Effects,
 ) {
     let Update { conversation, progress, .. } = notice.update;
@@ -288,6 +288,11 @@ pub(crate) fn apply_conversation_notice(
         NoticeKind::Deletion(it) if it.record_if_new(state, conversation.get_home_cell()) => None,
         NoticeKind::Deletion(_) => return,
     };
+    if state.clock.get_rules() >= Rules::V0_5 {
+        preview = preview.restrict_to_rows(notice.recipients.iter().filter_map(|&(index, _)| {
+            state.messaging.inboxes.get_row(AccountKey { cell: state.cell, index }, conversation)
+        }));
+    }
     state.messaging.previews.merge_preview(
         conversation,
         preview,

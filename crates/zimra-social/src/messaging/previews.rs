@@ -73,10 +73,26 @@ impl Preview {
     /// Returns the preview for a cell whose accounts have `spans`. If none of them can read the
     /// record, that cell would not learn of its deletion, so it gets only the deletion count.
     pub(super) fn restrict_to_spans<'a>(&self, mut spans: impl Iterator<Item = &'a Span>) -> Self {
-        let (deletion_count, last_sequence, _) = self.get_version();
+        let (_, last_sequence, _) = self.get_version();
         if last_sequence == 0 || spans.any(|span| span.contains_record(last_sequence)) {
             return self.clone();
         }
+        self.omit_content()
+    }
+
+    /// Returns the preview for a cell whose inboxes have `rows`. If one counts a later deletion, the
+    /// notice that would replace the record may have passed, so the cell gets only the deletion count.
+    pub(super) fn restrict_to_rows<'a>(self, mut rows: impl Iterator<Item = &'a Row>) -> Self {
+        let (deletion_count, ..) = self.get_version();
+        if rows.any(|row| row.progress.deletion_count > deletion_count) {
+            self.omit_content()
+        } else {
+            self
+        }
+    }
+
+    fn omit_content(&self) -> Self {
+        let (deletion_count, ..) = self.get_version();
         Self::new(Progress { last_sequence: 0, deletion_count }, None, None::<&Record>)
     }
 

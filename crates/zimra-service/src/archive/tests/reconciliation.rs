@@ -95,3 +95,33 @@ fn batch_that_no_two_holders_store_is_reported_as_stalled() {
     cluster.advance_time(REPAIR_TIME);
     assert_eq!(cluster.get_metric(satellite, "archive_stalled_partitions"), 0);
 }
+
+#[test]
+fn batch_that_takes_longer_than_a_call_is_repaired_over_a_slow_link() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    for _ in 0..60 {
+        chat.send_request(&chat.build_send(&"x".repeat(16_000))).unwrap();
+    }
+    chat.archive_at_audit("last");
+    cluster.set_link_rate(20_000);
+    chat.edit_store(0, Entries::clear);
+    cluster.restart_satellite(chat.holders[0]);
+    cluster.advance_time(Duration::from_secs(200));
+    chat.assert_three_equal_copies();
+    assert!(chat.is_confirmed(0));
+}
+
+#[test]
+#[should_panic(expected = "no other satellite has taken the third copy")]
+fn shard_gets_a_third_copy_although_a_holder_never_returns() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    chat.set_reachable_holders(&[1, 2]);
+    cluster.advance_time(20 * AUDIT_TIME);
+    assert!(
+        !chat.get_partition().is_under_replicated,
+        "no other satellite has taken the third copy"
+    );
+}

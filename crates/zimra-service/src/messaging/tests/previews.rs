@@ -3,9 +3,10 @@
 use futures::FutureExt;
 use zimra_protocol::StateMachine;
 use zimra_protocol::admin::AccountSelector;
-use zimra_protocol::api::{AccountRequest, ConversationKind, MessageContent};
+use zimra_protocol::api::{AccountRequest, ConversationKind, MessageContent, Request};
 use zimra_protocol::limits::MAX_TEXT_BYTES;
-use zimra_social::messaging::SetPreview;
+use zimra_social::messaging::{Preview, SetPreview, Topic, build_notices};
+use zimra_social::outbox::{ApplyNotices, Notice};
 
 use super::*;
 use crate::messaging::record_cache::cache_record;
@@ -21,11 +22,14 @@ fn list_without_calls(user: TestUser) -> Option<Vec<Conversation>> {
     list_on_holder(user)
 }
 
+fn build_list_request(user: TestUser) -> Request {
+    let (position, limit, allow_unresolved) = (SyncPosition::Newest, 20, false);
+    user.build_request(ConversationRequest::ListConversations { position, limit, allow_unresolved })
+}
+
 /// Like [`list_without_calls`], on the current holder.
 fn list_on_holder(user: TestUser) -> Option<Vec<Conversation>> {
-    let (position, limit) = (SyncPosition::Newest, 20);
-    let list = ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
-    let (holder, request) = (user.cluster.get_holder(user.key.cell), user.build_request(list));
+    let (holder, request) = (user.cluster.get_holder(user.key.cell), build_list_request(user));
     match holder.handle_request(&request, 0).now_or_never()? {
         Ok(Response::Conversations(page)) => Some(page.items),
         result => panic!("expected conversations, got {result:?}"),
@@ -257,15 +261,66 @@ fn previous_holder_does_not_restore_a_deleted_text() {
     let (near, far, conversation_id) = create_far_pair(&cluster);
     send_separately(near, conversation_id, "hello", 5);
     send_separately(near, conversation_id, "secret", 1);
-    let (cell, conversation) = (far.key.cell, ConversationKey::from_pair(near.key, far.key));
-    cluster.move_lease(cell);
+    cluster.move_lease(far.key.cell);
     near.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 6 }).unwrap();
     cluster.advance_time(DELIVERY_TIME);
-    let eviction = SetPreview { conversation, preview: None };
-    cluster.block_on(cluster.get_holder(cell).propose_command(cell, eviction)).unwrap();
+    evict_preview(far, near);
     cluster.advance_time(2 * EXPIRY_INTERVAL);
-    let checkpoint = Vec::from_iter(cluster.get_state(cell).take_checkpoint()).concat();
-    assert!(!checkpoint.windows(6).any(|bytes| bytes == b"secret"));
+    assert!(!has_secret(far));
+}
+
+/// Removes the preview of the direct conversation with `peer` from the cell of `user`.
+fn evict_preview(user: TestUser, peer: TestUser) {
+    let (cell, conversation) = (user.key.cell, ConversationKey::from_pair(user.key, peer.key));
+    let eviction = SetPreview { conversation, preview: None };
+    user.cluster.block_on(user.cluster.get_holder(cell).propose_command(cell, eviction)).unwrap();
+}
+
+/// Returns whether the cell of `user` stores the text "secret".
+fn has_secret(user: TestUser) -> bool {
+    let chunks = user.cluster.get_state(user.key.cell).take_checkpoint();
+    Vec::from_iter(chunks).concat().windows(6).any(|bytes| bytes == b"secret")
+}
+
+#[test]
+fn late_notice_does_not_restore_a_deleted_text() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    send_separately(near, conversation_id, "secret", 1);
+    let conversation = ConversationKey::from_pair(near.key, far.key);
+    let state = cluster.get_state(near.key.cell);
+    let preview = Preview::from_state(&state, conversation);
+    let notice =
+        build_notices(&state, Topic::Records(conversation), 1, None, preview.clone()).next();
+    let Some((cell, Notice::Records(notice))) = notice else { panic!("expected a notice") };
+    drop(state);
+
+    near.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 1 }).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    evict_preview(far, near);
+    let duplicate = ApplyNotices(vec![notice.add_preview(preview)]);
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, duplicate)).unwrap();
+    assert!(!has_secret(far));
+}
+
+#[test]
+fn slow_list_does_not_restore_a_deleted_text() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    send_separately(near, conversation_id, "secret", 1);
+    evict_preview(far, near);
+    cluster.move_lease(far.key.cell);
+    let (holder, request) = (cluster.get_holder(far.key.cell), build_list_request(far));
+    let mut list = Box::pin(holder.handle_request(&request, 0));
+    assert!(list.as_mut().now_or_never().is_none());
+    cluster.advance_time(Duration::from_millis(100));
+
+    near.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 1 }).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    evict_preview(far, near);
+    cluster.block_on(list).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    assert!(!has_secret(far));
 }
 
 #[test]
