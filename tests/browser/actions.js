@@ -45,3 +45,9 @@ export async function readMessages(page, count) {
   await texts.nth(count - 1).waitFor();
   return texts.allTextContents();
 }
+
+/** Clicks the button `name` in `container`, and gives its confirmation the `answer`. */
+export async function clickAndAnswer(page, container, name, answer) {
+  const answered = page.waitForEvent("dialog").then((dialog) => dialog[answer]());
+  await Promise.all([answered, clickButton(container, name)]);
+}

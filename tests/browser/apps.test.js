@@ -11,7 +11,13 @@ import { connect } from "node:tls";
 import { EventSource } from "eventsource";
 
 import { ApiUser } from "./api-user.js";
-import { runProgram, startBrowser, startCluster, startProcess, waitUntil } from "./harness.js";
+import {
+  issueCertificate,
+  startBrowser,
+  startCluster,
+  startProcess,
+  waitUntil,
+} from "./harness.js";
 
 test("third-party apps", async (suite) => {
   const cluster = await startCluster(suite);
@@ -94,16 +100,7 @@ test("third-party apps", async (suite) => {
   });
 
   await suite.test("a renewed certificate needs no restart", async () => {
-    const [certificatePath, keyPath] = ["certificate.pem", "key.pem"].map((name) =>
-      join(cluster.directory, name),
-    );
-    const issueCertificate = (name) =>
-      runProgram("openssl", [
-        ...`req -x509 -newkey rsa:2048 -noenc -subj /CN=${name}`.split(" "),
-        ...["-out", certificatePath, "-keyout", keyPath],
-      ]);
-    await issueCertificate("first");
-    const options = [`--tls-certificate=${certificatePath}`, `--tls-key=${keyPath}`];
+    const options = await issueCertificate(cluster.directory, "first");
     const { port } = new URL((await cluster.startTerminal(0, ...options)).url);
     const readName = async () => {
       const socket = connect({ host: "127.0.0.1", port, rejectUnauthorized: false });
@@ -113,7 +110,7 @@ test("third-party apps", async (suite) => {
       return name;
     };
     assert.equal(await readName(), "first");
-    await issueCertificate("second");
+    await issueCertificate(cluster.directory, "second");
     await waitUntil("the new certificate is served", async () => (await readName()) === "second");
   });
 

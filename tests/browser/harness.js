@@ -1,7 +1,7 @@
 // Starts a cluster and Chromium for one test, and ends them after it.
 //
-// ZIMRA_BINARY and CHROMIUM_BINARY override the programs. If SCREENSHOT_DIRECTORY is set, tests save
-// screenshots there.
+// ZIMRA_BINARY and CHROMIUM_BINARY override the programs, and BASE_PORT the satellites' first port.
+// If SCREENSHOT_DIRECTORY is set, tests save screenshots there.
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
@@ -19,7 +19,7 @@ import { chromium } from "playwright-core";
 const ZIMRA_BINARY =
   process.env.ZIMRA_BINARY ?? join(import.meta.dirname, "../../target/debug/zimra");
 const SATELLITE_COUNT = 32;
-const FIRST_BASE_PORT = 17_500;
+const FIRST_BASE_PORT = Number(process.env.BASE_PORT ?? 17_500);
 const TERMINAL_COMMAND = ["terminal", "--latitude=6.5244", "--longitude=3.3792"];
 const TIMEOUT_MS = 30_000;
 
@@ -66,6 +66,19 @@ export function startProcess(program, options, env) {
   return { child, stopProcess };
 }
 
+/** Writes a self-signed certificate for `name`, and returns the terminal's options that use it. */
+export async function issueCertificate(directory, name) {
+  const [certificatePath, keyPath] = [
+    join(directory, "certificate.pem"),
+    join(directory, "key.pem"),
+  ];
+  await runProgram("openssl", [
+    ...`req -x509 -newkey rsa:2048 -noenc -subj /CN=${name}`.split(" "),
+    ...["-out", certificatePath, "-keyout", keyPath],
+  ]);
+  return [`--tls-certificate=${certificatePath}`, `--tls-key=${keyPath}`];
+}
+
 export async function waitUntil(description, condition) {
   const deadline = Date.now() + TIMEOUT_MS;
   while (!(await condition())) {
@@ -74,13 +87,13 @@ export async function waitUntil(description, condition) {
   }
 }
 
-export async function startBrowser(test) {
+export async function startBrowser(test, hasBackForwardCache = true) {
   const executablePath =
     process.env.CHROMIUM_BINARY ?? (await runProgram("which", ["chromium"])).stdout.trim();
   const browser = await chromium.launch({
     executablePath,
     // Users have this cache, and Playwright turns it off by default.
-    ignoreDefaultArgs: ["--disable-back-forward-cache"],
+    ignoreDefaultArgs: hasBackForwardCache && ["--disable-back-forward-cache"],
   });
   test.after(() => browser.close());
   return browser;

@@ -91,10 +91,69 @@ test("map of a cluster whose orbits are too slow for a handoff", async (suite) =
     }
   });
 
+  const checkNoState = async (mapPage) => {
+    for (const id of ["headline", "subheading", "handoffs"]) {
+      assert.equal(await mapPage.locator(`#${id}`).textContent(), "");
+    }
+    assert.equal(await mapPage.locator("#totals").textContent(), "The terminal does not answer");
+    assert.ok(await mapPage.locator("#lease").isHidden());
+  };
+
+  await suite.test("the map shows no state while its terminal is paused", async (context) => {
+    const terminal = await startTerminal();
+    const terminalPage = await openPage(browser, terminal.mapUrl, violations, DESKTOP);
+    context.after(() => terminalPage.close());
+    await terminalPage.getByText("32 of 32 satellites up").waitFor();
+    const failedUrls = [];
+    terminalPage.on("requestfailed", (request) => failedUrls.push(request.url()));
+    terminal.child.kill("SIGSTOP");
+    await terminalPage.getByText("Disconnected").waitFor();
+    assert.doesNotMatch(failedUrls.join(), /admin\/state/, "the map waited for its poll's timeout");
+    await checkNoState(terminalPage);
+    terminal.child.kill("SIGCONT");
+    await terminalPage.getByText("32 of 32 satellites up").waitFor();
+  });
+
+  await suite.test(
+    "an election after an unreported lease has no previous owner",
+    async (context) => {
+      const gapPage = await openPage(browser, mapUrl, violations, DESKTOP);
+      context.after(() => gapPage.close());
+      const { cell } = await getStatus(` --at ${LAGOS}`);
+      const state = await (await gapPage.waitForResponse(/admin\/state/)).json();
+      // The holder of lease 3 is dead, so a terminal that did not poll it earlier lacks that lease.
+      state.handoffs.items = [1, 2, 4].map((lease_number) => {
+        return {
+          cell,
+          time_us: state.time_us,
+          owner: 10 + lease_number,
+          lease_number,
+          is_planned: false,
+        };
+      });
+      await gapPage.route(/admin\/state\?$/, (route) => route.fulfill({ json: state }));
+      await gapPage.reload();
+      await gapPage.getByText("election 11 → 12").waitFor();
+      assert.match(await gapPage.locator("#handoffs").textContent(), /4election +→ 14/);
+    },
+  );
+
   await suite.test("killing the owner shows an election and an unhealthy cluster", async () => {
-    const { owner } = await getStatus(` --at ${LAGOS}`);
+    const { owner, lease_number } = await getStatus(` --at ${LAGOS}`);
     await runCommand(`fault kill --at ${LAGOS} --duration-ms 600000`);
-    await page.getByText(`election ${owner.id} →`).waitFor();
+    const findNextLease = async () => {
+      const leases = await page
+        .locator("#handoffs li")
+        .evaluateAll((items) =>
+          items.map((item) => [...item.children].map((child) => child.textContent)),
+        );
+      return leases.findLast(([number]) => Number(number) > lease_number);
+    };
+    await waitUntil("the next lease is listed", findNextLease);
+    const [newLeaseNumber, description] = await findNextLease();
+    // A failed election also uses a lease number.
+    const previousOwner = Number(newLeaseNumber) === lease_number + 1 ? owner.id : "";
+    assert.match(description, new RegExp(`^election ${previousOwner} →`));
     await page.getByText("31 of 32 satellites up").waitFor();
     await page.getByText("Unhealthy").waitFor();
     await saveScreenshot(page, "map-failover");
@@ -140,8 +199,7 @@ test("map of a cluster whose orbits are too slow for a handoff", async (suite) =
 
   await suite.test("the map of a stopped cluster shows no satellite as up", async () => {
     await page.getByText("Disconnected").waitFor();
-    assert.equal(await page.locator("#totals").textContent(), "The terminal does not answer");
-    assert.ok(await page.locator("#lease").isHidden());
+    await checkNoState(page);
     await saveScreenshot(page, "map-stopped");
   });
 

@@ -3,27 +3,21 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { clickButton, clickLink, openTab, readMessages, signIn, submitText } from "./actions.js";
-import { ApiUser, PASSWORD } from "./api-user.js";
-import { openPage, saveScreenshot, startBrowser, startCluster, waitUntil } from "./harness.js";
-
-const PHONE = { viewport: { width: 390, height: 760 }, deviceScaleFactor: 2 };
+import {
+  clickAndAnswer,
+  clickButton,
+  clickLink,
+  openTab,
+  readMessages,
+  signIn,
+  submitText,
+} from "./actions.js";
+import { PASSWORD } from "./api-user.js";
+import { PHONE, startFixture } from "./fixture.js";
+import { openPage, saveScreenshot, waitUntil } from "./harness.js";
 
 test("screens", async (suite) => {
-  const browser = await startBrowser(suite);
-  const cluster = await startCluster(suite);
-  const violations = [];
-  let accountCount = 0;
-  /** Each test has its own accounts, with the display names `Amara1`, `Rafi2` and so on. */
-  const signUp = (name) => ApiUser.signUp(cluster.url, `${name}${(accountCount += 1)}`);
-  const openScreen = async (context, user, screen, url = cluster.url) => {
-    const localStorage = [{ name: "zimra.credentials", value: JSON.stringify(user.credentials) }];
-    const storageState = { cookies: [], origins: [{ origin: url, localStorage }] };
-    const options = { ...PHONE, storageState };
-    const page = await openPage(browser, `${url}/#/${screen}`, violations, options);
-    context.after(() => page.context().close());
-    return page;
-  };
+  const { browser, cluster, violations, signUp, openScreen } = await startFixture(suite);
 
   await suite.test("a user changes the password and lifts a block", async (context) => {
     const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
@@ -304,9 +298,3 @@ test("screens", async (suite) => {
 
   assert.deepEqual(violations, []);
 });
-
-/** Clicks the button `name` in `container`, and gives its confirmation the `answer`. */
-async function clickAndAnswer(page, container, name, answer) {
-  const answered = page.waitForEvent("dialog").then((dialog) => dialog[answer]());
-  await Promise.all([answered, clickButton(container, name)]);
-}

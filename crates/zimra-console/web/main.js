@@ -11,6 +11,8 @@ import { Viewport } from "./viewport.js";
 /** @import { MapState, Point, Site } from "./types" */
 
 const REQUEST_TIMEOUT_MS = 30_000;
+const PROBE_INTERVAL_MS = 1000;
+const PROBE_TIMEOUT_MS = 2000;
 const RETRY_DELAY_MS = 1000;
 const MAX_SELECTION_DISTANCE_PX = 20;
 
@@ -57,8 +59,11 @@ async function fetchJson(path, handleFailure) {
 
 async function pollState() {
   for (let query = ""; ;) {
+    const pollController = new AbortController();
+    probeTerminal(pollController.signal);
     /** @type {MapState} */
     const state = await fetchJson(`state?${query}`, clearState);
+    pollController.abort();
     if (state.started_at_us !== layout.started_at_us) return location.reload();
     query = `handoffs=${state.handoffs.next_position}&samples=${state.samples.next_position}`;
     model.applyState(state);
@@ -69,7 +74,22 @@ async function pollState() {
   }
 }
 
+/**
+ * Distinguishes a terminal that hangs from one whose poll waits for satellites.
+ * @param {AbortSignal} pollSignal Aborts when the poll is answered.
+ */
+async function probeTerminal(pollSignal) {
+  for (;;) {
+    await waitUntilVisible(PROBE_INTERVAL_MS);
+    if (pollSignal.aborted) return;
+    const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
+    const response = await fetch("/healthz", { signal }).catch(() => null);
+    if (!response && !pollSignal.aborted) return clearState();
+  }
+}
+
 function clearState() {
+  showHealth("Disconnected");
   model.clearState();
   isGroundStale = true;
   showSelection();

@@ -70,6 +70,7 @@ export class Model {
 
   /** Returns the handoffs and the latency samples of the selected cell, oldest first. */
   getSelectedHistory() {
+    if (!this.isConnected) return { handoffs: [], samples: [] };
     return {
       handoffs: this.handoffs.filter((handoff) => handoff.cell === this.selection.cell),
       samples: this.samples.filter((sample) => sample.cell === this.selection.cell),
@@ -77,14 +78,15 @@ export class Model {
   }
 
   /**
-   * Returns the previous owner, if the lease is new.
+   * Returns the previous owner, if the lease directly follows the newest known one. A dead
+   * satellite reports no leases, so it may have held one in a gap.
    * @param {Cell | Handoff} lease
    */
   #recordLease({ cell, owner, lease_number }) {
     const previous = this.#newestLeases.get(cell);
     if (owner === null || lease_number <= (previous?.lease_number ?? 0)) return undefined;
     this.#newestLeases.set(cell, { owner, lease_number });
-    return previous?.owner;
+    return previous?.lease_number === lease_number - 1 ? previous.owner : undefined;
   }
 
   /** @param {MapState} state */

@@ -55,10 +55,14 @@ export function showPanel(model) {
     ? `${selection.name} changed satellites ${times} in the last ${period}.`
     : `${selection.name} is served by whichever satellite is passing over.`;
   const isUnserved = model.cells.get(selection.cell)?.owner === null;
-  showSummary(
-    isUnserved ? `No satellite serves ${selection.name}.` : headline,
-    describeSamples(samples),
-  );
+  if (model.isConnected) {
+    showSummary(
+      isUnserved ? `No satellite serves ${selection.name}.` : headline,
+      describeSamples(samples),
+    );
+  } else {
+    showSummary("", "");
+  }
   setText("chart-title", `${selection.name}: latency of each request, retries included`);
   for (const button of getElement("sites").querySelectorAll("button")) {
     button.ariaPressed = String(button.value === selection.cell);
@@ -94,7 +98,8 @@ function showLease(model) {
  * @param {Model} model
  * @param {Cell} [cell]
  */
-function describeCell({ hasAllCells }, cell) {
+function describeCell({ hasAllCells, isConnected }, cell) {
+  if (!isConnected) return "The state of this cell is unknown.";
   if (!cell) {
     return hasAllCells
       ? "This cell does not exist yet. The first sign-up here creates it."

@@ -9,23 +9,29 @@ const MIN_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 8000;
 const REFRESH_INTERVAL_MS = 3000;
 
-/** @type {Emitter<boolean>} */
+/** @type {Emitter<Connectivity>} */
 export const connectivityChanged = new Emitter();
 
 /** A problem document, or a request that got no complete answer. */
 export class ApiError extends Error {
-  /** @param {Problem} problem */
-  constructor(problem) {
+  /**
+   * @param {Problem} problem
+   * @param {string} [method]
+   */
+  constructor(problem, method) {
     super(describeProblem(problem));
     this.code = problem.code;
-    this.isRetryable = problem.status === 429 || problem.status >= 500;
+    this.isAccountDeleted = problem.detail === "the account is deleted";
+    // A suspension can end, so screens wait for that. What the user writes meanwhile is refused.
+    const awaitsReinstatement = problem.code === "suspended" && method !== "POST";
+    this.isRetryable = problem.status === 429 || problem.status >= 500 || awaitsReinstatement;
     this.retryAfterMs = problem.retry_after_ms ?? 0;
   }
 }
 
-/** @returns {never} */
-export function throwNetworkError() {
-  connectivityChanged.emit(false);
+/** @type {(cause?: Error) => never} */
+export function throwNetworkError(cause) {
+  if (cause?.name !== "AbortError") connectivityChanged.emit("offline");
   throw new ApiError({ status: 503, code: "network" });
 }
 
@@ -33,11 +39,12 @@ export function throwNetworkError() {
  * Returns the response if it is successful, and otherwise throws an `ApiError`.
  * @param {string} method
  * @param {string} path
- * @param {{body?: object, key?: string, signal?: AbortSignal, keepalive?: boolean}} options
+ * @param {RequestOptions} options
  */
-export async function sendRequest(method, path, { body, key, signal, keepalive }) {
+export async function sendRequest(method, path, options) {
+  const { body, key, token = credentials?.token, signal, keepalive } = options;
   const headers = new Headers();
-  if (credentials) headers.set("Authorization", `Bearer ${credentials.token}`);
+  if (token) headers.set("Authorization", `Bearer ${token}`);
   if (body) headers.set("Content-Type", "application/json");
   if (method !== "GET") headers.set("Idempotency-Key", key ?? generateKey());
   const response = await fetch(`/v1${path}`, {
@@ -47,8 +54,12 @@ export async function sendRequest(method, path, { body, key, signal, keepalive }
     body: JSON.stringify(body),
     signal: signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(throwNetworkError);
-  if (!response.ok) throw new ApiError(await response.json().catch(throwNetworkError));
-  connectivityChanged.emit(true);
+  if (!response.ok) {
+    const error = new ApiError(await response.json().catch(throwNetworkError), method);
+    if (error.code === "suspended") connectivityChanged.emit("suspended");
+    throw error;
+  }
+  connectivityChanged.emit("online");
   return response;
 }
 

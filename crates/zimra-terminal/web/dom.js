@@ -19,15 +19,18 @@ export function createElement(tag, properties = {}, ...children) {
 }
 
 /**
- * Like `replaceChildren`, but keeps the focus and the selection if no child changes.
+ * Like `replaceChildren`, but keeps the focus, selection and scroll anchor in children that stay.
  * @param {Element} parent
  * @param {Element[]} children
  */
 export function updateChildren(parent, children) {
-  const isUnchanged =
-    parent.children.length === children.length &&
-    children.every((child, index) => child === parent.children[index]);
-  if (!isUnchanged) parent.replaceChildren(...children);
+  const expected = new Set(children);
+  for (const child of [...parent.children]) {
+    if (!expected.has(child)) child.remove();
+  }
+  for (const [index, child] of [...expected].entries()) {
+    if (parent.children[index] !== child) parent.insertBefore(child, parent.children.item(index));
+  }
 }
 
 /** @param {string} id The id of an element in index.html. */

@@ -9,6 +9,7 @@ const TEXTS_BY_CODE = {
   blocked: "One of you has blocked the other, or the account is deleted.",
   suspended: "Your account is suspended.",
   not_found: "That is no longer available.",
+  cursor_expired: "This list has changed. Open it again.",
   limit_exceeded: "You have reached the limit of members, follows or blocks.",
   outside_coverage: "Zimra does not cover your location.",
   rate_limited: "Too many attempts. Wait a moment, and try again.",

@@ -1,11 +1,10 @@
 // The user's conversations, kept current by the event stream.
 
-import { ApiError, connectivityChanged, loadResource, waitForRetry } from "./api.js";
+import { loadResource, waitForRetry } from "./api.js";
 import { Emitter } from "./dom.js";
-import { readEvents } from "./event-stream.js";
-import { isOwnAccount, sessionSignal } from "./session.js";
+import { isOwnAccount } from "./session.js";
+import { eventReceived, joinStream } from "./shared-stream.js";
 
-const MAX_RECONNECT_DELAY_MS = 3000;
 const RELOAD_DELAY_MS = 1000;
 const MAX_PAGE_ITEMS = 200;
 
@@ -17,6 +16,12 @@ export const messageDeleted = new Emitter();
 
 /** @type {Map<string, Conversation>} */
 export const conversations = new Map();
+/**
+ * The API's order, which no field gives: pages count down from 0, and events count up from 1.
+ * @type {Map<string, number>}
+ */
+const activityRanks = new Map();
+let newestRank = 0;
 /** @type {Promise<SyncList<Conversation>> | undefined} */
 let firstPage;
 /**
@@ -24,6 +29,12 @@ let firstPage;
  * @type {Map<string, boolean>}
  */
 const pendingLoads = new Map();
+
+/** Returns the conversations, most recently active first. */
+export function listConversations() {
+  const ranks = [...activityRanks].sort(([, first], [, second]) => second - first);
+  return ranks.flatMap(([conversationId]) => conversations.get(conversationId) ?? []);
+}
 
 /** Loads the first page, once. Whatever happens after it resolves arrives as an event. */
 export function loadInbox() {
@@ -44,15 +55,17 @@ export async function loadOlderConversations() {
 async function loadPage(query) {
   const page = await loadResource(`/conversations?allow_unresolved=true${query}`);
   for (const conversation of page.items) {
+    const id = conversation.conversation_id;
+    if (!activityRanks.has(id)) activityRanks.set(id, -activityRanks.size);
     // Events keep a known conversation current, and the page may be older.
-    if (conversations.has(conversation.conversation_id)) continue;
+    if (conversations.has(id)) continue;
     if (conversation.kind === "unresolved") {
       // Its numbers are null.
       const numbers = { last_sequence: 0, read_sequence: 0, unread_count: 0 };
       Object.assign(conversation, { kind: "unavailable" }, numbers);
     }
-    conversations.set(conversation.conversation_id, conversation);
-    if (conversation.kind === "unavailable") loadConversation(conversation.conversation_id);
+    conversations.set(id, conversation);
+    if (conversation.kind === "unavailable") loadConversation(id);
   }
   inboxChanged.emit();
   return page;
@@ -79,28 +92,14 @@ export async function loadConversation(conversationId) {
 
 /** Applies events for the life of the page, and resumes after the last one on every reconnect. */
 export async function followEvents() {
-  let since = (await loadInbox()).since_cursor;
-  while (!sessionSignal.aborted) {
-    try {
-      for await (const { id, name, data } of readEvents(since)) {
-        applyEvent(name, data);
-        since = id;
-      }
-    } catch (error) {
-      if (error instanceof ApiError && error.code === "cursor_expired") return location.reload();
-      if (!(error instanceof ApiError && error.isRetryable)) throw error;
-    }
-    connectivityChanged.emit(false);
-    await waitForRetry(MAX_RECONNECT_DELAY_MS * Math.random());
-  }
+  eventReceived.addListener(applyEvent);
+  joinStream((await loadInbox()).since_cursor);
 }
 
-/**
- * @param {string} name
- * @param {any} data
- */
-function applyEvent(name, data) {
-  if (name === "error") throw new ApiError(data);
+/** @param {StreamEvent} event */
+function applyEvent({ name, data }) {
+  const isJoin = name === "conversation" && !data.deleted_sequence;
+  if (name === "message" || isJoin) activityRanks.set(data.conversation_id, (newestRank += 1));
   const conversation = conversations.get(data.conversation_id);
   if (name === "message") messageReceived.emit(data);
   if (data.deleted_sequence) messageDeleted.emit(data);

@@ -3,9 +3,11 @@
 import { ApiError, connectivityChanged, loadResource } from "./api.js";
 import { getElement, getScreenUrl, showToast } from "./dom.js";
 import { conversations, followEvents, inboxChanged, loadOlderConversations } from "./inbox.js";
-import { resumeOutbox } from "./outbox.js";
+import { listRefusedConversationIds, outboxChanged, resumeOutbox } from "./outbox.js";
 import { keepScrollPosition } from "./scroll.js";
 import { credentials, replaceCredentials, sessionSignal } from "./session.js";
+import { handleRevocation, sendRevocations } from "./sign-out.js";
+import { countUnreadMessages } from "./skipped-messages.js";
 import { renderChat } from "./views/chat.js";
 import { renderChats } from "./views/chats.js";
 import { renderFeed } from "./views/feed.js";
@@ -50,7 +52,8 @@ function showScreen() {
 function showSignIn() {
   screenController.abort();
   document.title = "Zimra";
-  for (const id of ["navigation", "offline-banner", "toast"]) getElement(id).hidden = true;
+  for (const id of ["navigation", "toast"]) getElement(id).hidden = true;
+  showConnectivity("online");
   const form = renderSignIn();
   // The reload that follows the end of a session would discard the user's input.
   for (const control of form.elements) control.toggleAttribute("disabled", sessionSignal.aborted);
@@ -65,8 +68,17 @@ function registerServiceWorker() {
   navigator.serviceWorker?.register(policy.createScriptURL("")).catch(() => {});
 }
 
+/** @param {Connectivity} connectivity */
+function showConnectivity(connectivity) {
+  getElement("offline-banner").hidden = connectivity !== "offline";
+  getElement("suspension-banner").hidden = connectivity !== "suspended";
+}
+
+/** Counts the conversations that have an unread or a refused message. */
 function showUnreadCount() {
-  const count = [...conversations.values()].filter(({ unread_count }) => unread_count).length;
+  const unread = [...conversations.values()].filter(countUnreadMessages);
+  const unreadIds = unread.map(({ conversation_id }) => conversation_id);
+  const count = new Set([...unreadIds, ...listRefusedConversationIds()]).size;
   getElement("unread-count").textContent = count ? String(count) : "";
   document.title = count ? `(${count}) Zimra` : "Zimra";
 }
@@ -82,22 +94,21 @@ async function refreshAccountId(stored) {
 
 // Every failed action ends here, so no screen needs its own error display.
 addEventListener("unhandledrejection", (event) => {
-  const { name, code, message } = event.reason;
-  if (code === "unauthenticated") replaceCredentials(null);
+  const { name, code, message, isAccountDeleted } = event.reason;
+  if (code === "unauthenticated") handleRevocation(isAccountDeleted);
   else if (name !== "AbortError") showToast(message);
   // Any other error is a defect, which the console must show.
   if (name === "AbortError" || event.reason instanceof ApiError) event.preventDefault();
 });
 
 registerServiceWorker();
+sendRevocations();
 if (credentials) {
   sessionSignal.addEventListener("abort", showSignIn);
   addEventListener("hashchange", showScreen, { signal: sessionSignal });
   inboxChanged.addListener(showUnreadCount, sessionSignal);
-  connectivityChanged.addListener(
-    (isOnline) => (getElement("offline-banner").hidden = isOnline),
-    sessionSignal,
-  );
+  outboxChanged.addListener(showUnreadCount, sessionSignal);
+  connectivityChanged.addListener(showConnectivity, sessionSignal);
   showScreen();
   resumeOutbox();
   followEvents();

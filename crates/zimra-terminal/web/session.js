@@ -1,6 +1,7 @@
 // The credentials of this browser. They are fixed for the life of the page: a change reloads it.
 
 const STORAGE_KEY = "zimra.credentials";
+const NOTICE_KEY = "zimra.sign-out-notice";
 const storedText = localStorage.getItem(STORAGE_KEY);
 const controller = new AbortController();
 
@@ -8,11 +9,20 @@ const controller = new AbortController();
 export const credentials = JSON.parse(storedText ?? "null");
 /** Aborts when the page's credentials become obsolete. The reload that follows may take long. */
 export const sessionSignal = controller.signal;
+/** What the sign-in screen says about the end of the last session. */
+export const signOutNotice = localStorage.getItem(NOTICE_KEY);
+export const DRAFT_PREFIX = `zimra.draft.${credentials?.account_id}.`;
 
-/** @param {Credentials | null} value */
-export function replaceCredentials(value) {
+/**
+ * @param {Credentials | null} value
+ * @param {string} [notice] The next `signOutNotice`.
+ */
+export function replaceCredentials(value, notice = "") {
   // A page that is obsolete must not sign out whoever signed in after it.
-  if (value || !isObsolete()) localStorage.setItem(STORAGE_KEY, JSON.stringify(value));
+  if (value || !isObsolete()) {
+    localStorage.setItem(NOTICE_KEY, notice);
+    localStorage.setItem(STORAGE_KEY, JSON.stringify(value));
+  }
   endSession();
 }
 
@@ -29,6 +39,11 @@ function endSession() {
   controller.abort();
   sessionStorage.clear();
   location.replace("/");
+}
+
+// A session may have ended while this tab was at another address.
+for (const key of Object.keys(sessionStorage)) {
+  if (!key.startsWith(DRAFT_PREFIX)) sessionStorage.removeItem(key);
 }
 
 // Another tab signed in or out, or the page returned from the back/forward cache.

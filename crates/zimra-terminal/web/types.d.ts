@@ -9,6 +9,7 @@ interface Credentials {
 interface Problem {
   status: number;
   code: string;
+  detail?: string;
   field?: string;
   retry_after_ms?: number;
 }
@@ -83,12 +84,51 @@ interface Message {
 interface OutboxEntry {
   key: string;
   /** Orders the entries, whatever the device's clock does. Version 0.3.0 stored none. */
-  position: number;
+  position?: number;
   path: string;
   body: { text: string; reply_to?: string };
+  /** For a message, the read positions that were known before each attempt. */
+  readSequences?: number[];
   /** Why the write was refused permanently. */
   refusal?: string;
 }
+
+interface StreamEvent {
+  /** The cursor after the event. */
+  id: string;
+  name: string;
+  data: any;
+}
+
+/** What the tab that reads the event stream tells the others. */
+interface Announcement {
+  tabId: string;
+  /** A tab that is closing sends only its `tabId`. */
+  cursor?: string;
+  connectivity: Connectivity;
+  /** The event that follows `cursor`. */
+  event?: StreamEvent;
+}
+
+/** The messages of a conversation that the send `sentSequence` marked as read. */
+interface Skip {
+  sentSequence: number;
+  sequences: number[];
+}
+
+interface RequestOptions {
+  body?: object;
+  key?: string;
+  /** Replaces the session's token. */
+  token?: string;
+  signal?: AbortSignal;
+  keepalive?: boolean;
+}
+
+/** Makes a write, and loads the profile again. */
+type ChangeProfile = (method: string, path: string, body?: object) => Promise<void>;
+
+type Connectivity = "online" | "offline" | "suspended";
 
 /** Builds the elements of a screen. `signal` aborts when the user leaves it. */
 type View = (signal: AbortSignal, id: string) => Node[];

@@ -136,7 +136,7 @@ pub(crate) async fn handle_request(
             sessions::list_sessions(service, admit_session()?).map(Response::Sessions)
         }
         AccountRequest::RevokeSession { session_id } => {
-            sessions::revoke_session(service, admit_session()?.account, *session_id).await?;
+            sessions::revoke_session(service, request, *session_id).await?;
             Ok(Response::Done)
         }
         AccountRequest::GetProfile { account_id } => {

@@ -4,7 +4,7 @@
 //! account. One that is interrupted in between, or loses the handle, leaves an unreachable account.
 
 use zimra_orbit::{Location, LocationError};
-use zimra_protocol::api::{Credentials, Password, SessionInfo};
+use zimra_protocol::api::{Credentials, Password, Request, SessionInfo};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SessionId, SessionKey, Token};
 use zimra_social::accounts::{
@@ -12,6 +12,7 @@ use zimra_social::accounts::{
 };
 
 use super::GetPasswordHash;
+use super::authentication::{admit_request, authenticate_revocation_token};
 use super::passwords::{create_check, hash_password, normalize_new_password, verify_password};
 use super::sign_up_limit::admit_sign_up;
 use crate::Service;
@@ -150,15 +151,19 @@ pub(super) fn list_sessions(
 /// Session numbers are never reused, so a repeat at any age changes nothing.
 pub(super) async fn revoke_session(
     service: &Service,
-    caller: AccountKey,
+    request: &Request,
     session_id: SessionId,
 ) -> Result<(), Error> {
-    let session = service.shared.cipher.decrypt_current_session(session_id);
-    let Some(SessionKey { number, .. }) = session.filter(|session| session.account == caller)
-    else {
-        return Err(Error::new(ErrorCode::NotFound, "the session does not exist"));
+    let session = match authenticate_revocation_token(service, request, session_id)? {
+        Some(session) => session,
+        None => {
+            let caller = admit_request(service, request)?.account;
+            (service.shared.cipher.decrypt_current_session(session_id))
+                .filter(|session| session.account == caller)
+                .ok_or_else(|| Error::new(ErrorCode::NotFound, "the session does not exist"))?
+        }
     };
-    let AccountKey { cell, index } = caller;
+    let SessionKey { account: AccountKey { cell, index }, number } = session;
     if service.host.read_cell(cell)?.accounts.require_account(index)?.get_session(number).is_none()
     {
         return Ok(());

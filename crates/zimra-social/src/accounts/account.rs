@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
+use zimra_protocol::hash::hash_bytes;
 use zimra_protocol::limits::MAX_SESSIONS;
 use zimra_protocol::{Error, ErrorCode, Timestamp};
 
@@ -98,6 +99,12 @@ impl Account {
     pub fn has_token(&self, number: u32, token_hash: &TokenHash) -> bool {
         // The timing of this comparison can reveal only a prefix of a hash, not of the secret.
         self.get_session(number).is_some_and(|session| session.token_hash == *token_hash)
+    }
+
+    /// Like [`Self::has_token`], for the token whose secret is the hash of the session's secret.
+    pub fn has_revocation_token(&self, number: u32, token_hash: &TokenHash) -> bool {
+        self.get_session(number)
+            .is_some_and(|session| hash_bytes(&session.token_hash) == *token_hash)
     }
 
     /// Returns an open session.

@@ -13,6 +13,7 @@ import {
 import { getMemberName, nameLoaded } from "../names.js";
 import { enqueueWrite, entryAcknowledged, listEntries, outboxChanged } from "../outbox.js";
 import { isOwnAccount } from "../session.js";
+import { clearSkippedMessages } from "../skipped-messages.js";
 import { describeMessage, getTitle } from "./chats.js";
 import {
   renderButton,
@@ -32,7 +33,10 @@ export function renderChat(signal, conversationId) {
   const transcript = new Transcript(conversationId, signal);
   const title = createElement("bdi");
   const composer = renderComposer("Message", "Send", (text) => {
-    enqueueWrite(transcript.path, { text });
+    const readSequence = conversations.get(conversationId)?.read_sequence;
+    const readSequences =
+      readSequence === undefined ? [] : [readSequence, transcript.getLastSequence()];
+    enqueueWrite(transcript.path, { text }, readSequences);
     transcript.element.scrollTop = 0;
   });
   const updateConversation = () => {
@@ -197,6 +201,7 @@ function trackReadPosition(conversationId, getLastSequence, signal) {
     const conversation = conversations.get(conversationId);
     const sequence = getLastSequence();
     if (document.hidden || !conversation) return;
+    clearSkippedMessages(conversationId, sequence);
     if (sequence <= Math.max(sentSequence, conversation.read_sequence)) return;
     sentSequence = sequence;
     retryCall(() => callApi("PUT", `/conversations/${conversationId}/read`, { sequence }));

@@ -1,9 +1,11 @@
 // The list of conversations.
 
 import { createElement } from "../dom.js";
-import { conversations, inboxChanged, loadInbox } from "../inbox.js";
+import { inboxChanged, listConversations, loadInbox } from "../inbox.js";
 import { getDisplayName, getMemberName, nameLoaded } from "../names.js";
+import { listRefusedConversationIds, outboxChanged } from "../outbox.js";
 import { isOwnAccount } from "../session.js";
+import { countUnreadMessages } from "../skipped-messages.js";
 import {
   renderAvatar,
   renderButton,
@@ -25,14 +27,16 @@ export function renderChats(signal) {
     updateRows();
   });
   const updateRows = () => {
-    const sorted = [...conversations.values()].sort((first, second) =>
-      getActivityTime(second).localeCompare(getActivityTime(first)),
-    );
+    const [sorted, refusedIds] = [listConversations(), listRefusedConversationIds()];
+    const rows = sorted
+      .slice(0, rowCount)
+      .map((item) => renderConversationRow(item, refusedIds.includes(item.conversation_id)));
     list.ariaBusy = null;
-    list.replaceChildren(...sorted.slice(0, rowCount).map(renderConversationRow));
+    list.replaceChildren(...rows);
     if (sorted.length > rowCount) list.append(moreButton);
   };
   inboxChanged.addListener(updateRows, signal);
+  outboxChanged.addListener(updateRows, signal);
   nameLoaded.addListener(updateRows, signal);
   loadInbox().then(updateRows);
   const action = createElement("a", { className: "link", href: "#/new-chat" }, "New chat");
@@ -76,13 +80,11 @@ function isolateText(text) {
   return `\u2068${text}\u2069`;
 }
 
-/** @param {Conversation} conversation */
-function getActivityTime(conversation) {
-  return conversation.last_message?.created_at ?? "";
-}
-
-/** @param {Conversation} conversation */
-function renderConversationRow(conversation) {
+/**
+ * @param {Conversation} conversation
+ * @param {boolean} hasRefusedMessage
+ */
+function renderConversationRow(conversation, hasRefusedMessage) {
   const { conversation_id, last_message, peer } = conversation;
   const title = getTitle(conversation);
   const emptyText =
@@ -99,6 +101,7 @@ function renderConversationRow(conversation) {
     renderAvatar(title, peer?.handle ?? title),
     summary,
     last_message && renderTime(last_message.created_at),
-    createElement("span", { className: "badge" }, String(conversation.unread_count || "")),
+    hasRefusedMessage && createElement("span", { className: "badge" }, "Not sent"),
+    createElement("span", { className: "badge" }, String(countUnreadMessages(conversation) || "")),
   );
 }

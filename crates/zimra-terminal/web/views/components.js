@@ -1,10 +1,10 @@
 // The elements that several screens share.
 
-import { loadResource } from "../api.js";
+import { callApi, loadResource } from "../api.js";
 import { createElement, getScreenUrl } from "../dom.js";
 import { getDisplayName } from "../names.js";
 import { removeEntry, retryEntry } from "../outbox.js";
-import { credentials } from "../session.js";
+import { DRAFT_PREFIX } from "../session.js";
 
 const MAX_TEXT_BYTES = 16 * 1024;
 
@@ -74,6 +74,19 @@ export function renderAccountItem(account, ...trailing) {
   return Object.assign(renderAccountRow(account, ...trailing), { id });
 }
 
+/**
+ * Returns the row of a followed or blocked account, with a button that ends the relation.
+ * @param {Account} account
+ * @param {"/following" | "/blocks"} path
+ */
+export function renderRelationItem(account, path) {
+  const button = renderButton(path === "/blocks" ? "Unblock" : "Unfollow", "link", async () => {
+    await callApi("DELETE", `${path}/${account.account_id}`);
+    button.parentElement?.remove();
+  });
+  return renderAccountItem(account, button);
+}
+
 /** @param {string} text A user's text, in any script. */
 export function renderText(text) {
   return createElement("p", { className: "text", dir: "auto" }, text);
@@ -104,7 +117,10 @@ export function renderEntryStatus(entry) {
  */
 export function renderButton(label, className, handleClick) {
   const button = createElement("button", { type: "button", className }, label);
-  button.onclick = () => runDisabled(button, handleClick);
+  button.onclick = ({ detail: clickCount }) => {
+    // The first click of a double click may have put another button under the pointer.
+    if (clickCount <= 1) runDisabled(button, handleClick);
+  };
   return button;
 }
 
@@ -125,7 +141,8 @@ export function renderConfirmedButton(label, question, handleClick) {
  * @param {...Node} children
  */
 export function renderForm(className, handleSubmit, ...children) {
-  const form = createElement("form", { className }, ...children);
+  // Otherwise Back fills the fields with what was typed there, perhaps by the previous user.
+  const form = createElement("form", { className, autocomplete: "off" }, ...children);
   form.onsubmit = (event) => {
     event.preventDefault();
     const button = /** @type {HTMLButtonElement} */ (event.submitter);
@@ -165,7 +182,7 @@ export function renderSubmitButton(label) {
  * @param {(text: string) => void} handleText
  */
 export function renderComposer(placeholder, buttonLabel, handleText) {
-  const draftKey = `zimra.draft.${credentials?.account_id}.${getScreenUrl()}`;
+  const draftKey = DRAFT_PREFIX + getScreenUrl();
   const input = createElement("textarea", {
     value: sessionStorage.getItem(draftKey) ?? "",
     oninput: () => sessionStorage.setItem(draftKey, input.value),

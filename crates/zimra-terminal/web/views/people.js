@@ -4,11 +4,11 @@ import { lookUpHandle } from "../api.js";
 import { createElement } from "../dom.js";
 import {
   appendPage,
-  renderAccountItem,
   renderField,
   renderForm,
   renderHeader,
   renderList,
+  renderRelationItem,
   renderScrollArea,
   renderSubmitButton,
 } from "./components.js";
@@ -22,7 +22,7 @@ export function renderPeople(signal) {
     renderSubmitButton("Find"),
   );
   const list = renderList("You do not follow anyone yet.");
-  appendPage(list, "/following", renderAccountItem, signal);
+  appendPage(list, "/following", (account) => renderRelationItem(account, "/following"), signal);
   return [
     renderHeader("People"),
     renderScrollArea(search, createElement("h2", {}, "Following"), list),

@@ -23,11 +23,24 @@ export function findPostElement(postId) {
 }
 
 /**
+ * @param {HTMLElement} element The element of a post.
+ * @param {Account} author
+ */
+export function updateAuthor(element, author) {
+  if (element.querySelector(".name")?.textContent !== author.display_name) {
+    element.children[0].replaceWith(renderAccountRow(author, ...element.querySelectorAll("time")));
+  }
+  return element;
+}
+
+/**
  * Returns the element of `post`. One that is already on the screen is reused, so that a post that
  * arrives both as an acknowledgement and in a page appears once.
  * @param {Post} post
  */
 export function renderPost(post) {
+  const element = findPostElement(post.post_id);
+  if (element) return updateAuthor(element, post.author);
   const deletePost = async () => {
     await callApi("DELETE", `/posts/${post.post_id}`);
     findPostElement(post.post_id)?.remove();
@@ -42,15 +55,12 @@ export function renderPost(post) {
     isOwnAccount(post.author.account_id) &&
       renderConfirmedButton("Delete", "Delete this post?", deletePost),
   );
-  return (
-    findPostElement(post.post_id) ??
-    createElement(
-      "article",
-      { id: `post-${post.post_id}` },
-      renderAccountRow(post.author, renderTime(post.created_at)),
-      renderText(post.text),
-      footer,
-    )
+  return createElement(
+    "article",
+    { id: `post-${post.post_id}` },
+    renderAccountRow(post.author, renderTime(post.created_at)),
+    renderText(post.text),
+    footer,
   );
 }
 

@@ -1,8 +1,10 @@
 // An account's profile and posts.
 
-import { callApi, findResource, sendRequest } from "../api.js";
+import { callApi, findResource } from "../api.js";
 import { createElement } from "../dom.js";
-import { credentials, isOwnAccount, replaceCredentials } from "../session.js";
+import { entryAcknowledged } from "../outbox.js";
+import { isOwnAccount } from "../session.js";
+import { signOut } from "../sign-out.js";
 import {
   appendPage,
   renderAccountRow,
@@ -15,35 +17,53 @@ import {
   renderSubmitButton,
   renderText,
 } from "./components.js";
-import { renderPost } from "./posts.js";
+import { postDeleted, renderPost, updateAuthor } from "./posts.js";
 import { openConversation } from "./group.js";
-
-/** @typedef {(method: string, path: string, body?: object) => Promise<void>} ChangeProfile */
 
 /** @type {View} */
 export function renderProfile(signal, accountId) {
+  const isOwn = accountId === "me" || isOwnAccount(accountId);
+  const summary = createElement("div", { className: "stack" });
   const card = createElement("section", { className: "stack profile" });
-  const loadCard = async () => {
+  let loadCount = 0;
+  const loadSummary = async () => {
+    const loadNumber = (loadCount += 1);
     /** @type {Profile | undefined} */
     const profile = await findResource(`/accounts/${accountId}`, signal);
+    if (profile && loadNumber === loadCount) {
+      summary.replaceChildren(
+        renderAccountRow(profile),
+        renderText(profile.bio),
+        renderCounts(profile),
+      );
+      posts.querySelectorAll("article").forEach((element) => updateAuthor(element, profile));
+    }
+    return profile;
+  };
+  const loadCard = async () => {
+    const profile = await loadSummary();
     if (!profile) return area.replaceChildren(renderList("This account is not available."));
     const renderActions = isOwnAccount(profile.account_id) ? renderEditor : renderRelations;
-    card.replaceChildren(
-      renderAccountRow(profile),
-      renderText(profile.bio),
-      renderCounts(profile),
-      renderActions(profile, changeProfile, signal),
-    );
+    card.replaceChildren(summary, renderActions(profile, changeProfile, signal));
   };
   /** @type {ChangeProfile} */
   const changeProfile = (method, path, body) => callApi(method, path, body).then(loadCard);
   const posts = renderList("No posts yet.");
   const area = renderScrollArea(card, createElement("h2", {}, "Posts"), posts);
+  // Unlike `loadCard`, this leaves what the user has typed.
+  postDeleted.addListener(loadSummary, signal);
+  entryAcknowledged.addListener((result) => {
+    if (!isOwn || !("post_id" in result)) return;
+    posts.prepend(renderPost(result));
+    loadSummary();
+  }, signal);
   loadCard();
   appendPage(posts, `/accounts/${accountId}/posts`, renderPost, signal).catch((error) => {
     if (error.code !== "not_found") throw error;
   });
-  return [renderHeader("Profile"), area];
+  // Sign out must not wait for an answer from the terminal.
+  const action = isOwn ? renderButton("Sign out", "link", signOut) : undefined;
+  return [renderHeader("Profile", { action }), area];
 }
 
 /** @param {Profile} profile */
@@ -82,24 +102,25 @@ function renderRelations({ account_id, following, blocked }, changeProfile, sign
  * @param {ChangeProfile} changeProfile
  */
 function renderEditor(profile, changeProfile) {
+  const bioInput = createElement("textarea", { name: "bio", value: profile.bio, dir: "auto" });
+  /** @type {Record<string, string>} The input has normalized the bio's line breaks. */
+  const initialFields = { display_name: profile.display_name, bio: bioInput.value };
   return renderForm(
     "stack",
-    (fields) => changeProfile("PATCH", "/accounts/me", fields),
+    (fields) => {
+      // Another device may have changed the other fields.
+      const changes = Object.entries(fields).filter(([name, text]) => text !== initialFields[name]);
+      // A request that fails may still be saved, so the next one has these fields too.
+      changes.forEach(([name]) => delete initialFields[name]);
+      return changeProfile("PATCH", "/accounts/me", Object.fromEntries(changes));
+    },
     renderField("Name", { name: "display_name", value: profile.display_name, dir: "auto" }),
-    renderField("Bio", { name: "bio", value: profile.bio, dir: "auto" }),
+    createElement("label", {}, "Bio", bioInput),
     createElement(
       "div",
       { className: "actions" },
       renderSubmitButton("Save"),
-      renderButton("Sign out", "", signOut),
       createElement("a", { className: "link", href: "#/settings" }, "Settings"),
     ),
   );
-}
-
-/** The token leaves this device at once. Its revocation outlives the page, if the terminal answers. */
-function signOut() {
-  const path = `/sessions/${credentials?.session_id}`;
-  sendRequest("DELETE", path, { keepalive: true }).catch(() => {});
-  replaceCredentials(null);
 }

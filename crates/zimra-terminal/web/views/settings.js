@@ -1,25 +1,29 @@
 // The account's blocks, password and deletion.
 
-import { callApi } from "../api.js";
+import { callApi, generateKey } from "../api.js";
 import { createElement, showToast } from "../dom.js";
-import { listEntries, removeEntry } from "../outbox.js";
-import { replaceCredentials } from "../session.js";
+import { handleRevocation } from "../sign-out.js";
 import {
   appendPage,
-  renderAccountItem,
-  renderButton,
   renderForm,
   renderHeader,
   renderList,
   renderPasswordField,
+  renderRelationItem,
   renderScrollArea,
   renderSubmitButton,
 } from "./components.js";
 
+/**
+ * The last password change, while it is unknown whether it was saved.
+ * @type {{json: string, key: string} | undefined}
+ */
+let unresolvedChange;
+
 /** @type {View} */
 export function renderSettings(signal) {
   const blocks = renderList("You have not blocked anyone.");
-  appendPage(blocks, "/blocks", renderBlock, signal);
+  appendPage(blocks, "/blocks", (account) => renderRelationItem(account, "/blocks"), signal);
   return [
     renderHeader("Settings", { backUrl: "#/profile/me" }),
     renderScrollArea(
@@ -33,21 +37,25 @@ export function renderSettings(signal) {
   ];
 }
 
-/** @param {Account} account */
-function renderBlock(account) {
-  const unblockAccount = async () => {
-    await callApi("DELETE", `/blocks/${account.account_id}`);
-    row.remove();
-  };
-  const row = renderAccountItem(account, renderButton("Unblock", "link", unblockAccount));
-  return row;
+/**
+ * A repeat has the key of the first attempt, which may have replaced `current_password`.
+ * @param {Record<string, string>} fields
+ */
+async function changePassword(fields) {
+  const json = JSON.stringify(fields);
+  if (unresolvedChange?.json !== json) unresolvedChange = { json, key: generateKey() };
+  await callApi("PUT", "/accounts/me/password", fields, unresolvedChange.key).catch((error) => {
+    if (!error.isRetryable) unresolvedChange = undefined;
+    throw error;
+  });
+  unresolvedChange = undefined;
 }
 
 function renderPasswordForm() {
   const form = renderForm(
     "stack",
     async (fields) => {
-      await callApi("PUT", "/accounts/me/password", fields);
+      await changePassword(fields);
       form.reset();
       showToast("Your password is changed, and your other devices are signed out.");
     },
@@ -64,8 +72,7 @@ function renderDeletionForm() {
     async (fields) => {
       if (!confirm("Delete your account? This cannot be undone.")) return;
       await callApi("DELETE", "/accounts/me", fields);
-      listEntries().forEach(({ key }) => removeEntry(key));
-      replaceCredentials(null);
+      handleRevocation(true);
     },
     createElement("small", {}, "This deletes your profile, posts and messages for everyone."),
     renderPasswordField("Your password", "password", "current-password"),

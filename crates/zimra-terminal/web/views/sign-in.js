@@ -2,7 +2,7 @@
 
 import { callApi } from "../api.js";
 import { createElement } from "../dom.js";
-import { replaceCredentials } from "../session.js";
+import { replaceCredentials, signOutNotice } from "../session.js";
 import { renderField, renderForm, renderPasswordField } from "./components.js";
 
 export function renderSignIn() {
@@ -12,7 +12,7 @@ export function renderSignIn() {
       replaceCredentials(await callApi("POST", path, { handle, password })),
     createElement("img", { src: "/icon.svg", alt: "", width: 84, height: 84 }),
     createElement("h1", {}, "Zimra"),
-    createElement("p", {}, "Posts and chats, served by the satellite overhead."),
+    createElement("p", {}, signOutNotice || "Posts and chats, served by the satellite overhead."),
     renderField("Handle", {
       name: "handle",
       required: true,

@@ -24,7 +24,6 @@ export function renderThread(signal, postId) {
   const composer = renderComposer("Write a reply", "Reply", (text) =>
     enqueueWrite(POSTS_PATH, { text, reply_to: postId }),
   );
-  composer.hidden = true;
   let pageCount = 1;
   let loadCount = 0;
   const moreButton = renderButton("Show more", "link more", () => {
@@ -36,6 +35,9 @@ export function renderThread(signal, postId) {
     const [post, { items, next_cursor }] = await Promise.all([
       findResource(`/posts/${postId}`, signal),
       loadReplies(postId, pageCount, signal),
+      ...[...newReplies.children].map(async (reply) => {
+        if (!(await findResource(reply.id.replace("post-", "/posts/"), signal))) reply.remove();
+      }),
     ]);
     if (loadNumber < loadCount) return;
     parent.ariaBusy = null;

@@ -218,6 +218,31 @@ fn r13_late_profile_update_undoes_nothing_and_other_content_conflicts() {
 }
 
 #[test]
+fn revocation_token_only_revokes_its_own_session_even_during_a_suspension() {
+    let cluster = TestCluster::new();
+    let phone = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let laptop = sign_in(&cluster, PASSWORD).unwrap();
+    let mut signed_out = laptop;
+    signed_out.token.secret = laptop.token.hash_secret();
+    let revoke_session = |user: TestUser| {
+        signed_out.execute(AccountRequest::RevokeSession { session_id: user.token.session_id })
+    };
+    assert_eq!(get_profile(&signed_out), Err(ErrorCode::Unauthenticated));
+    assert_eq!(revoke_session(phone), Err(ErrorCode::Unauthenticated));
+
+    let service = cluster.get_access_service();
+    cluster
+        .block_on(service.suspend_account(AccountSelector::Id(phone.id), true, [1; 16]))
+        .unwrap();
+    assert_eq!(revoke_session(laptop), Ok(Response::Done));
+    cluster
+        .block_on(service.suspend_account(AccountSelector::Id(phone.id), false, [2; 16]))
+        .unwrap();
+    assert_eq!(get_profile(&laptop), Err(ErrorCode::Unauthenticated));
+    assert!(get_profile(&phone).is_ok());
+}
+
+#[test]
 fn suspension_refuses_requests_and_closes_streams_until_it_is_lifted() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);

@@ -1,0 +1,11 @@
+# The map named the wrong previous owner
+
+web-14. Found by a model tester of the web client and the map, in Chromium.
+
+**Symptom.** A map opened after an owner's death showed an election from an earlier satellite.
+
+**Cause.** A dead satellite reports no leases, and the page paired each lease with the newest that it knew.
+
+**Fix.** Only consecutive lease numbers are paired. After a failed election, the previous owner is therefore left out too.
+
+**Tests.** Seen to fail without the fix, in tests/browser/map.test.js: "an election after an unreported lease has no previous owner", which substitutes the list of leases.
