@@ -23,4 +23,4 @@ revived group then adopted the live group's term, and the live replicas took the
 **Cost.** Such a recovery waits while two other satellites are unreachable or, on three or more hosts, satellites of two hosts.
 
 **Limits.** Asking all 1,584 satellites would open connections between all pairs, so a candidate asks the 128 that the schedule makes
-likeliest. A directory shard whose three disks are all empty still starts again empty: it cannot be told from a new one.
+likeliest.

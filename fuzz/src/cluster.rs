@@ -67,9 +67,10 @@ impl Cluster {
         cluster
     }
 
-    /// Starts a new incarnation of `satellite` from the log `records`.
+    /// Starts a new incarnation of `satellite` from the log `records`, unless one does not decode.
     pub fn restart_satellite(&mut self, satellite: SatelliteId, records: Vec<LogRecord>) {
-        self.cores.insert(satellite, self.create_core(satellite, records));
+        let Some(core) = self.create_core(satellite, records) else { return };
+        self.cores.insert(satellite, core);
         self.inputs.push_back((satellite, Input::Draining(false)));
     }
 
@@ -105,7 +106,8 @@ impl Cluster {
             }
         };
         let core = self.cores.remove(&satellite);
-        let mut core = core.unwrap_or_else(|| self.create_core(satellite, Vec::new()));
+        let mut core =
+            core.or_else(|| self.create_core(satellite, Vec::new())).expect("an empty log decodes");
         if let Some(input) = input {
             core.handle_input(input);
         }
@@ -122,7 +124,7 @@ impl Cluster {
         Now { monotonic: self.time, wall: Timestamp(EPOCH_UNIX_MS * 1000 + self.time.0) }
     }
 
-    fn create_core(&self, satellite: SatelliteId, records: Vec<LogRecord>) -> NodeCore {
+    fn create_core(&self, satellite: SatelliteId, records: Vec<LogRecord>) -> Option<NodeCore> {
         let mut seed = [satellite.0 as u8; 32];
         // A restart on a log must not repeat the incarnation ids of the run that wrote it.
         seed[0] = records.is_empty().into();
@@ -135,7 +137,7 @@ impl Cluster {
             replication: Default::default(),
             work_scale: 1,
         };
-        NodeCore::new(config, records, self.get_time())
+        NodeCore::new(config, records, self.get_time()).ok()
     }
 }
 

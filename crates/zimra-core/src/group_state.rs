@@ -22,7 +22,7 @@ pub(crate) enum GroupState {
 pub(crate) enum GroupOutput {
     Activated,
     Cell(Applied),
-    Directory(Option<DirectoryEntry>),
+    Directory(DirectoryEntry),
 }
 
 impl GroupState {
@@ -57,6 +57,14 @@ impl StateMachine for GroupState {
     fn prefetch_commands(commands: &[(&Self, &[u8])]) {
         let commands = commands.iter().filter_map(|&(state, it)| Some((state.as_cell()?, it)));
         CellState::prefetch_commands(&PrefetchBatch::from_iter(commands));
+    }
+
+    fn validate_command(group: GroupId, command: &[u8]) -> Result<(), DecodeError> {
+        match group {
+            GroupId::Cell { .. } if command == ACTIVATE_COMMAND => Ok(()),
+            GroupId::Cell { .. } => codec::decode::<Command>(command).map(drop),
+            GroupId::Directory(_) => DirectoryState::decode_claim(command).map(drop),
+        }
     }
 
     fn apply_command(&mut self, command: &Bytes) -> GroupOutput {
@@ -112,6 +120,20 @@ mod tests {
         let mut copy = GroupState::new(GROUP);
         state.take_checkpoint().for_each(|chunk| copy.load_chunk(&chunk).unwrap());
         copy
+    }
+
+    #[test]
+    fn only_commands_that_decode_are_valid() {
+        assert!(GroupState::validate_command(GROUP, &ACTIVATE_COMMAND).is_ok());
+        for group in [GROUP, GroupId::Directory(0)] {
+            assert!(GroupState::validate_command(group, &[0xff]).is_err());
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "does not decode")]
+    fn committed_claim_that_does_not_decode_is_not_skipped() {
+        GroupState::new(GroupId::Directory(0)).apply_command(&Bytes::from_static(&[0xff]));
     }
 
     #[test]

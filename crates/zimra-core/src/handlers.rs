@@ -84,7 +84,7 @@ impl Handlers {
         };
         let command = DirectoryState::encode_claim(&call.key, claim);
         match self.groups.propose_command(group, command, Priority::Interactive).await? {
-            ProposalResult::Directory(entry) => Ok(entry),
+            ProposalResult::Directory(entry) => Ok(Some(entry)),
             _ => Err(ErrorCode::Internal.into()),
         }
     }

@@ -76,14 +76,14 @@ pub struct NodeCore {
 
 impl NodeCore {
     /// Starts a new incarnation from the log `records` of this worker's groups. The driver then
-    /// calls [`Self::advance`] without waiting for input.
-    pub fn new(config: CoreConfig, records: Vec<LogRecord>, now: Now) -> Self {
+    /// calls [`Self::advance`] without waiting for input. It fails if a record does not decode.
+    pub fn new(config: CoreConfig, records: Vec<LogRecord>, now: Now) -> Result<Self, DecodeError> {
         let CoreConfig { address, cluster, schedule, shared, seed, replication, work_scale } =
             config;
         let (tasks, mut random) = (LocalPool::new(), ChaCha12Rng::from_seed(seed));
         let staging_bytes_per_second = replication.early_staging_bytes_per_second;
         let mut engine =
-            Engine::new(replication, address.satellite, random.random(), records, now.monotonic);
+            Engine::new(replication, address.satellite, random.random(), records, now.monotonic)?;
         engine.set_hosts(schedule.get_hosts());
         for (group, satellites) in list_directory_groups(&cluster, &schedule, address) {
             engine.ensure_fixed_group(now.monotonic, group, satellites);
@@ -147,7 +147,7 @@ impl NodeCore {
         };
         let stored_groups = groups.engine.borrow().list_groups();
         stored_groups.into_iter().for_each(|group| leases.track_replica(group));
-        Self {
+        Ok(Self {
             clients: Clients::new(context, leases.clone()),
             worker,
             groups,
@@ -160,7 +160,7 @@ impl NodeCore {
             tasks,
             inputs: Vec::new(),
             timeout: Some(now.monotonic),
-        }
+        })
     }
 
     /// Returns whether the worker at `address` must run even without log records or input.

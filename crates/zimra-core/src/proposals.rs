@@ -36,7 +36,7 @@ const LATEST_ROUND_PERCENT: u32 = 130;
 pub(crate) enum ProposalResult {
     Activated,
     Cell(Outcome, Receipt),
-    Directory(Option<DirectoryEntry>),
+    Directory(DirectoryEntry),
 }
 
 /// A commit round that starts in the current turn, and that other cores can join.
@@ -191,7 +191,8 @@ mod tests {
     #[test]
     fn core_joins_the_round_or_the_sync_of_another_core() {
         let to_time = |time_ms: u64| MonotonicTime(time_ms * 1000);
-        let engine = Engine::new(Default::default(), SatelliteId(0), 0, Vec::new(), to_time(900));
+        let engine =
+            Engine::new(Default::default(), SatelliteId(0), 0, Vec::new(), to_time(900)).unwrap();
         let mut proposals = Proposals::new(Duration::from_millis(10));
         assert!(!proposals.join_round(to_time(100), Round::Started(false)));
         drop(proposals.queue_command(GroupId::Directory(0), Bytes::new(), Priority::Interactive));

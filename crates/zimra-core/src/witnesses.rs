@@ -31,7 +31,8 @@ fn sort_witnesses(
     members: &[SatelliteId],
     satellites: &mut [SatelliteId],
 ) {
-    let start = time - SEARCHED_TENURE_COUNT * schedule.get_tenure_length();
+    let past_count = if members.is_empty() { NEAR_TENURE_COUNT } else { SEARCHED_TENURE_COUNT };
+    let start = time - past_count * schedule.get_tenure_length();
     let end = time + NEAR_TENURE_COUNT * schedule.get_tenure_length();
     let tenures = schedule.list_tenures(cell, start).take_while(|tenure| tenure.start <= end);
     // For each owner, the fewest tenures between one of its own and a member's, or the present.
@@ -45,7 +46,8 @@ fn sort_witnesses(
         let distance = distances.entry(owner).or_insert(usize::MAX);
         *distance = member_distance.min(time_distance as usize).min(*distance);
     }
-    satellites.sort_by_key(|satellite| distances.get(satellite).copied().unwrap_or(usize::MAX));
+    satellites
+        .sort_by_cached_key(|satellite| distances.get(satellite).copied().unwrap_or(usize::MAX));
 }
 
 #[cfg(test)]

@@ -77,7 +77,8 @@ impl Worker {
         // The first turn reads the satellite's state.
         mailbox.request_turn();
         Self {
-            core: NodeCore::new(config, records, satellite.clock.read_time()),
+            core: NodeCore::new(config, records, satellite.clock.read_time())
+                .unwrap_or_else(|error| panic!("cannot start worker {index}: {error}")),
             satellite,
             index,
             mailbox,

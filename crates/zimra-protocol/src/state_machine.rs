@@ -17,7 +17,12 @@ pub trait StateMachine: Send + 'static {
     /// cache. Applying them one by one would wait for each cache miss in turn.
     fn prefetch_commands(_commands: &[(&Self, &[u8])]) {}
 
-    /// Applies a committed command.
+    /// Returns an error if `command`, which comes from a peer or a disk, does not decode in `group`.
+    fn validate_command(_group: GroupId, _command: &[u8]) -> Result<(), DecodeError> {
+        Ok(())
+    }
+
+    /// Applies a committed command. It may panic if the command does not decode.
     fn apply_command(&mut self, command: &Bytes) -> Self::Output;
 
     /// Returns the command that a forced recovery commits before any other. It tells the state that

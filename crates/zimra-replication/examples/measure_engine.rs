@@ -66,6 +66,7 @@ impl Fleet {
         let now = MonotonicTime(0);
         let start_engine = |index: u16| {
             Engine::new(Config::default(), SatelliteId(index), index.into(), Vec::new(), now)
+                .unwrap()
         };
         let mut fleet = Self {
             engines: (0..ENGINE_COUNT as u16).map(start_engine).collect(),

@@ -17,7 +17,8 @@ pub struct Placement {
 }
 
 /// Given a group and the satellites of one of its memberships, sorts other satellites so that those
-/// most likely to have had a later replica come first.
+/// most likely to have had a later replica come first. Without members, those are the satellites
+/// on which the group should be now.
 pub type WitnessSorter = Box<dyn Fn(GroupId, &[SatelliteId], &mut [SatelliteId])>;
 
 /// Identifies a proposal within one engine.

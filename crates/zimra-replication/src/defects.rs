@@ -14,6 +14,8 @@ pub enum Defect {
     ReadWithoutLease,
     /// A restarted replica resumes the identity, and so the vote, that it finds on its disk.
     VoteFromOldDisk,
+    /// A recovery election asks no satellite outside its membership.
+    RecoverWithoutWitnesses,
 }
 
 #[cfg(any(test, feature = "defects"))]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{GroupId, StateMachine};
 
-use crate::log::{Entry, Log, Position, Term};
+use crate::log::{Entry, Log, Payload, Position, Term};
 use crate::message::CheckpointHeader;
 use crate::tombstones::History;
 
@@ -72,14 +72,27 @@ pub(crate) enum Stored<M> {
     Tombstone(History),
 }
 
-/// Returns the highest term in a group's `payloads`, and what they store. Damage has the effect of
-/// an old or empty disk, which the protocol tolerates.
-pub(crate) fn replay<M: StateMachine>(group: GroupId, payloads: Vec<Bytes>) -> (Term, Stored<M>) {
-    let report_damage = |error: &DecodeError| tracing::warn!(?group, %error, "damaged replica");
-    let mut records: Vec<Record> = payloads
-        .into_iter()
-        .map_while(|payload| Record::decode(&payload).inspect_err(report_damage).ok())
-        .collect();
+/// Returns an error if a command in `entries` does not decode.
+pub(crate) fn validate_entries<M: StateMachine>(
+    group: GroupId,
+    entries: &[Entry],
+) -> Result<(), DecodeError> {
+    entries.iter().try_for_each(|entry| match &entry.payload {
+        Payload::Command(command) => M::validate_command(group, command),
+        Payload::Empty | Payload::Membership(_) => Ok(()),
+    })
+}
+
+/// Returns the highest term in a group's `payloads`, and what they store.
+///
+/// Missing records have the effect of an old or empty disk, which the protocol tolerates. A payload
+/// that does not decode is an error: it passed its checksum, so every replica may have the same.
+pub(crate) fn replay<M: StateMachine>(
+    group: GroupId,
+    payloads: Vec<Bytes>,
+) -> Result<(Term, Stored<M>), DecodeError> {
+    let records = payloads.into_iter().map(|payload| Record::decode(&payload));
+    let mut records = records.collect::<Result<Vec<_>, _>>()?;
 
     let mut highest_term = 0;
     let mut begin_index = None;
@@ -102,13 +115,30 @@ pub(crate) fn replay<M: StateMachine>(group: GroupId, payloads: Vec<Bytes>) -> (
 
     let mut records = records.drain(base_index.unwrap_or(records.len())..);
     let stored = match records.next() {
-        Some(Record::CheckpointBegin { header, .. }) => load_replica(group, *header, records)
-            .inspect_err(report_damage)
-            .map_or(Stored::Tombstone(History::Unknown), Stored::Replica),
+        Some(Record::CheckpointBegin { header, .. }) if has_all_chunks(records.as_slice()) => {
+            Stored::Replica(load_replica(group, *header, records)?)
+        }
+        Some(Record::CheckpointBegin { .. }) => {
+            tracing::warn!(?group, "damaged replica: its checkpoint lacks chunks");
+            Stored::Tombstone(History::Unknown)
+        }
         Some(Record::Tombstone { history, .. }) => Stored::Tombstone(history),
         _ => Stored::Tombstone(History::Unknown),
     };
-    (highest_term, stored)
+    Ok((highest_term, stored))
+}
+
+/// Returns whether the chunks before the first `CheckpointEnd` in `records` have the size in it.
+fn has_all_chunks(records: &[Record]) -> bool {
+    let mut chunk_bytes = 0;
+    for record in records {
+        match record {
+            Record::CheckpointChunk(chunk) => chunk_bytes += chunk.len() as u64,
+            Record::CheckpointEnd { size_bytes } => return chunk_bytes == *size_bytes,
+            _ => {}
+        }
+    }
+    false
 }
 
 /// Loads the `records` that follow the beginning of a complete checkpoint.
@@ -131,18 +161,11 @@ fn load_replica<M: StateMachine>(
                 replica.state.load_chunk(&chunk)?;
                 replica.checkpoint_bytes += chunk.len() as u64;
             }
-            Record::CheckpointEnd { size_bytes } if !has_ended => {
-                let loaded_bytes = replica.checkpoint_bytes;
-                if loaded_bytes != size_bytes {
-                    return Err(DecodeError(format!(
-                        "checkpoint has {loaded_bytes} bytes, expected {size_bytes}"
-                    )));
-                }
-                has_ended = true;
-            }
+            Record::CheckpointEnd { .. } => has_ended = true,
             Record::Entries { previous, entries, commit_index }
                 if replica.log.contains(previous) =>
             {
+                validate_entries::<M>(group, &entries)?;
                 let last_index = previous.index + entries.len() as u64;
                 replica.log.merge(previous.index, entries);
                 replica.commit_index = replica.commit_index.max(commit_index.min(last_index));

@@ -54,11 +54,18 @@ impl DirectoryState {
         codec::encode(&(key, entry))
     }
 
-    /// Inserts the claimed entry unless its key has one, and returns the key's entry. A malformed
-    /// command changes nothing and returns `None`.
-    pub(crate) fn apply_claim(&mut self, command: &[u8]) -> Option<DirectoryEntry> {
-        let (key, entry) = codec::decode(command).ok()?;
-        Some(*self.entries.entry(key).or_insert(entry))
+    pub(crate) fn decode_claim(
+        command: &[u8],
+    ) -> Result<(DirectoryKey, DirectoryEntry), DecodeError> {
+        codec::decode(command)
+    }
+
+    /// Inserts the claimed entry unless its key has one, and returns the key's entry.
+    pub(crate) fn apply_claim(&mut self, command: &[u8]) -> DirectoryEntry {
+        let (key, entry) = Self::decode_claim(command).unwrap_or_else(|error| {
+            panic!("a committed claim of a directory shard does not decode: {error}")
+        });
+        *self.entries.entry(key).or_insert(entry)
     }
 
     pub(crate) fn take_checkpoint(&self) -> impl Iterator<Item = Bytes> + Send + use<> {
@@ -79,7 +86,7 @@ impl DirectoryState {
 mod tests {
     use super::*;
 
-    fn claim_cell(state: &mut DirectoryState, cell: u32, attempt: u32) -> Option<DirectoryEntry> {
+    fn claim_cell(state: &mut DirectoryState, cell: u32, attempt: u32) -> DirectoryEntry {
         let key = DirectoryKey::Cell(CellId(cell));
         state.apply_claim(&DirectoryState::encode_claim(&key, DirectoryEntry::Attempt(attempt)))
     }
@@ -87,8 +94,8 @@ mod tests {
     #[test]
     fn first_claim_wins() {
         let mut state = DirectoryState::default();
-        assert_eq!(claim_cell(&mut state, 1, 10), Some(DirectoryEntry::Attempt(10)));
-        assert_eq!(claim_cell(&mut state, 1, 11), Some(DirectoryEntry::Attempt(10)));
+        assert_eq!(claim_cell(&mut state, 1, 10), DirectoryEntry::Attempt(10));
+        assert_eq!(claim_cell(&mut state, 1, 11), DirectoryEntry::Attempt(10));
     }
 
     #[test]

@@ -15,6 +15,7 @@ use crate::message::{
     self, Append, GroupMessage, HeartbeatResponse, Message, Notice, Sender, StreamOutcome,
     VoteKind, VoteRequest, VoteResponse,
 };
+use crate::record::validate_entries;
 use crate::replica::Replica;
 use crate::tombstones::Tombstone;
 
@@ -29,6 +30,11 @@ impl<M: StateMachine> Engine<M> {
     ) -> Result<(), DecodeError> {
         self.set_time(now);
         let (incarnation, mut messages) = message::decode_frame(&frame)?;
+        for message in &messages {
+            if let Message::Group(group, GroupMessage::Append(append)) = message {
+                validate_entries::<M>(*group, &append.entries)?;
+            }
+        }
         let sender = Sender { satellite: from, incarnation };
         if let Some(peer) = self.context.peers.get_mut(from) {
             peer.last_frame_at = self.context.now;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use zimra_protocol::codec::DecodeError;
 use zimra_protocol::{GroupId, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine};
 
 use crate::checkpoint::Repair;
@@ -39,7 +40,7 @@ pub struct Engine<M: StateMachine> {
 
 impl<M: StateMachine> Engine<M> {
     /// Starts an engine from the `records` that survive in the write-ahead log, in their order.
-    /// They may be old, truncated or empty.
+    /// They may be old, truncated or empty, but one that does not decode is an error.
     ///
     /// `seed` must differ at every start: the ids that distinguish this run's replicas from earlier
     /// ones derive from it.
@@ -49,7 +50,7 @@ impl<M: StateMachine> Engine<M> {
         seed: u64,
         records: Vec<LogRecord>,
         now: MonotonicTime,
-    ) -> Self {
+    ) -> Result<Self, DecodeError> {
         let mut engine = Self {
             context: Context::new(config, satellite, seed, now),
             replicas: FxHashMap::default(),
@@ -64,7 +65,12 @@ impl<M: StateMachine> Engine<M> {
             payloads_by_group.entry(group).or_default().push(payload);
         }
         for (group, payloads) in payloads_by_group {
-            match record::replay(group, payloads) {
+            let describe_error = |error| {
+                DecodeError(format!(
+                    "the log of {group:?} has valid checksums, but does not decode: {error}"
+                ))
+            };
+            match record::replay(group, payloads).map_err(describe_error)? {
                 (term, Stored::Replica(stored)) => {
                     let replica = Replica::from_disk(&mut engine.context, group, term, *stored);
                     engine.insert_replica(group, replica);
@@ -79,7 +85,7 @@ impl<M: StateMachine> Engine<M> {
         }
         // Replayed entries are not changes.
         engine.context.events.clear();
-        engine
+        Ok(engine)
     }
 
     /// Creates an empty group whose holder and only voter is this satellite. `group` must never
@@ -122,8 +128,7 @@ impl<M: StateMachine> Engine<M> {
         self.context.hosts = hosts;
     }
 
-    /// Sets the order of the satellites that a recovery asks for a newer membership, if it relies on
-    /// a bad disk and there are too many to ask all.
+    /// Sets the order of the satellites that a recovery asks for a newer membership.
     pub fn set_witness_sorter(&mut self, sorter: WitnessSorter) {
         self.context.sort_witnesses = sorter;
     }

@@ -10,21 +10,23 @@
 //!   at most one bad disk one of them would refuse. A surviving leader or bound follower refuses
 //!   too, so no lease survives. The winner's first entry makes the responding replicas the voters.
 //!   Every surviving old voter is among them, so old and new quorums intersect.
-//!   If a grant comes from a bad disk, the candidate first asks all other satellites: `witnesses.rs`.
+//!   The candidate first asks other satellites for a newer membership: `witnesses.rs`.
 //!
 //! A voter's vote waits for no sync, so that a slow disk does not prolong a failover. A voter never
 //! forgets it, and its disk is at most `MAX_UNSYNCED_TERM_COUNT` terms behind. Whatever replaces it
 //! on that satellite is no voter, and skips that many terms, so a recovery reuses none.
 //!
-//! A forced recovery finds the newest reachable log and makes its replica the only voter.
+//! A forced recovery finds the newest reachable log and makes its replica the only voter. It
+//! raises the term so far that no log from before it can be elected in a later term.
 
 use std::time::Duration;
 
 use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 
 use super::ballot::{Ballot, ElectionResult};
-use super::witnesses::Witnesses;
+use super::witnesses::{WitnessQuorum, Witnesses};
 use super::{Replica, RoleState};
+use crate::Defect;
 use crate::context::Context;
 use crate::log::{FORCED_TERM_INCREMENT, MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Membership, ReplicaId};
@@ -177,55 +179,86 @@ impl<M: StateMachine> Replica<M> {
             recipients.extend_from_slice(satellites);
         }
         if kind == VoteKind::PreVote {
-            recipients.extend(self.select_witnesses(context));
+            self.renew_witnesses(context);
+            recipients.extend(self.list_unanswered_witnesses());
         }
         recipients.sort_unstable();
         recipients.dedup();
         self.send_vote_requests(context, self.storage.term_batch_number, kind, &recipients);
     }
 
-    /// Returns whether the grants in `ballot` may hide a newer membership: one comes from a bad
-    /// disk, or two come from one host, which may have been restored from a backup.
-    fn needs_witnesses(&self, context: &Context<M>, ballot: &Ballot) -> bool {
+    /// Returns whether this replica or a responder has seen the term of a forced recovery that this
+    /// log lacks.
+    fn has_missed_forced_recovery(&self, ballot: &Ballot) -> bool {
+        ballot.get_min_term().max(self.term) > self.log.get_last().term + FORCED_TERM_INCREMENT / 2
+    }
+
+    /// Returns the answers that show that the grants in `ballot` hide no newer membership.
+    fn select_witness_quorum(
+        &self,
+        context: &Context<M>,
+        ballot: &Ballot,
+    ) -> Option<WitnessQuorum> {
         let membership = self.log.get_membership();
+        // The host may have been restored from a backup.
         let shares_host = context.has_three_hosts()
             && [&membership.voters, &membership.outgoing].into_iter().any(|voters| {
                 !context.are_hosts_distinct(voters.iter().map(|voter| voter.satellite))
             });
         let is_recovery =
             matches!(ballot.count_votes(&self.log, self.member), Some(ElectionResult::Recovery(_)));
-        self.fixed_satellites.is_none()
-            && (ballot.has_unusable_grant(&self.log) || (shares_host && is_recovery))
+        if Defect::RecoverWithoutWitnesses.is_enabled() {
+            None
+        } else if self.log.get_last().index == 0 {
+            // A fixed group starts empty, although substitute voters may have it.
+            is_recovery.then_some(WitnessQuorum::All)
+        } else if ballot.has_unusable_grant(&self.log) || (shares_host && is_recovery) {
+            Some(WitnessQuorum::AllButOne)
+        } else {
+            (is_recovery || self.has_missed_forced_recovery(ballot))
+                .then_some(WitnessQuorum::Scheduled)
+        }
     }
 
-    /// Returns the witnesses to ask in this attempt. A replica that cannot win asks each until it
-    /// has answered once, which tells a rolled-back replica to remove itself.
-    fn select_witnesses(&mut self, context: &Context<M>) -> Vec<SatelliteId> {
+    /// Selects new witnesses if the pre-votes need them, and returns whether it did. A replica that
+    /// cannot win asks each until it has answered once, which tells a stale replica to remove itself.
+    fn renew_witnesses(&mut self, context: &Context<M>) -> bool {
+        let RoleState::Leaderless(election) = &self.role else { return false };
+        let Some(quorum) = self.select_witness_quorum(context, &election.pre_votes) else {
+            return false;
+        };
+        let RoleState::Leaderless(election) = &mut self.role else { return false };
+        let can_win = election.pre_votes.count_votes(&self.log, self.member).is_some();
+        let is_outdated = election.witnesses.as_ref().is_none_or(|witnesses| {
+            !witnesses.covers_quorum(quorum) || (can_win && witnesses.is_expired(context))
+        });
+        if is_outdated {
+            election.witnesses =
+                Some(Witnesses::new(context, self.group, self.log.get_membership(), quorum));
+        }
+        is_outdated
+    }
+
+    fn list_unanswered_witnesses(&self) -> Vec<SatelliteId> {
         let RoleState::Leaderless(election) = &self.role else { return Vec::new() };
-        if !self.needs_witnesses(context, &election.pre_votes) {
-            return Vec::new();
-        }
-        let RoleState::Leaderless(election) = &mut self.role else { return Vec::new() };
-        if election.pre_votes.count_votes(&self.log, self.member).is_some() {
-            election.witnesses.take_if(|witnesses| witnesses.is_expired(context.now));
-        }
-        let create_witnesses = || Witnesses::new(context, self.group, self.log.get_membership());
-        election.witnesses.get_or_insert_with(create_witnesses).list_unanswered()
+        election.witnesses.as_ref().map(Witnesses::list_unanswered).unwrap_or_default()
     }
 
-    /// Returns the result of `ballot`, unless it is a recovery of a membership that may be superseded.
+    /// Returns the result of `ballot`, unless its membership may be superseded.
     fn decide_election(&self, context: &Context<M>, ballot: &Ballot) -> Option<ElectionResult> {
         let RoleState::Leaderless(election) = &self.role else { return None };
         let result = ballot.count_votes(&self.log, self.member)?;
-        let is_confirmed = |witnesses: &Witnesses| {
-            !witnesses.is_expired(context.now) && witnesses.has_enough_answers(context)
+        let is_confirmed = |quorum| {
+            election.witnesses.as_ref().is_some_and(|witnesses| {
+                witnesses.covers_quorum(quorum)
+                    && !witnesses.is_expired(context)
+                    && witnesses.has_enough_answers(context)
+            })
         };
-        let may_recover = || {
-            election.newest_history.is_covered_by(self.log.get_last())
-                && (!self.needs_witnesses(context, ballot)
-                    || election.witnesses.as_ref().is_some_and(is_confirmed))
-        };
-        (matches!(result, ElectionResult::Quorum) || may_recover()).then_some(result)
+        let is_current = matches!(result, ElectionResult::Quorum)
+            || (election.newest_history.is_covered_by(self.log.get_last())
+                && self.select_witness_quorum(context, ballot).is_none_or(is_confirmed));
+        (is_current && !self.has_missed_forced_recovery(ballot)).then_some(result)
     }
 
     /// Pre-votes wait for the term's batch, so that they cannot overtake the votes of an earlier round.
@@ -347,6 +380,11 @@ impl<M: StateMachine> Replica<M> {
             let is_member = self.log.get_membership().contains_satellite(from);
             if is_member || response.kind == VoteKind::Forced {
                 election.pre_votes.record_response(from, response);
+            }
+            if may_proceed && self.renew_witnesses(context) {
+                let witnesses = self.list_unanswered_witnesses();
+                let batch_number = self.storage.term_batch_number;
+                self.send_vote_requests(context, batch_number, VoteKind::PreVote, &witnesses);
             }
             if may_proceed
                 && let RoleState::Leaderless(election) = &self.role

@@ -21,10 +21,10 @@ impl<M: StateMachine> Replica<M> {
             if term <= self.resigned_term || (term == self.term && self.is_leader()) {
                 return;
             }
-        }
-        if self.conflicts_with_commit(&append) {
-            let message = GroupMessage::Conflict { history: self.get_history() };
-            return context.outbox.send_to_group(from.satellite, self.group, message);
+            if self.conflicts_with_commit(&append) {
+                let message = GroupMessage::Conflict { history: self.get_history() };
+                return context.outbox.send_to_group(from.satellite, self.group, message);
+            }
         }
         self.set_role(context, RoleState::Follower { leader: from });
         self.raise_term(context, term);

@@ -104,7 +104,8 @@ impl<M: StateMachine> Replica<M> {
     fn install_chunk(&mut self, context: &mut Context<M>, chunk: Bytes) -> bool {
         let Some(installation) = &mut self.installation else { return false };
         if let Err(error) = installation.state.load_chunk(&chunk) {
-            tracing::warn!(group = ?self.group, %error, "discarding a damaged checkpoint");
+            // The sender keeps its state, and no voter is replaced by a replica without one.
+            tracing::error!(group = ?self.group, %error, "refusing a checkpoint that does not decode");
             self.cancel_installation(context);
             return false;
         }

@@ -8,20 +8,34 @@
 //!
 //! Connections between all pairs of a large constellation would exhaust its hosts. There the
 //! candidate asks the `MAX_WITNESS_COUNT` satellites to which the group most likely moved.
+//!
+//! A forced recovery can supersede a membership without the knowledge of any of its satellites. So a
+//! recovery on good disks asks too, but only where the group would be running, and for a limited time.
 
 use std::collections::BTreeSet;
 
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use crate::context::Context;
-use crate::membership::Membership;
+use crate::membership::{Membership, Satellites};
 
 const MAX_WITNESS_COUNT: usize = 128;
+const SCHEDULED_WITNESS_COUNT: usize = 12;
+
+/// The answers that a recovery needs, in ascending order of strictness.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WitnessQuorum {
+    /// Those that the satellites nearest in the schedule give within `election_timeout`.
+    Scheduled,
+    /// All but those of one satellite, or of one of three or more hosts.
+    AllButOne,
+    All,
+}
 
 pub(super) struct Witnesses {
+    quorum: WitnessQuorum,
     unanswered: BTreeSet<SatelliteId>,
-    /// Answers are not used after this time, because the group may have moved since.
-    expires_at: MonotonicTime,
+    started_at: MonotonicTime,
 }
 
 impl Witnesses {
@@ -29,14 +43,17 @@ impl Witnesses {
         context: &Context<M>,
         group: GroupId,
         membership: &Membership,
+        quorum: WitnessQuorum,
     ) -> Self {
+        let (members, count) = match quorum {
+            WitnessQuorum::Scheduled => (Satellites::new(), SCHEDULED_WITNESS_COUNT),
+            _ => (membership.list_satellites(), MAX_WITNESS_COUNT),
+        };
         let mut satellites = Vec::from_iter(context.list_satellites());
         satellites.retain(|&satellite| !membership.contains_satellite(satellite));
-        (context.sort_witnesses)(group, &membership.list_satellites(), &mut satellites);
-        Self {
-            unanswered: satellites.into_iter().take(MAX_WITNESS_COUNT).collect(),
-            expires_at: context.now + context.config.orphan_timeout,
-        }
+        (context.sort_witnesses)(group, &members, &mut satellites);
+        let unanswered = satellites.into_iter().take(count).collect();
+        Self { quorum, unanswered, started_at: context.now }
     }
 
     pub(super) fn record_answer(&mut self, from: SatelliteId) {
@@ -47,15 +64,26 @@ impl Witnesses {
         self.unanswered.iter().copied().collect()
     }
 
-    pub(super) fn is_expired(&self, now: MonotonicTime) -> bool {
-        self.expires_at <= now
+    pub(super) fn covers_quorum(&self, quorum: WitnessQuorum) -> bool {
+        self.quorum >= quorum
     }
 
-    /// Returns whether at most one satellite, or one of three or more hosts, has not answered.
+    /// Returns whether the group may have moved since the first answers.
+    pub(super) fn is_expired<M: StateMachine>(&self, context: &Context<M>) -> bool {
+        self.started_at + context.config.orphan_timeout <= context.now
+    }
+
     pub(super) fn has_enough_answers<M: StateMachine>(&self, context: &Context<M>) -> bool {
         let mut hosts = self.unanswered.iter().map(|it| context.hosts.get(usize::from(it.0)));
-        let first_host = hosts.next();
-        self.unanswered.len() <= 1
-            || (context.has_three_hosts() && hosts.all(|host| Some(host) == first_host))
+        let Some(first_host) = hosts.next() else { return true };
+        match self.quorum {
+            WitnessQuorum::Scheduled => {
+                self.started_at + context.config.election_timeout <= context.now
+            }
+            WitnessQuorum::AllButOne => {
+                hosts.all(|host| host == first_host && context.has_three_hosts())
+            }
+            WitnessQuorum::All => false,
+        }
     }
 }

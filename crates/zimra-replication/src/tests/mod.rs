@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod failover;
+mod forced_recovery;
 mod handoff;
 mod harness;
 mod model;

@@ -1,9 +1,11 @@
 //! Restarts on good, old and empty disks; recovery elections; the operator's override.
 
-use zimra_protocol::{LogOperation, SatelliteId};
+use bytes::Bytes;
+use zimra_protocol::{LogOperation, LogRecord, SatelliteId};
 
 use super::harness::{Checker, Cluster, GROUP, build_placement, from_ms};
-use crate::message::GroupMessage;
+use crate::message::{CheckpointHeader, GroupMessage};
+use crate::record::Record;
 use crate::{Config, Role};
 
 fn has_holder(cluster: &Cluster) -> bool {
@@ -71,13 +73,38 @@ fn r9_replica_without_its_tail_cannot_elect_a_lagging_replica() {
 fn r9_recovery_tolerates_damage_to_any_record_of_one_disk() {
     for index in 0..start_with_lagging_replica().0.count_operations(0) {
         let (mut cluster, _) = start_with_lagging_replica();
-        if let LogOperation::Append(record) = &mut cluster.nodes[0].disk.operations[index] {
-            record.payload.truncate(1);
-        }
+        // The write-ahead log discards a record with an invalid checksum, and all later ones.
+        cluster.nodes[0].disk.operations.truncate(index);
         cluster.restart_all();
         cluster.wait_for_convergence();
         assert_eq!(cluster.count_commands(0), Some(3));
     }
+}
+
+/// Restarts a replica whose log ends with `payloads`, which have valid checksums.
+fn restart_with_payloads(payloads: impl IntoIterator<Item = Bytes>) {
+    let mut cluster = Cluster::start();
+    let records = payloads.into_iter().map(|payload| LogRecord { group: GROUP, payload });
+    cluster.nodes[0].disk.operations.extend(records.map(LogOperation::Append));
+    cluster.restart(0);
+}
+
+#[test]
+#[should_panic(expected = "does not decode")]
+fn record_that_does_not_decode_prevents_the_start() {
+    restart_with_payloads([Record::Term(1).encode().slice(..1)]);
+}
+
+#[test]
+#[should_panic(expected = "chunk is not a command")]
+fn complete_checkpoint_that_does_not_decode_prevents_the_start() {
+    let header = CheckpointHeader { position: Default::default(), membership: Default::default() };
+    let records = [
+        Record::CheckpointBegin { term: 1, header: header.into() },
+        Record::CheckpointChunk("chunk".into()),
+        Record::CheckpointEnd { size_bytes: 5 },
+    ];
+    restart_with_payloads(records.iter().map(Record::encode));
 }
 
 #[test]

@@ -182,3 +182,19 @@ fn mutated_frames_cause_no_panic() {
     }
     assert!(rejected_count > 0);
 }
+
+#[test]
+fn frame_with_a_command_that_does_not_decode_is_refused() {
+    let mut cluster = Cluster::start();
+    cluster.intercept = |frame| frame.bytes.windows(3).any(|window| window == b"CMD");
+    cluster.propose(0, 0).unwrap();
+    let frame = cluster.intercepted.remove(0);
+    let mut bytes = frame.bytes.to_vec();
+    let index = bytes.windows(3).position(|window| window == b"CMD").unwrap();
+    bytes[index] ^= 1;
+    let result = cluster.call_engine(frame.to, |engine, now| {
+        engine.handle_message(now, zimra_protocol::SatelliteId(0), bytes.into())
+    });
+    assert!(result.is_err());
+    cluster.heal_and_check().unwrap();
+}

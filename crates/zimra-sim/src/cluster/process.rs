@@ -158,7 +158,7 @@ impl Cluster {
                 replication,
                 work_scale: self.machines.as_ref().map_or(1, |it| it.size.cost_scale as usize),
             };
-            let core = NodeCore::new(config, records, now);
+            let core = NodeCore::new(config, records, now).expect("the log decodes");
             let worker = Worker {
                 core,
                 thread: WorkerThread::default(),

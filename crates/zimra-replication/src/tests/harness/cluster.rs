@@ -140,7 +140,8 @@ impl Cluster {
         self.trace(|| format!("start {node} with {} operations", self.count_operations(node)));
         let records = self.nodes[node].disk.read_records();
         let (satellite, seed) = (SatelliteId(node as u16), self.random.random());
-        let mut engine = Engine::new(self.config.clone(), satellite, seed, records, self.now);
+        let mut engine =
+            Engine::new(self.config.clone(), satellite, seed, records, self.now).unwrap();
         engine.set_hosts(self.hosts.as_slice().into());
         if self.is_fixed && node < 3 {
             engine.ensure_fixed_group(self.now, GROUP, [0, 1, 2].map(SatelliteId));

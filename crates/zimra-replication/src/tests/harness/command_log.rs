@@ -31,6 +31,11 @@ impl StateMachine for CommandLog {
         Self::default()
     }
 
+    fn validate_command(_: GroupId, command: &[u8]) -> Result<(), DecodeError> {
+        let body = command.strip_prefix(MARKER);
+        body.map(drop).ok_or_else(|| DecodeError("command has no marker".into()))
+    }
+
     fn apply_command(&mut self, command: &Bytes) -> Self::Output {
         let id = find_command_ids(command).next().unwrap_or(0);
         let previous_hash = self.prefix_hashes.last().copied().unwrap_or(0);

@@ -1,0 +1,19 @@
+# Lost voters returned and overwrote a recovered cell
+
+**Found by** a model tester of the core, on real processes of 0.4.0. Its script was lost, so the bug was reproduced on simulated engines only.
+
+**Symptom.** After `zimra recover --accept-data-loss`, the lost satellites returned with their disks. Writes acknowledged after the recovery were gone.
+
+**Cause.** A recovery from a replica outside the last membership leaves no trace on that membership's satellites. They elected a holder
+among themselves, adopted the recovered group's term from a refusal, and won a later term. Their log then counted as the newer one.
+
+**Fix.** A replica that has seen a term half a forced recovery's increment beyond its log wins no election. Every recovery election also asks
+the 12 satellites nearest in the schedule, whose answers make the returned replicas remove themselves before they serve.
+
+**Tests.** The two `lost_voters_that_*` tests in `zimra-replication/src/tests/forced_recovery.rs`. Both ended with the 52 old commands instead of the 3 current ones.
+
+**Cost.** A recovery election takes one more round trip, or `election_timeout` and one retry if one of those satellites is down.
+
+**Limits.** Returned voters that cannot reach the recovered cell serve their old state until they do, and what they acknowledge meanwhile is
+discarded. Waiting without a timeout would make every restart depend on satellites without a replica. A recovery that 0.4.0 forced raised
+the term by only 1,000, so only the witnesses protect it.
