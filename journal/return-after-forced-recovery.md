@@ -17,3 +17,6 @@ the 12 satellites nearest in the schedule, whose answers make the returned repli
 **Limits.** Returned voters that cannot reach the recovered cell serve their old state until they do, and what they acknowledge meanwhile is
 discarded. Waiting without a timeout would make every restart depend on satellites without a replica. A recovery that 0.4.0 forced raised
 the term by only 1,000, so only the witnesses protect it.
+
+**A weak test.** The added messages changed every seed's run, and none of the 200 then exposed the deliberate defect `AcceptOldLease`. Each
+seed now ends with a partition of the holder under load. Its earlier rounds and the number of seeds are unchanged.

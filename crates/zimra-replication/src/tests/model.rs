@@ -26,6 +26,8 @@ enum Scenario {
     Handoff,
     /// A fixed group restarts as a whole, when one replica lacks the last acknowledged write.
     Recovery,
+    /// A voter returns that was down while the other two retired, and one of those lost its disk.
+    MissedRetirement,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,6 +74,7 @@ impl Replay {
         let mut cluster = match scenario {
             Scenario::Handoff => Cluster::start_with(4, Config::default(), 1),
             Scenario::Recovery => Cluster::start_fixed(Config::default(), 1),
+            Scenario::MissedRetirement => Cluster::start_with(6, Config::default(), 1),
         };
         cluster.panics_on_violation = false;
         let nodes = 0..cluster.nodes.len();
@@ -84,6 +87,13 @@ impl Replay {
         match scenario {
             Scenario::Handoff => cluster.set_placement(build_placement(1, [1, 2, 3], &[])),
             Scenario::Recovery => cluster.restart_all(),
+            Scenario::MissedRetirement => {
+                cluster.crash(2);
+                cluster.set_placement(build_placement(3, [3, 4, 5], &[]));
+                cluster.run_under_load(from_ms(2000), from_ms(500), 0);
+                cluster.restart_with_old_disk(1, 0);
+                cluster.restart(2);
+            }
         }
         cluster.propose_everywhere(0);
         Self { cluster, old_operation_counts }
@@ -184,7 +194,9 @@ impl Model for FaultModel {
     type Action = (usize, Fault);
 
     fn init_states(&self) -> Vec<Execution> {
-        [Scenario::Handoff, Scenario::Recovery].map(|it| self.execute(it, Vec::new())).into()
+        [Scenario::Handoff, Scenario::Recovery, Scenario::MissedRetirement]
+            .map(|it| self.execute(it, Vec::new()))
+            .into()
     }
 
     fn actions(&self, state: &Execution, actions: &mut Vec<Self::Action>) {

@@ -40,8 +40,16 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> (Cluster, Result<(), String>) 
         }
         cluster.heal_and_check()
     });
+    let result = result.and_then(|()| depose_holder(&mut cluster));
     set_defect(None);
     (cluster, result)
+}
+
+/// Cuts the holder off for a whole failover under load, which the short faults rarely do.
+fn depose_holder(cluster: &mut Cluster) -> Result<(), String> {
+    cluster.isolate(cluster.find_readable().unwrap());
+    cluster.run_under_load(from_ms(3000), from_ms(200), 0);
+    cluster.heal_and_check()
 }
 
 fn run_briefly(cluster: &mut Cluster) {
