@@ -8,6 +8,7 @@ mod error;
 mod maintenance;
 mod migration;
 mod old_tree;
+mod reservation;
 mod tables;
 mod tasks;
 

@@ -108,12 +108,12 @@ impl OldTree {
 }
 
 /// Returns the free space that a copy of `tree` needs. One table of each sorted run may be partly
-/// copied, beside a step's journal, its table and a compaction.
+/// copied, beside a step's journal, its table and a compaction of four tables.
 pub(super) fn estimate_copy_bytes(tree: &AnyTree) -> u64 {
     let version = tree.current_version();
     let runs = version.iter_levels().flat_map(|level| level.iter());
     let sizes = runs.filter_map(|run| run.iter().map(|table| table.metadata.file_size).max());
-    sizes.sum::<u64>() + 3 * TABLE_BYTES
+    sizes.sum::<u64>() + 6 * TABLE_BYTES
 }
 
 fn rename_directory(directory: &Path, old_name: &str, new_name: &str) -> Result<(), Failure> {

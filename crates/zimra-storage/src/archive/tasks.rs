@@ -14,6 +14,7 @@ use zimra_protocol::StoreError;
 use super::database::Database;
 use super::error::Failure;
 use super::old_tree::{OldTree, estimate_copy_bytes};
+use super::reservation::Reservation;
 use super::{Store, tables};
 use crate::directory::remove_if_present;
 use crate::error::IoContext;
@@ -37,23 +38,32 @@ pub(super) type RetryTimes = FxHashMap<Task, Instant>;
 
 pub(super) fn run_tasks(store: &Arc<Store>) {
     let mut retry_times = RetryTimes::default();
+    let mut reservation = None;
     while let Some(tasks) = store.maintenance.wait_for_tasks(&mut retry_times) {
+        // A reset of the store ends a purge between two steps.
+        reservation.take_if(|_| !tasks.contains(&Task::Purge));
         for task in tasks {
-            let Err(error) = run_task(store, task) else { continue };
+            let Err(error) = run_task(store, task, &mut reservation) else { continue };
             tracing::warn!(?task, %error, "the maintenance of the archive store failed");
             if task == Task::DeleteCorruptFiles || !discard_if_corrupt(store) {
-                retry_times.insert(task, Instant::now() + RETRY_INTERVAL);
+                // Purges that refused one another's reservation must not retry together.
+                let delay = rand::random_range(RETRY_INTERVAL / 2..RETRY_INTERVAL);
+                retry_times.insert(task, Instant::now() + delay);
             }
         }
     }
 }
 
-fn run_task(store: &Arc<Store>, task: Task) -> Result<(), Box<dyn Error>> {
+fn run_task(
+    store: &Arc<Store>,
+    task: Task,
+    reservation: &mut Option<Reservation>,
+) -> Result<(), Box<dyn Error>> {
     match task {
         Task::DeleteCorruptFiles => store.maintenance.delete_corrupt_files()?,
         Task::Verify => verify_files(store)?,
         Task::Flush => write_tables(store, |database| flush_and_compact(store, database))?,
-        Task::Purge => purge_deleted_text(store)?,
+        Task::Purge => *reservation = purge_deleted_text(store, reservation.take())?,
     }
     Ok(())
 }
@@ -91,41 +101,61 @@ fn flush_and_compact(store: &Store, database: &Database) -> Result<(), Failure> 
 }
 
 /// Rewrites all tables at once if there is room for that, and otherwise starts or continues a copy.
-fn purge_deleted_text(store: &Arc<Store>) -> Result<(), StoreError> {
+/// Returns the `reservation` of a copy that is incomplete.
+fn purge_deleted_text(
+    store: &Arc<Store>,
+    reservation: Option<Reservation>,
+) -> Result<Option<Reservation>, StoreError> {
     if store.run_operation(|database| Ok(database.old_tree.is_some()))? {
-        return continue_copy(store);
+        return continue_copy(store).map(|has_more| reservation.filter(|_| has_more));
     }
+    drop(reservation);
     // The space is tested before any flush, or each attempt would add a table.
-    let needs_copy = store.run_operation(|Database { tree, .. }| {
-        let size_bytes = tree.disk_space();
-        store.require_space(size_bytes.min(estimate_copy_bytes(tree)))?;
+    let (reservation, needs_copy) = store.run_operation(|Database { tree, .. }| {
+        let (size_bytes, copy_bytes) = (tree.disk_space(), estimate_copy_bytes(tree));
+        let plan = match reserve_space(store, size_bytes) {
+            Err(_) if copy_bytes < size_bytes => (reserve_space(store, copy_bytes)?, true),
+            reservation => (reservation?, false),
+        };
         store.maintenance.start_purge()?;
-        Ok(store.require_space(size_bytes).is_err())
+        Ok(plan)
     })?;
     if needs_copy {
-        return store.run_exclusive_operation(|database| {
+        store.run_exclusive_operation(|database| {
             database.empty_journal()?;
             drop(database);
             OldTree::create(&store.directory).map(|()| None)
-        });
+        })?;
+        return Ok(Some(reservation));
     }
     write_tables(store, Database::purge_overwritten_values)?;
     store.run_exclusive_operation(|database| {
         tables::delete_replaced_tables(&database.tree)?;
+        drop(reservation);
         store.maintenance.finish_purge()?;
         Ok(Some(database))
-    })
+    })?;
+    Ok(None)
 }
 
-/// Runs one step of the copy, so that other tasks can run between steps.
-fn continue_copy(store: &Arc<Store>) -> Result<(), StoreError> {
+/// Fails unless `size_bytes` are free beside what the host's other purges have reserved.
+fn reserve_space(store: &Store, size_bytes: u64) -> Result<Reservation, Failure> {
+    // A full disk gets no further file.
+    store.require_space(size_bytes)?;
+    let reservation = Reservation::create(&store.directory, size_bytes)?;
+    store.require_space(size_bytes + reservation.sum_other_reservations())?;
+    Ok(reservation)
+}
+
+/// Runs one step of the copy, so that other tasks can run between steps. Returns whether more follow.
+fn continue_copy(store: &Arc<Store>) -> Result<bool, StoreError> {
     store.run_operation(|_| store.require_space(0))?;
     let has_more = write_tables(store, |database| {
         flush_and_compact(store, database)?;
         database.copy_old_entries()
     })?;
     if has_more {
-        return Ok(());
+        return Ok(true);
     }
     store.run_exclusive_operation(|database| {
         // A reset may have replaced the store since the last step.
@@ -137,7 +167,8 @@ fn continue_copy(store: &Arc<Store>) -> Result<(), StoreError> {
         OldTree::delete(&store.directory)?;
         store.maintenance.finish_purge()?;
         Ok(None)
-    })
+    })?;
+    Ok(false)
 }
 
 fn verify_files(store: &Arc<Store>) -> Result<(), StoreError> {

@@ -1,6 +1,7 @@
 //! [`Fixture`]: an archive store in a temporary directory.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -17,11 +18,21 @@ pub(crate) struct Fixture {
     pub(crate) retention: Duration,
     pub(crate) verification_interval: Duration,
     pub(crate) root: TempDir,
+    host_directory: Arc<TempDir>,
 }
 
 impl Fixture {
     pub(crate) fn new() -> Self {
-        let root = tempfile::tempdir().unwrap();
+        Self::create_on_host(Arc::new(tempfile::tempdir().unwrap()))
+    }
+
+    /// Returns the store of another satellite of the same host.
+    pub(crate) fn create_sibling(&self) -> Self {
+        Self::create_on_host(self.host_directory.clone())
+    }
+
+    fn create_on_host(host_directory: Arc<TempDir>) -> Self {
+        let root = tempfile::tempdir_in(host_directory.path()).unwrap();
         let directory = root.path().join("archive");
         let mut fixture = Self {
             store: None,
@@ -29,6 +40,7 @@ impl Fixture {
             retention: DAY,
             verification_interval: Duration::from_secs(1 << 40),
             root,
+            host_directory,
         };
         fixture.restart_store();
         fixture

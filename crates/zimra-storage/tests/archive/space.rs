@@ -91,9 +91,9 @@ fn check_entries(fixture: &Fixture, expected: &Entries) {
     }
 }
 
-/// Returns a store of 100 MB with a short retention, and its entries.
-fn create_large_store() -> (Fixture, Entries) {
-    let (mut fixture, mut expected) = (Fixture::new(), Entries::new());
+/// Returns `fixture` with 100 MB and a short retention, and its entries.
+fn create_large_store(mut fixture: Fixture) -> (Fixture, Entries) {
+    let mut expected = Entries::new();
     fixture.write_value("key", "secret text").unwrap();
     for round in 0..100 {
         write_values(&fixture, &mut expected, 100 * round..100 * (round + 1));
@@ -115,7 +115,7 @@ fn measure_size(directory: &Path) -> u64 {
 
 #[test]
 fn store_that_is_larger_than_the_free_space_is_purged_during_writes_and_restarts() {
-    let (mut fixture, mut expected) = create_large_store();
+    let (mut fixture, mut expected) = create_large_store(Fixture::new());
     let (initial_bytes, free_bytes) = (measure_size(&fixture.directory), 64 * MIB);
     let old_directory = fixture.directory.join("tree.old");
     limit_space(&fixture, RESERVED_BYTES + free_bytes);
@@ -177,4 +177,22 @@ fn files_of_a_corrupt_store_make_room_for_its_repair() {
     limit_space(&fixture, RESERVED_BYTES + MIB);
     fixture.write_value("key", "repaired").unwrap();
     wait_until(|| !corrupt_directory.exists());
+}
+
+#[test]
+fn concurrent_purges_of_one_host_stay_within_its_free_space() {
+    let first = Fixture::new();
+    let fixtures = [first.create_sibling(), first].map(|fixture| create_large_store(fixture).0);
+    let measure_total = || fixtures.iter().map(|it| measure_size(&it.directory)).sum::<u64>();
+    let (initial_bytes, free_bytes) = (measure_total(), 105 * MIB);
+    for fixture in &fixtures {
+        limit_space(fixture, RESERVED_BYTES + free_bytes);
+        fixture.erase_value("key");
+    }
+    wait_until(|| {
+        assert!(measure_total() < initial_bytes + free_bytes);
+        let has_marker = |name| fixtures.iter().any(|it| it.directory.join(name).exists());
+        !has_marker("purge-due") && !has_marker("purge-running")
+    });
+    assert!(!fixtures.iter().any(|it| it.take_snapshot().contains_text("secret text")));
 }
