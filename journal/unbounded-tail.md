@@ -15,6 +15,8 @@ The first check is in `append_record`, not in the core's `has_write_capacity`. T
 could still fill a conversation's tail. It would also refuse sign-outs, blocks and deletions as early as posts, and for all partitions of the cell.
 The links of replies, event positions and group changes that come from other cells are not refused, so those small records can still accumulate while two holders are down.
 
+In a run of 330 s with the same load, at most 12 MiB were unarchived. Memory rose to about 2.2 GiB and stayed there, which matches 32 post caches of 64 MiB.
+
 **Cost.** While two archive holders are down, a busy partition stops accepting messages and posts, where it used to grow. The refusal reaches
 the client as `outcome_unknown`, like every retry signal from inside a write's handler.
 

@@ -41,8 +41,8 @@ const STALL_AGE: Duration = BACKGROUND_OPTIONS.timeout.saturating_mul(3);
 #[derive(Default)]
 pub(super) struct Archiver {
     held_cells: RefCell<BTreeSet<CellId>>,
-    /// The cells whose lease has ended lately, with the time at which their reporting ends.
-    released_cells: RefCell<VecDeque<(CellId, MonotonicTime)>>,
+    /// The incomplete partitions of leases that have ended lately, with the end of their reporting.
+    released_partitions: RefCell<VecDeque<(Partition, MonotonicTime)>>,
     is_ticking: Cell<bool>,
     queue: RefCell<VecDeque<Inspection>>,
     /// The partitions whose inspection is queued or running. Its end drops the waiters' senders.
@@ -76,9 +76,15 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
     let (archiver, now) = (&service.archive.archiver, service.host.get_time().monotonic);
     archiver.held_cells.borrow_mut().remove(&cell);
-    let mut released_cells = archiver.released_cells.borrow_mut();
-    while released_cells.pop_front_if(|(_, end)| *end <= now).is_some() {}
-    released_cells.push_back((cell, now + REPORT_OVERLAP));
+    let mut released = archiver.released_partitions.borrow_mut();
+    while released.pop_front_if(|(_, end)| *end <= now).is_some() {}
+    // They are copied, because this satellite may delete its replica before the reporting ends.
+    let Some(state) = service.host.peek_cell(cell) else { return };
+    for (_, partition) in state.streams.list_partitions() {
+        if partition.is_under_replicated || partition.sealed_batch.is_some() {
+            released.push_back((partition.clone(), now + REPORT_OVERLAP));
+        }
+    }
 }
 
 /// Inspects every partition of `cell` now, and waits for the result. The caller limits how many
@@ -123,10 +129,12 @@ pub(super) fn count_stalled(service: &Service) -> u64 {
 
 fn count_reported_partitions(service: &Service, is_counted: impl Fn(&Partition) -> bool) -> u64 {
     let (archiver, now) = (&service.archive.archiver, service.host.get_time().monotonic);
-    let mut cells = archiver.held_cells.borrow().clone();
-    cells.extend(archiver.released_cells.borrow().iter().filter(|it| now < it.1).map(|it| it.0));
-    let states = cells.into_iter().filter_map(|cell| service.host.peek_cell(cell));
-    states.map(|it| it.streams.list_partitions().filter(|it| is_counted(it.1)).count() as u64).sum()
+    let released = archiver.released_partitions.borrow();
+    let mut count = released.iter().filter(|(it, end)| now < *end && is_counted(it)).count();
+    for state in archiver.held_cells.borrow().iter().filter_map(|&it| service.host.peek_cell(it)) {
+        count += state.streams.list_partitions().filter(|it| is_counted(it.1)).count();
+    }
+    count as u64
 }
 
 fn has_pending_erasure(state: &CellState, number: u32) -> bool {

@@ -94,6 +94,9 @@ impl Host for TestHost {
     }
 
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
+        if self.world.released_cell.get() == Some(cell) {
+            return Some(Ref::map(self.world.cells.borrow(), |cells| &cells[&cell].state));
+        }
         self.read_cell(cell).ok()
     }
 

@@ -69,6 +69,8 @@ type Event = Box<dyn FnOnce()>;
 pub(super) struct World {
     pub(super) cells: RefCell<BTreeMap<CellId, TestCell>>,
     pub(super) handles: RefCell<BTreeMap<String, AccountKey>>,
+    /// The cell whose previous holder is handling the end of its lease, and still has its replica.
+    pub(super) released_cell: Cell<Option<CellId>>,
     pub(super) faults: Cell<NetworkFaults>,
     /// The time that each byte adds to the delay of a message between two satellites.
     pub(super) byte_delay: Cell<Duration>,
@@ -98,6 +100,7 @@ impl World {
         Self {
             cells: RefCell::default(),
             handles: RefCell::default(),
+            released_cell: Cell::default(),
             faults: Cell::default(),
             byte_delay: Cell::default(),
             background_delay: Cell::default(),
@@ -258,7 +261,9 @@ impl World {
         let old_holder = std::mem::replace(&mut entry.holder, new_holder);
         entry.lease_number += 1;
         drop(cells);
+        self.released_cell.set(Some(cell));
         self.get_service(old_holder).handle_lease_released(cell, drain_duration);
+        self.released_cell.set(None);
         self.get_service(new_holder).handle_lease_acquired(cell);
     }
 

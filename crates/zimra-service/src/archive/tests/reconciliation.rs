@@ -125,3 +125,19 @@ fn shard_gets_a_third_copy_although_a_holder_never_returns() {
         "no other satellite has taken the third copy"
     );
 }
+
+#[test]
+fn missed_batch_is_reported_although_a_status_request_spans_a_handoff() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.set_reachable_holders(&[1, 2]);
+    chat.archive_texts(&["first"]);
+    let get_holder = || cluster.get_holder(chat.user.key.cell).address.satellite;
+    let old_holder = get_holder();
+    chat.move_lease();
+    for expected in [[1, 1], [0, 1]] {
+        let read_gauge = |it| cluster.get_metric(it, "archive_under_replicated_partitions");
+        assert_eq!([old_holder, get_holder()].map(read_gauge), expected);
+        cluster.advance_time(Duration::from_secs(4));
+    }
+}
