@@ -6,11 +6,15 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::{Body, HttpBody};
 use axum::extract::{ConnectInfo, Request};
-use futures::{FutureExt, TryFutureExt};
+use axum::http::{HeaderValue, Version, header};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -25,8 +29,12 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time;
 use tokio_rustls::TlsAcceptor;
 
+use crate::client_stream::{ClientStream, StreamState};
+
 /// How long a connection may be idle, and how long the remote end may take no data.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A connection that has expired closes once it has had no output for this long.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The unsent output that hyper keeps for a response, and that the kernel keeps for a socket.
 const MAX_BUFFERED_BYTES: usize = 64 * 1024;
 /// Keeps a persistent failure of `accept` from occupying a core.
@@ -59,6 +67,18 @@ impl Drop for ActiveRequest {
     }
 }
 
+/// Returns a flag that is set once `body` has been read to its end.
+fn track_completion(body: &mut Body) -> Arc<AtomicBool> {
+    let is_complete = Arc::new(AtomicBool::new(false));
+    let flag = is_complete.clone();
+    let end = stream::poll_fn(move |_| {
+        flag.store(true, Ordering::Relaxed);
+        Poll::Ready(None)
+    });
+    *body = Body::from_stream(std::mem::take(body).into_data_stream().chain(end));
+    is_complete
+}
+
 /// Leaves a quarter of the process's descriptors for connections to satellites.
 pub(crate) fn compute_connection_limit() -> usize {
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -73,7 +93,7 @@ impl Connections {
         idle_timeout: Duration,
     ) -> Arc<Self> {
         let mut builder = Builder::new(TokioExecutor::new());
-        builder.http1().max_buf_size(MAX_BUFFERED_BYTES);
+        builder.http1().max_buf_size(MAX_BUFFERED_BYTES).half_close(true);
         builder.http2().max_send_buf_size(MAX_BUFFERED_BYTES);
         Arc::new(Self {
             router: TowerToHyperService::new(router),
@@ -136,14 +156,29 @@ impl Connections {
         address: SocketAddr,
     ) -> io::Result<()> {
         let (request_count, mut count_receiver) = watch::channel(0);
-        let service = service_fn(|mut request: Request<Incoming>| {
+        let state = Arc::new(StreamState::default());
+        let service = service_fn(|request: Request<Incoming>| {
+            let mut request = request.map(Body::new);
             request.extensions_mut().insert(ConnectInfo(address));
-            let active_request = ActiveRequest::new(&request_count);
+            let has_http1_body = request.version() < Version::HTTP_2 && !request.is_end_stream();
+            let is_body_read = has_http1_body.then(|| track_completion(request.body_mut()));
+            let (active_request, state) = (ActiveRequest::new(&request_count), state.clone());
             // The body owns the guard. Unlike `map_frame`, `map_err` keeps the body's length.
             let keep_guard = move |error| (&active_request, error).1;
-            self.router.call(request).map_ok(|response| response.map(|it| it.map_err(keep_guard)))
+            self.router.call(request).map_ok(move |mut response| {
+                let headers = response.headers_mut();
+                if is_body_read.is_some_and(|flag| !flag.load(Ordering::Relaxed)) {
+                    // The next request would be behind the rest of this body.
+                    headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+                }
+                let is_event_stream =
+                    headers.get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");
+                state.is_event_stream.store(is_event_stream, Ordering::Relaxed);
+                response.map(|it| it.map_err(keep_guard))
+            })
         });
-        let mut connection = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
+        let stream = TokioIo::new(ClientStream::new(stream, state.clone()));
+        let mut connection = pin!(self.builder.serve_connection(stream, service));
         let expiry = async {
             loop {
                 _ = count_receiver.wait_for(|count| *count == 0).await;
@@ -164,9 +199,19 @@ impl Connections {
             connection.now_or_never();
         } else {
             // The end of a long response may still be in the buffer.
+            let end_of_output = async {
+                time::sleep(CLOSE_TIMEOUT).await;
+                while state.has_output.swap(false, Ordering::Relaxed) || *request_count.borrow() > 0
+                {
+                    time::sleep(CLOSE_TIMEOUT).await;
+                }
+            };
             _ = time::timeout(self.idle_timeout, async {
                 tokio::select! {
+                    // Polling the connection first sets `has_output` again if a write is blocked.
+                    biased;
                     _ = connection => {}
+                    () = end_of_output => {}
                     () = self.eviction.notified() => {}
                 }
             })
@@ -183,10 +228,9 @@ impl Connections {
 
 #[cfg(test)]
 mod tests {
-    use axum::body::Body;
     use axum::routing::get;
-    use futures::stream;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+    use tokio::task::JoinHandle;
 
     use super::*;
 
@@ -196,13 +240,42 @@ mod tests {
     const HTTP1_REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: a\r\n\r\n";
     const STREAM_REQUEST: &[u8] = b"GET /stream HTTP/1.1\r\nHost: a\r\n\r\n";
     const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+    const LARGE_BODY_BYTES: usize = 16 << 20;
+
+    fn build_router() -> Router {
+        let open_stream = async || {
+            (
+                [("content-type", "text/event-stream")],
+                Body::from_stream(stream::pending::<io::Result<String>>()),
+            )
+        };
+        let echo_body =
+            async |body: String| time::sleep(Duration::from_secs(1)).map(|()| body).await;
+        Router::new()
+            .route("/", get("payload").post(echo_body))
+            .route("/stream", get(open_stream))
+            .route("/large", get(async || vec![b'x'; LARGE_BODY_BYTES]))
+    }
+
+    /// Sends `request` on a connection in memory, which works with a paused clock.
+    async fn connect_in_memory(request: &[u8]) -> (DuplexStream, JoinHandle<()>) {
+        let connections = Connections::new(build_router(), None, 1, IDLE_TIMEOUT);
+        let (mut client, server) = tokio::io::duplex(MAX_BUFFERED_BYTES);
+        client.write_all(request).await.unwrap();
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        (client, tokio::spawn(async move { _ = connections.serve_stream(server, address).await }))
+    }
+
+    async fn read_response(stream: &mut (impl AsyncRead + Unpin)) -> String {
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        response
+    }
 
     async fn start_server(connection_limit: usize, idle_timeout: Duration) -> SocketAddr {
-        let open_stream = async || Body::from_stream(stream::pending::<io::Result<String>>());
-        let router = Router::new().route("/", get("payload")).route("/stream", get(open_stream));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let connections = Connections::new(router, None, connection_limit, idle_timeout);
+        let connections = Connections::new(build_router(), None, connection_limit, idle_timeout);
         tokio::spawn(connections.accept_connections(listener));
         address
     }
@@ -234,6 +307,53 @@ mod tests {
             wait_until_closed(send_request(address, request, "payload").await).await;
         }
         assert!(is_open(&event_stream));
+    }
+
+    #[tokio::test]
+    async fn refusal_before_the_body_is_read_announces_the_close_and_causes_no_reset() {
+        let mut socket = TcpStream::connect(start_server(1, IDLE_TIMEOUT).await).await.unwrap();
+        let head = format!("PUT / HTTP/1.1\r\nContent-Length: {LARGE_BODY_BYTES}\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket.write_all(&vec![b'x'; LARGE_BODY_BYTES]).await.unwrap();
+        let response = read_response(&mut socket).await;
+        assert!(response.starts_with("HTTP/1.1 405"), "{response}");
+        assert!(response.contains("connection: close"), "{response}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn half_closed_request_is_answered() {
+        let request = b"POST / HTTP/1.1\r\nContent-Length: 4\r\n\r\ntext";
+        let (mut client, _) = connect_in_memory(request).await;
+        client.shutdown().await.unwrap();
+        let response = read_response(&mut client).await;
+        assert!(response.ends_with("text") && !response.contains("connection:"), "{response}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn event_stream_ends_when_its_client_closes() {
+        let (mut client, server) = connect_in_memory(STREAM_REQUEST).await;
+        client.read_u8().await.unwrap();
+        drop(client);
+        time::timeout(Duration::from_secs(1), server).await.unwrap().unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_client_is_disconnected_after_one_idle_timeout() {
+        let refused_request = b"PUT / HTTP/1.1\r\nContent-Length: 4\r\n\r\n";
+        for request in [b"GET / HTTP/1.1\r\nHost: example", HTTP2_REQUEST, refused_request] {
+            let start = time::Instant::now();
+            let (_client, server) = connect_in_memory(request).await;
+            server.await.unwrap();
+            let elapsed_s = start.elapsed().as_secs();
+            assert!((120..125).contains(&elapsed_s), "the connection closed after {elapsed_s} s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn buffered_response_outlasts_the_idle_timeout() {
+        let (mut client, _) = connect_in_memory(b"GET /large HTTP/1.1\r\n\r\n").await;
+        time::sleep(IDLE_TIMEOUT * 3 / 2).await;
+        assert!(read_response(&mut client).await.len() > LARGE_BODY_BYTES);
     }
 
     #[tokio::test]

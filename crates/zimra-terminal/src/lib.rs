@@ -5,6 +5,7 @@
 
 mod caller;
 mod certificate;
+mod client_stream;
 mod connections;
 mod extract;
 mod model;

@@ -140,6 +140,26 @@ async fn count_unsent_reply(
     }
 }
 
+/// Keeps a reply without a coding acceptable. Otherwise a compression layer that has no acceptable
+/// coding sets the status to 406, after the request has taken effect.
+async fn accept_identity_coding(mut request: Request) -> Request {
+    let values = request.headers().get_all(header::ACCEPT_ENCODING).iter();
+    let codings = values.filter_map(|value| value.to_str().ok()).flat_map(|text| text.split(','));
+    let (exclusions, others): (Vec<_>, Vec<_>) = codings.partition(|it| excludes_identity(it));
+    if !exclusions.is_empty() {
+        let value = others.join(",").parse().expect("parts of header values form a header value");
+        request.headers_mut().insert(header::ACCEPT_ENCODING, value);
+    }
+    request
+}
+
+/// `coding` is one element of `Accept-Encoding`, such as `*;q=0`.
+fn excludes_identity(coding: &str) -> bool {
+    let Some((name, parameter)) = coding.split_once(';') else { return false };
+    let weight = parameter.split_once('=').and_then(|(_, weight)| weight.trim().parse().ok());
+    weight == Some(0.0) && ["identity", "*"].iter().any(|it| name.trim().eq_ignore_ascii_case(it))
+}
+
 fn add_middleware(router: Router, client: Client) -> Router {
     let monitor = Monitor::new(client.clone());
     let set_default_header =
@@ -149,6 +169,7 @@ fn add_middleware(router: Router, client: Client) -> Router {
     // Outermost first. Each call of `Router::layer` would box and clone the route once more.
     let layers = (
         middleware::from_fn_with_state(monitor.clone(), monitoring::record_request),
+        middleware::map_request(accept_identity_coding),
         // Brotli saves 3% of a feed page for several times the CPU time, so gzip has precedence.
         CompressionLayer::new().no_gzip().compress_when(is_compressible.clone()),
         CompressionLayer::new().no_br().quality(GZIP_LEVEL).compress_when(is_compressible),

@@ -20,6 +20,10 @@ use super::{BatchSender, Context, EventBatch, MIN_SCAN_INTERVAL, NEVER, Network,
 
 /// The time within which a satellite should send the first frame of a subscription.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A first frame that is late may be as late on every satellite, because it waits for the home cell
+/// and the archive. So each subscription that is abandoned gives the next this many times as long.
+const CONFIRMATION_TIMEOUT_FACTOR: u32 = 4;
+const MAX_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(64);
 /// A stream leaves a failed satellite after the election and the writes that waited for it. On any
 /// satellite but the holder it would cost a call for each event, and one each second without any.
 pub(super) const FAILOVER_DELAYS: RangeInclusive<Duration> =
@@ -56,6 +60,9 @@ pub(super) struct Stream {
     open_deadline: Option<MonotonicTime>,
     subscription: Option<Subscription>,
     subscribe_at: MonotonicTime,
+    /// When the current subscription was created.
+    subscribed_at: MonotonicTime,
+    confirmation_timeout: Duration,
     /// The stalled satellites that were tried since the last batch.
     failed_satellites: SmallVec<[SatelliteId; 4]>,
     failing_since: Option<MonotonicTime>,
@@ -77,6 +84,8 @@ impl Stream {
             open_deadline: Some(open_deadline),
             subscription: None,
             subscribe_at: NEVER,
+            subscribed_at: NEVER,
+            confirmation_timeout: CONFIRMATION_TIMEOUT,
             failed_satellites: SmallVec::new(),
             failing_since: None,
         }
@@ -102,6 +111,7 @@ impl Stream {
         keys.insert(id, key);
         self.subscription =
             Some(Subscription { id, satellite, state: SubscriptionState::AwaitingConnection });
+        self.subscribed_at = context.now.monotonic;
         self.subscribe_at = context.now.monotonic + CONFIRMATION_TIMEOUT;
         self.transmit_subscription(context);
     }
@@ -164,6 +174,7 @@ impl Stream {
         };
         *state = SubscriptionState::Confirmed;
         (self.open_deadline, self.subscribe_at, self.failing_since) = (None, NEVER, None);
+        self.confirmation_timeout = CONFIRMATION_TIMEOUT;
         for satellite in self.failed_satellites.drain(..) {
             context.suspect_if_stalled(satellite, *winner, RequestsOrStreams);
         }
@@ -185,9 +196,15 @@ impl Stream {
         if let Some(Subscription { satellite, state, .. }) = self.subscription
             && state != SubscriptionState::Confirmed
         {
-            if !context.is_stalled(satellite, RequestsOrStreams) {
+            let is_sent = state == SubscriptionState::Sent;
+            let may_confirm = is_sent && now < self.subscribed_at + self.confirmation_timeout;
+            if may_confirm || !context.is_stalled(satellite, RequestsOrStreams) {
                 self.subscribe_at = now + CONFIRMATION_TIMEOUT;
                 return;
+            }
+            if is_sent {
+                self.confirmation_timeout = MAX_CONFIRMATION_TIMEOUT
+                    .min(self.confirmation_timeout * CONFIRMATION_TIMEOUT_FACTOR);
             }
             self.failed_satellites.push(satellite);
         }

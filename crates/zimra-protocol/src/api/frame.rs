@@ -39,8 +39,8 @@ pub enum ServerFrame {
     /// The result of a request.
     Response { id: u64, result: Result<Response, Error> },
     /// The next events of a stream, and the cursor that resumes after them. The first frame of a
-    /// stream comes at once, even without events, and only it has `account_id`. A stream continues
-    /// across handoffs.
+    /// stream waits for no new event, and only it has `account_id`. A stream continues across
+    /// handoffs.
     Events { id: u64, events: Vec<Event>, cursor: Cursor, account_id: Option<AccountId> },
     /// A stream has ended. The client may subscribe again if the error is retryable.
     StreamClosed { id: u64, error: Error },

@@ -48,6 +48,21 @@ fn text_returns_byte_for_byte_whatever_the_content_type() {
 }
 
 #[test]
+fn write_is_acknowledged_whichever_codings_are_excluded() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("--time-scale 0.001");
+    let user = User::sign_up(&server, "ada");
+    let body = json!({"text": "x".repeat(1000)}).to_string();
+    for codings in ["gzip, identity;q=0", "gzip, *;q=0", "br, Identity; Q=0.000", "identity;q=0"] {
+        let headers = [("Accept-Encoding", codings), ("Idempotency-Key", codings)];
+        let response = user.send_raw_request("POST", "/v1/posts", &headers, &body);
+        assert_eq!(response.status(), 201, "{codings}");
+        let is_brotli = response.headers().get("Content-Encoding").is_some_and(|it| it == "br");
+        assert_eq!(is_brotli, codings.starts_with("br"), "{codings}");
+    }
+}
+
+#[test]
 fn rate_limit_has_retry_delay_and_is_counted() {
     let environment = Environment::new();
     environment.extend_profile("limits.account_writes = { per_second = 0.01, burst = 1 }");

@@ -49,6 +49,8 @@ pub(super) struct MockNetwork {
     pub(super) processing_ms: u64,
     /// The further time that a write takes.
     pub(super) commit_ms: u64,
+    /// The further time that a batch of events takes.
+    pub(super) batch_ms: u64,
     pub(super) event_count: u64,
     pub(super) default_behaviour: Behaviour,
     pub(super) connections: BTreeSet<SatelliteId>,
@@ -128,7 +130,7 @@ impl MockNetwork {
         self.subscriptions.insert((satellite, id), self.event_count);
         let frame =
             ServerFrame::Events { id, events, cursor, account_id: Some(AccountId([3; 16])) };
-        self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(frame));
+        self.queue_input(ROUND_TRIP_MS + self.batch_ms, satellite, Input::Frame(frame));
     }
 
     fn answer_request(&mut self, satellite: SatelliteId, id: u64, is_write: bool) {

@@ -141,6 +141,17 @@ fn outage_fails_opening_stream_but_not_open_one() {
 }
 
 #[test]
+fn stream_opens_although_every_satellite_confirms_slowly() {
+    let mut harness = Harness::start(0);
+    harness.get_network().batch_ms = 1600;
+    let mut reader = Reader::open(&mut harness, 0);
+    harness.run_for(3000);
+    harness.get_network().event_count += 1;
+    harness.run_for(20_000);
+    assert_eq!(reader.read_events(), Ok(1));
+}
+
+#[test]
 fn closing_stream_unsubscribes() {
     let mut harness = Harness::start(0);
     let _reader = Reader::open(&mut harness, 7);

@@ -1,0 +1,97 @@
+//! [`ClientStream`]: the byte stream of an HTTP connection, and how it closes.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
+
+const DISCARD_BUFFER_BYTES: usize = 16 * 1024;
+
+/// What a connection's task and its stream, which hyper owns, tell each other.
+#[derive(Default)]
+pub(crate) struct StreamState {
+    /// Set whenever output is written, or waits for the client.
+    pub(crate) has_output: AtomicBool,
+    /// Whether the response is an event stream, which ends when the client's input does.
+    pub(crate) is_event_stream: AtomicBool,
+}
+
+pub(crate) struct ClientStream<S> {
+    /// Its one byte of buffer finds the end of the input without consuming any.
+    stream: BufReader<S>,
+    state: Arc<StreamState>,
+    is_output_closed: bool,
+}
+
+impl<S: AsyncRead> ClientStream<S> {
+    pub(crate) fn new(stream: S, state: Arc<StreamState>) -> Self {
+        Self { stream: BufReader::with_capacity(1, stream), state, is_output_closed: false }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(buffer)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.state.has_output.store(true, Ordering::Relaxed);
+        Pin::new(&mut self.stream).poll_write_vectored(context, buffers)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    /// hyper reads nothing during a response, but flushes whenever its task wakes.
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if Pin::new(&mut self.stream).poll_flush(context)?.is_pending() {
+            self.state.has_output.store(true, Ordering::Relaxed);
+            return Poll::Pending;
+        }
+        if self.state.is_event_stream.load(Ordering::Relaxed)
+            && let Poll::Ready([]) = Pin::new(&mut self.stream).poll_fill_buf(context)?
+        {
+            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Discards input until the client closes too (RFC 9112, 9.6). Closing a socket with unread
+    /// input resets the connection, which can destroy the response before the client reads it.
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if !self.is_output_closed {
+            ready!(Pin::new(&mut self.stream).poll_shutdown(context))?;
+            self.is_output_closed = true;
+        }
+        let mut bytes = [0; DISCARD_BUFFER_BYTES];
+        loop {
+            let mut buffer = ReadBuf::new(&mut bytes);
+            ready!(self.as_mut().poll_read(context, &mut buffer))?;
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
+}
