@@ -1,8 +1,8 @@
 //! Turns the messages of a deleted account into tombstones, one page of a conversation at a time.
 //!
 //! Each erasure updates the inbox of every member, on every replica. So a call proposes a bounded
-//! number of inbox updates at a time and waits for their commit, and all calls of a worker share one
-//! rate, however many accounts and conversations they are for.
+//! number of inbox updates at a time, and all calls of a worker share one rate, however many accounts
+//! and conversations they are for. A call ends with the commit of its last step.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -60,21 +60,23 @@ pub(super) async fn erase_page(service: &Service, call: &EraseSender) -> Result<
     check_erasure_backlog(service, cell)?;
     let (ranges, has_more) =
         view.select_page(MessageRange::Before(end_sequence), MAX_PAGE_ITEMS.into());
-    let next_sequence = ranges.first().filter(|_| has_more).map_or(0, |range| *range.start());
+    let mut next_sequence = ranges.first().filter(|_| has_more).map_or(0, |range| *range.start());
     let ranges = Vec::from_iter(ranges.into_iter().map(|range| (conversation.into(), range)));
     let records = service.read_ranges(cell, &ranges).await?.into_iter().flatten();
     let messages = records.filter(|(_, record)| record.sender == sender && is_live_message(record));
     let sequences = Vec::from_iter(messages.map(|(sequence, _)| sequence));
+    let mut erasures = Vec::new();
     for (index, step) in sequences.rchunks(step_length).enumerate() {
         if index > 0 && admit_step().await.is_err() {
-            return Ok(step[step.len() - 1] + 1);
+            next_sequence = step[step.len() - 1] + 1;
+            break;
         }
         let now = service.host.get_time().wall;
-        let erasures = step.iter().map(|&sequence| {
+        erasures.extend(step.iter().map(|&sequence| {
             service.propose_command(cell, EraseMessage { conversation, sequence, now })
-        });
-        try_join_all(erasures).await?;
+        }));
     }
+    try_join_all(erasures).await?;
     Ok(next_sequence)
 }
 
