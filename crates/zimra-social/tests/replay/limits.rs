@@ -7,9 +7,10 @@ use zimra_protocol::{
 };
 use zimra_social::accounts::*;
 use zimra_social::messaging::*;
+use zimra_social::outbox::{self, ApplyNotices};
 use zimra_social::publishing::*;
 use zimra_social::streams::{Append, Record, StreamKey};
-use zimra_social::{AdvanceClock, CellState, Command, KeyedWrite};
+use zimra_social::{AdvanceClock, CellState, Command, KeyedWrite, publishing};
 
 const CELL: CellId = CellId(1);
 const START_S: u64 = 1_800_000_000;
@@ -53,9 +54,16 @@ impl LogWriter {
         }));
     }
 
+    fn create_post(&mut self, author: AccountKey) {
+        let body = PostContent { reply_to: None, text: "text" }.to_body();
+        let record = Record { sender: author, idempotency_key: None, created_at: self.now, body };
+        let append = Append { stream: StreamKey::Posts(author), record, checked_sequence: 0 };
+        self.push(CreatePost { append, is_parent_missing: false });
+    }
+
     fn set_blocked(&mut self, is_blocked: bool, key: Option<u32>) {
-        let (target, fingerprint, now) = (to_account(0), key.map(to_write), self.now);
-        self.push(SetBlocked { blocker_index: 1, target, is_blocked, fingerprint, now });
+        let (target, fingerprint, now) = (to_account(1), key.map(to_write), self.now);
+        self.push(SetBlocked { blocker_index: 0, target, is_blocked, fingerprint, now });
     }
 
     fn build_follow(&self, follower_index: u32, author: AccountKey) -> SetFollowing {
@@ -205,9 +213,12 @@ fn write_accounts(log: &mut LogWriter) {
         password: to_password(0),
         write: None,
     });
+    (0..300).for_each(|_| log.create_post(to_account(index)));
+    (1..50).for_each(|author| log.push(log.build_follow(index, to_account(author))));
     log.push(DeleteAccount { index, session_number, check });
     log.push(EraseAccountData(index));
     log.push(Command::SkipLostNumbers);
+    log.create_post(to_account(1));
     log.push(CreateAccount { handle: "user".into(), password: to_password(300), now });
 }
 
@@ -218,15 +229,39 @@ fn write_posts(log: &mut LogWriter) {
     log.push(SetFollowingV1(log.build_follow(1, author)));
     for sequence in 1..280 {
         log.push(log.build_follow(sequence / 2, author));
-        let body = PostContent { reply_to: None, text: "text" }.to_body();
-        let record = Record { sender: author, idempotency_key: None, created_at: log.now, body };
-        let append = Append { stream: StreamKey::Posts(author), record, checked_sequence: 0 };
-        log.push(CreatePost { append, is_parent_missing: false });
+        log.create_post(author);
         if sequence % 7 == 0 {
             log.push(DeletePost(PostKey { author, sequence }));
         }
     }
     log.push(FinishExpansion { author, version: u64::MAX });
+}
+
+fn write_fan_out(log: &mut LogWriter) {
+    log.import_accounts(ImportedAccount::default(), 129);
+    let follower_counts = [129].into_iter().chain([128; 16]).chain([1]);
+    let notices = (0..).zip(follower_counts).map(|(index, follower_count)| {
+        let author = AccountKey { cell: CellId(2), index };
+        (0..follower_count).for_each(|follower| log.push(log.build_follow(follower, author)));
+        let head = AuthorHead { sequence: 1, ..AuthorHead::default() };
+        outbox::Notice::Publishing(publishing::Notice::Head(author, head))
+    });
+    let command = ApplyNotices(notices.collect());
+    log.push(command);
+}
+
+fn write_previews(log: &mut LogWriter) {
+    let sender = AccountKey { cell: CellId(2), index: 0 };
+    for number in 0..1000 {
+        let body = encode_text(&"x".repeat(number as usize % 200));
+        let record = Record { sender, idempotency_key: None, created_at: log.now, body };
+        let progress = Progress { last_sequence: 1, deletion_count: 0 };
+        let conversation = ConversationKey::Group { creator: sender, number };
+        log.push(SetPreview {
+            conversation,
+            preview: Some(Preview::new(progress, None, Some(&record))),
+        });
+    }
 }
 
 #[test]
@@ -241,6 +276,8 @@ fn write_logs() {
         ("groups", write_groups),
         ("accounts", write_accounts),
         ("posts", write_posts),
+        ("fan_out", write_fan_out),
+        ("previews", write_previews),
     ];
     for (name, write_commands) in writers {
         let mut log = LogWriter { commands: Vec::new(), now: Timestamp(START_S * 1_000_000) };
