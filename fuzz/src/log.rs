@@ -23,7 +23,9 @@ static FIRST_SEGMENT_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
 fn open_log(path: &Path) -> (Wal, Replay) {
     let directory = SatelliteDirectory::open(path, "fuzz", SatelliteId(0)).unwrap();
     let deleted_text_retention = Duration::from_secs(86_400);
-    let config = WalConfig { deleted_text_retention, may_erase_text: |_| true };
+    let verification_interval = deleted_text_retention;
+    let config =
+        WalConfig { deleted_text_retention, verification_interval, may_erase_text: |_| true };
     Wal::open(&directory, config, drop).expect("a damaged log opens")
 }
 
