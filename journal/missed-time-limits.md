@@ -10,7 +10,7 @@
 | social-6 | Near 1,024 streams, a handoff delays events by up to 24 s. | The last poll of a stream that has moved still counts. | `all_permitted_streams_can_move_to_the_next_holder` |
 | K41 | An idle stream stays on a paused satellite for 4 s. | It pings after 2 s, and then waits 1.5 s. | `idle_stream_leaves_a_paused_satellite_within_two_seconds` |
 | K40 | A peer that answers `NotHolder` is still tried last. | That answer never counts as a reply. | `not_holder_for_an_attempt_after_a_timeout_shows_that_the_owner_is_responsive` |
-| K37 | Some overload seeds miss their goodput. | See [slowdown](slowdown.md#the-simulators-capacity). | `every_overload_seed_passes` |
+| K37 | At bd71601, 6 of the 32 overload seeds fail: four by goodput, one by an election, one by a write of 2.13 s. | See [slowdown](slowdown.md#the-simulators-capacity). | `every_overload_seed_passes` |
 
 These need a whole machine and do not fail in every run. They were not run again, and have no diagnosis. Each command follows `zimra-bench run`.
 

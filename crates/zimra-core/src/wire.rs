@@ -145,6 +145,13 @@ pub(crate) struct CallTraits {
 }
 
 impl CallTraits {
+    /// Returns whether the repeat of a stored write can be refused with `code`. A client's write is
+    /// authenticated before its key is looked up.
+    pub(crate) fn may_refuse_repeat(self, code: ErrorCode) -> bool {
+        self.may_write_after_refusal
+            && matches!(code, ErrorCode::Unauthenticated | ErrorCode::Suspended)
+    }
+
     /// Returns whether every other attempt is refused too if one is refused with `code`.
     pub(crate) fn is_refusal_final(self, code: ErrorCode) -> bool {
         !self.may_write_after_refusal

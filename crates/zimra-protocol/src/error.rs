@@ -116,6 +116,15 @@ impl Error {
         Self { retry_after_ms: self.retry_after_ms, ..code.into() }
     }
 
+    /// Converts the error of a step that follows a possible commit of its request. A refusal would
+    /// say that nothing was stored, so it becomes `OutcomeUnknown`. `NotHolder` restarts the request.
+    pub fn into_unknown_outcome(self) -> Self {
+        match self.code {
+            ErrorCode::NotHolder | ErrorCode::Internal => self,
+            _ => self.with_code(ErrorCode::OutcomeUnknown),
+        }
+    }
+
     /// Sets the least delay before a retry.
     pub fn with_retry_after(self, delay: Duration) -> Self {
         Self { retry_after_ms: delay.as_millis().try_into().unwrap_or(u32::MAX), ..self }

@@ -10,7 +10,7 @@ use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, Error, ErrorCode, Timestamp};
 
 use crate::streams::{Body, Record, StreamId};
-use crate::{CellState, Command, Effects, Outcome, TypedRequest};
+use crate::{CellState, Command, Effects, Outcome, Rules, TypedRequest};
 
 /// The command of a request that has an idempotency key, but appends no record with that key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,7 +42,9 @@ impl KeyedWrite {
         state.streams.refusals.check_earlier_copies(StreamId::NONE, &self.request, clock)?;
         state.dispatch_command(command, effects).inspect_err(|error| {
             // The write that used the key first keeps refusing this one.
-            if error.code != ErrorCode::IdempotencyConflict {
+            let is_conflict = error.code == ErrorCode::IdempotencyConflict;
+            let is_retry_signal = clock.get_rules() >= Rules::V0_5 && error.code.is_retryable();
+            if !is_conflict && !is_retry_signal {
                 state.streams.refusals.insert_refusal(
                     StreamId::NONE,
                     &self.request,

@@ -245,6 +245,9 @@ impl<T> Calls<T> {
             }
         };
         match final_error {
+            Some(error) if call.request.was_interrupted && traits.may_refuse_repeat(error.code) => {
+                self.results.push((call.receiver, Err(error.into_unknown_outcome())))
+            }
             Some(error) => self.results.push((call.receiver, Err(error))),
             None => self.insert_call(id, call),
         }

@@ -334,9 +334,8 @@ fn cancelled_call_leaves_no_timer() {
 }
 
 #[test]
-#[should_panic(expected = "the refusal is final")]
 fn write_that_is_refused_after_an_interrupted_execution_has_an_unknown_outcome() {
-    for code in [ErrorCode::Unauthenticated, ErrorCode::Suspended, ErrorCode::NotFound] {
+    for code in [ErrorCode::Unauthenticated, ErrorCode::Suspended] {
         let mut fixture = Fixture::new(Location::LAGOS);
         fixture.start_call(true);
         fixture.context.attempts.borrow_mut()[0].route.attempts.was_interrupted = true;

@@ -11,7 +11,7 @@ use zimra_protocol::api::{Password, Request};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, MonotonicTime};
 use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
 
-use super::passwords::{get_confirmation_hash, verify_password};
+use super::passwords::{get_confirmation_hash, identify_confirmation, verify_password};
 use super::{admit_request, decrypt_session};
 use crate::Service;
 use crate::messaging::EraseSender;
@@ -48,10 +48,12 @@ pub(super) async fn delete_account(
     let session = admit_request(service, request)?;
     let check =
         verify_password(service, password, get_confirmation_hash(service, session)?).await?;
+    let key = request.idempotency_key.as_ref();
+    let identity = identify_confirmation(service, session, key, password).await?;
     let AccountKey { cell, index } = session.account;
     service.advance_clock(cell);
     let command = DeleteAccount { index, session_number: session.number, check };
-    service.propose_command(cell, command).await
+    service.propose_write(cell, session.account, identity, command).await
 }
 
 /// Returns whether the session of `request` has already deleted its account.

@@ -9,7 +9,7 @@ use zimra_config::PasswordHashConfig;
 use zimra_protocol::api::Password;
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::limits::PASSWORD_BYTES;
-use zimra_protocol::{Error, ErrorCode, IdempotencyKey, JobPool, SessionKey};
+use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, JobPool, SessionKey};
 use zimra_social::CellState;
 use zimra_social::accounts::{
     Account, BucketRate, ChangePassword, PasswordCheck, PasswordHash, SignInAttempt, SourceHash,
@@ -30,7 +30,7 @@ pub(super) fn normalize_new_password(password: &Password) -> Result<Password, Er
     Ok(Password(normalized))
 }
 
-/// Hashes a result of [`normalize_new_password`] at the configured cost.
+/// Hashes `password` at the configured cost. A new one must come from [`normalize_new_password`].
 pub(super) async fn hash_password(
     service: &Service,
     password: Password,
@@ -122,6 +122,29 @@ fn get_failure_rate(service: &Service) -> BucketRate {
     to_bucket_rate(service.cluster.limits.account_failed_logins)
 }
 
+/// A retry derives the same salt, so a request's stored hash can cover an Argon2id output. A fast
+/// hash of the password itself would speed up an offline attack.
+fn derive_salt(service: &Service, account: AccountKey, key: Option<&IdempotencyKey>) -> [u8; 16] {
+    let hash_key =
+        |key| hash_value(&(service.shared.cipher.encrypt_original_account(account), key));
+    key.map_or_else(|| service.generate_random_bytes(), hash_key)
+}
+
+/// Returns what the cell remembers of a request that it refuses for a wrong `password`. That password
+/// may be the right one when a late copy arrives. The same `key` with another one is a new request.
+pub(super) async fn identify_confirmation(
+    service: &Service,
+    session: SessionKey,
+    key: Option<&IdempotencyKey>,
+    password: &Password,
+) -> Result<Option<(u32, PasswordHash)>, Error> {
+    if key.is_none() {
+        return Ok(None);
+    }
+    let salt = derive_salt(service, session.account, key);
+    Ok(Some((session.number, hash_password(service, password.clone(), salt).await?)))
+}
+
 pub(super) async fn change_password(
     service: &Service,
     session: SessionKey,
@@ -132,15 +155,11 @@ pub(super) async fn change_password(
     let password = normalize_new_password(password)?;
     let SessionKey { account, number: session_number } = session;
     let current_hash = get_confirmation_hash(service, session)?;
-    // A retry derives the same salt, so the fingerprint can cover the Argon2id output. A fast hash
-    // of the password itself would speed up an offline attack.
-    let derive_salt =
-        |key| hash_value(&(service.shared.cipher.encrypt_original_account(account), key));
-    let salt = key.map_or_else(|| service.generate_random_bytes(), derive_salt);
-    let password = hash_password(service, password, salt).await?;
+    let password = hash_password(service, password, derive_salt(service, account, key)).await?;
+    let identity = identify_confirmation(service, session, key, current_password).await?;
     let check = verify_password(service, current_password, current_hash).await?;
     let write = key.map(|key| WriteFingerprint::new(key, &"password", &password));
     let command = ChangePassword { index: account.index, session_number, check, password, write };
     service.advance_clock(account.cell);
-    service.propose_command(account.cell, command).await
+    service.propose_write(account.cell, account, identity.zip(write), command).await
 }

@@ -103,5 +103,5 @@ pub(super) async fn update_profile(
         now: service.host.get_time().wall,
     };
     service.propose_command(caller.cell, command).await?;
-    get_profile(service, caller, caller).await
+    get_profile(service, caller, caller).await.map_err(Error::into_unknown_outcome)
 }

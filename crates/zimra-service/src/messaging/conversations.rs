@@ -74,7 +74,9 @@ pub(super) async fn create_conversation(
             service.propose_write(cell, caller, Some(write), command).await?
         }
     };
-    let response = get_conversation(Membership { service, caller, conversation }).await?;
+    let response = get_conversation(Membership { service, caller, conversation })
+        .await
+        .map_err(Error::into_unknown_outcome)?;
     if let (Response::Conversation(it), Some(account)) = (&response, conversation.find_peer(caller))
         && matches!(&it.kind, ConversationKind::Direct { peer } if peer.handle.is_empty())
     {

@@ -23,7 +23,7 @@ pub(super) async fn set_title(
     title: &str,
 ) -> Result<Response, Error> {
     change_group(membership, key, GroupChange::SetTitle(normalize_title(title)?)).await?;
-    get_conversation(membership).await
+    get_conversation(membership).await.map_err(Error::into_unknown_outcome)
 }
 
 pub(super) async fn change_group(

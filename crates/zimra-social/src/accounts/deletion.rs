@@ -91,8 +91,11 @@ pub(super) fn delete_account(
     effects: &mut Effects,
 ) -> Result<(), Error> {
     let DeleteAccount { index, session_number, check } = *command;
-    if state.accounts.get(index).is_some_and(Account::is_deleted) {
-        return Ok(());
+    if let Some(account) = state.accounts.get(index).filter(|it| it.is_deleted()) {
+        // The account keeps only the session that deleted it.
+        let is_repeat =
+            state.clock.get_rules() < Rules::V0_5 || account.get_session(session_number).is_some();
+        return is_repeat.then_some(()).ok_or(ErrorCode::Unauthenticated.into());
     }
     let account = state.accounts.require_account_mut(index)?;
     account.check_not_suspended()?;

@@ -30,7 +30,7 @@ pub use sign_in_limits::{SignInAttempt, SignInLimits, SourceHash};
 pub use token_bucket::{BucketRate, TokenBucket};
 
 use crate::checkpoint::checkpoint_fields;
-use crate::{CellClock, CellState, DenseTable, Effects, publishing};
+use crate::{CellClock, CellState, DenseTable, Effects, Rules, publishing};
 
 /// The newest accounts among which a repeated [`CreateAccount`] is recognized. A later repeat only
 /// adds an unreachable account.
@@ -209,6 +209,11 @@ fn apply_verdict(
 
 fn open_session(state: &mut CellState, command: &OpenSession) -> Result<u32, Error> {
     let OpenSession { sign_in: OpenSessionV1 { index, check, token_hash }, source } = *command;
+    if state.clock.get_rules() >= Rules::V0_5
+        && state.accounts.get(index).is_some_and(Account::is_deleted)
+    {
+        return Err(ErrorCode::InvalidCredentials.into());
+    }
     let attempt = SignInAttempt { index, source, rate: check.rate, now: state.clock.get_time() };
     let (account, limits) = (state.accounts.require_account_mut(index)?, &mut state.sign_in_limits);
     let is_correct = is_password_correct(account, check);

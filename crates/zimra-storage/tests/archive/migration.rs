@@ -57,6 +57,16 @@ fn old_store_opens_whole_and_its_deleted_text_is_purged_without_any_use() {
 }
 
 #[test]
+#[should_panic(expected = "the first read must wait for the conversion")]
+fn old_store_is_converted_before_it_takes_reads() {
+    let mut fixture = Fixture::new();
+    write_old_store(&fixture);
+    fixture.restart_store();
+    let is_converted = !fixture.directory.join("keyspaces").exists();
+    assert!(is_converted, "the first read must wait for the conversion");
+}
+
+#[test]
 fn flipped_bit_in_an_old_sequence_number_restores_no_erased_text() {
     for (batch_index, bit_index) in (0..5).flat_map(|it| [0, 1, 2, 6].map(|bit| (it, bit))) {
         let fixture = Fixture::new();

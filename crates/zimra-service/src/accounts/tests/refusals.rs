@@ -9,8 +9,7 @@ fn build_deletion(password: &str) -> AccountRequest {
 }
 
 #[test]
-#[should_panic(expected = "the reply disagrees with the stored profile")]
-fn profile_update_that_races_with_a_suspension_is_stored_only_if_it_succeeds() {
+fn profile_update_that_races_with_a_suspension_is_not_both_stored_and_refused() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
     let (update, holder) =
@@ -19,12 +18,12 @@ fn profile_update_that_races_with_a_suspension_is_stored_only_if_it_succeeds() {
     let (result, suspension) = cluster.block_on(join(cluster.send_request(&update), suspension));
     suspension.unwrap();
     cluster.block_on(holder.suspend_account(AccountSelector::Id(user.id), false, [2; 16])).unwrap();
-    let is_stored = get_profile(&user).unwrap().account.display_name == "New";
-    assert_eq!(result.is_ok(), is_stored, "the reply disagrees with the stored profile");
+    assert_eq!(get_profile(&user).unwrap().account.display_name, "New");
+    let code = result.err().map(|error| error.code);
+    assert!(matches!(code, None | Some(ErrorCode::OutcomeUnknown)), "the reply is {code:?}");
 }
 
 #[test]
-#[should_panic(expected = "the copy deleted the account")]
 fn late_copy_of_a_refused_deletion_deletes_nothing() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -36,7 +35,6 @@ fn late_copy_of_a_refused_deletion_deletes_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the copy changed the password")]
 fn late_copy_of_a_refused_password_change_changes_nothing() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -48,7 +46,6 @@ fn late_copy_of_a_refused_password_change_changes_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a wrong password was accepted")]
 fn wrong_password_is_refused_while_another_session_deletes_the_account() {
     let cluster = TestCluster::new();
     let phone = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -64,7 +61,6 @@ fn wrong_password_is_refused_while_another_session_deletes_the_account() {
 }
 
 #[test]
-#[should_panic(expected = "the sign-in failed with Some(NotFound)")]
 fn sign_in_that_races_with_the_deletion_succeeds_or_has_invalid_credentials() {
     for delay_ms in (0..120).step_by(10) {
         let cluster = TestCluster::new();
@@ -79,4 +75,17 @@ fn sign_in_that_races_with_the_deletion_succeeds_or_has_invalid_credentials() {
         let is_expected = matches!(code, None | Some(ErrorCode::InvalidCredentials));
         assert!(is_expected, "the sign-in failed with {code:?}");
     }
+}
+
+#[test]
+fn deletion_succeeds_with_the_key_of_a_wrong_password_and_of_a_rate_limit() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let mut requests =
+        Vec::from_iter((0..10).map(|_| user.build_request(build_deletion("wrong one"))));
+    requests.push(Request { operation: build_deletion(PASSWORD).into(), ..requests[0].clone() });
+    let errors = execute_concurrently(&cluster, &requests);
+    assert_eq!(errors[9..], [ErrorCode::InvalidCredentials, ErrorCode::RateLimited].map(Some));
+    cluster.advance_time(Duration::from_secs(11));
+    assert_eq!(cluster.execute_request(&requests[10]), Ok(Response::Done));
 }

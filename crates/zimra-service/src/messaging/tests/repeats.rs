@@ -17,7 +17,6 @@ fn repeat_blocked_send(intervene: impl FnOnce(TestUser)) -> Option<ErrorCode> {
 }
 
 #[test]
-#[should_panic(expected = "the refused message was stored")]
 fn refusals_of_another_account_evict_no_refusal() {
     let error = repeat_blocked_send(|blocker| {
         let stranger = TestUser::sign_up(blocker.cluster, "chidi", LAGOS);
