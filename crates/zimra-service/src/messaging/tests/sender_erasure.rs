@@ -53,7 +53,8 @@ fn messages_become_tombstones_in_every_conversation_despite_failovers() {
         let (conversation_id, account_id) = (former_group, user.id);
         user.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
         cluster.advance_time(DELIVERY_TIME);
-        let stream = peer.subscribe(None);
+        let start = peer.list_conversations(SyncPosition::Newest, 1).since_cursor;
+        let mut stream = peer.subscribe(None);
         let user_handle =
             cluster.get_state(user.key.cell).accounts.get(0).unwrap().handle.to_string();
 
@@ -68,7 +69,15 @@ fn messages_become_tombstones_in_every_conversation_despite_failovers() {
         cluster.set_network_faults(NetworkFaults::default());
         cluster.advance_time(Duration::from_secs(10));
         assert!(is_erased(user));
-        let deletions = stream.take_events().into_iter().filter(|event| {
+        let mut events = stream.take_events();
+        // Lost polls end a stream with a retry signal, after which a client resumes from its cursor.
+        if let Some(code) = stream.take_error() {
+            assert_eq!(code, ErrorCode::Unavailable);
+            let stream = peer.subscribe(Some(events.last().map_or(start, |event| event.cursor)));
+            cluster.advance_time(DELIVERY_TIME);
+            events.extend(stream.take_events());
+        }
+        let deletions = events.into_iter().filter(|event| {
             matches!(event.body, EventBody::Conversation { deleted_sequence: Some(_), .. })
         });
         assert_eq!(deletions.count(), 4 * 452);
