@@ -12,4 +12,4 @@ operator-2, review 1, 3, 4 and 10. Found by a model tester of the operator's too
 
 **Tests.** `crates/zimra-social/tests/replay` has logs with the hashes that 0.3.0 and 0.4.0 computed, and `import_of_an_empty_handle_is_refused`. The script of operator-2 and its control pass.
 
-**What went wrong.** The first records passed with any retention of refusals, because the written log blocked in the direction that needs a notice, and so refused nothing. Raising each constant by 1 in turn showed that. The records still do not cross `MAX_EVICTIONS_PER_AUTHOR` or the previews' `MAX_PAYLOAD_BYTES`.
+**What went wrong.** The first records passed with any retention of refusals, because the written log blocked in the direction that needs a notice, and so refused nothing. Raising each constant by 1 in turn showed that. The records still do not cross `MAX_RECOVERY_COUNT`, `MAX_EVICTIONS_PER_AUTHOR` or the previews' `MAX_PAYLOAD_BYTES`.

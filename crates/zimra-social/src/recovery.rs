@@ -104,3 +104,16 @@ pub(crate) fn apply_index_gaps(state: &mut CellState) {
     state.publishing.authors.set_gaps(&gaps);
     state.publishing.feeds.set_index_gaps(&gaps);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It does not end if a recovery visits the indexes that earlier ones have skipped.
+    #[test]
+    fn cell_survives_every_permitted_recovery() {
+        let mut state = CellState::from_cell(zimra_protocol::CellId(1));
+        (0..MAX_RECOVERY_COUNT).for_each(|_| skip_lost_numbers(&mut state));
+        assert_eq!(state.streams.gaps.count_recoveries(), MAX_RECOVERY_COUNT);
+    }
+}

@@ -102,10 +102,15 @@ impl<V: Clone> DenseTable<V> {
 
     /// Returns the index that the next [`Self::push`] assigns.
     pub(crate) fn get_next_index(&self) -> u32 {
+        self.get_index(self.len)
+    }
+
+    /// Returns the index of the value that follows `position` others.
+    fn get_index(&self, position: u32) -> u32 {
         let skip_gap = |index: u32, gap: &Range<u32>| {
             index.saturating_add(if gap.start <= index { gap.len() as u32 } else { 0 })
         };
-        self.gaps.iter().fold(self.len, skip_gap)
+        self.gaps.iter().fold(position, skip_gap)
     }
 
     /// Replaces the gaps. No new gap may precede a value.
@@ -168,7 +173,8 @@ impl<V: Clone> DenseTable<V> {
 
     /// Iterates over the indexes and values in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &V)> {
-        (0..self.get_next_index()).filter_map(|index| Some((index, self.get(index)?)))
+        let indexes = (0..self.len).map(|position| self.get_index(position));
+        indexes.filter_map(|index| Some((index, self.get(index)?)))
     }
 
     /// Returns the page index and the offset of `index`, if it has a value.
