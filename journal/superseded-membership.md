@@ -24,3 +24,6 @@ revived group then adopted the live group's term, and the live replicas took the
 
 **Limits.** Asking all 1,584 satellites would open connections between all pairs, so a candidate asks the 128 that the schedule makes
 likeliest.
+
+**Why the tests missed it (K5).** They allowed one bad disk in a run, or the next only while every satellite was running. The model check
+now has a missed retirement after an emptied disk, and must expose the defect `RecoverWithoutWitnesses`. The faults of `zimra-sim` still lack this case.

@@ -10,7 +10,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::{CellId, Error, GroupId, LeaseNumber, MonotonicTime, Priority};
-use zimra_replication::{Engine, GroupStatus};
+use zimra_replication::{Engine, GroupStatus, Role};
 use zimra_social::CellState;
 
 use crate::failovers::Failovers;
@@ -22,6 +22,9 @@ use crate::worker::Worker;
 
 /// A cell takes no new write while its outbox has this many unsettled entries, about 50 MB.
 const MAX_OUTBOX_LENGTH: usize = 1024 * 1024;
+
+/// A worker with replicas of this many attempts to create a cell starts no further one.
+const MAX_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -81,9 +84,16 @@ impl Groups {
         }
     }
 
-    /// Starts an attempt to create the cell `target`, unless it has a local replica.
+    /// Starts an attempt to create the cell `target`, unless it exists or this satellite leads one.
+    /// Another satellite's attempt is no obstacle: it cannot finish or fail over without its creator.
     pub(crate) fn start_creation_attempt(&self, target: Target) {
-        if !self.replicas.borrow().groups.contains_key(&target) {
+        let is_remote_attempt = |group: &GroupId| {
+            let engine = self.engine.borrow();
+            engine.get_state(*group).is_some_and(|state| !state.is_active())
+                && engine.get_status(*group).is_some_and(|status| status.role != Role::Holder)
+        };
+        let groups = self.replicas.borrow().groups.get(&target).cloned().unwrap_or_default();
+        if groups.len() < MAX_ATTEMPT_COUNT && groups.iter().all(is_remote_attempt) {
             let group = target.to_group(self.worker.random.borrow_mut().random());
             self.engine.borrow_mut().create_group(self.worker.get_time().monotonic, group);
             self.index_replica(group);

@@ -3,6 +3,7 @@
 //! A placement is only a goal. The engine moves towards it when that is safe, so a wrong clock or a
 //! wrong suspicion causes a needless move and nothing worse.
 
+use std::cell::LazyCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -23,6 +24,9 @@ use crate::worker::Worker;
 const LATE_HANDOFF_DELAY: Duration = Duration::from_secs(1);
 /// How often a postponed handoff, or its preparation, checks whether it can proceed.
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A transfer this long before the scheduled time may come from a holder whose clock is ahead.
+const MAX_EARLY_TRANSFER_LEAD: Duration = Duration::from_secs(1);
 
 /// The facts about one lease that its placements depend on.
 struct Planner<'a> {
@@ -75,7 +79,9 @@ impl Planner<'_> {
         let voters = self.schedule.select_voters(self.cell, time, &is_usable);
         let next_voters = self.schedule.select_voters(self.cell, tenure_end, &is_usable);
         // The previous holder's clock may be ahead of this one. Its transfer is not undone.
-        let is_early = self.by_transfer && self.holder == next_voters[0];
+        let is_early = self.by_transfer
+            && self.holder == next_voters[0]
+            && tenure_end - time <= MAX_EARLY_TRANSFER_LEAD;
         let leader = if is_early && voters.contains(&self.holder) {
             self.holder
         } else {
@@ -148,8 +154,7 @@ impl Placer {
             planner.drain_end =
                 now.wall + (drain_end - now.monotonic) - (now.monotonic - drain_end);
             let postponed_time = self.postpone_handoff(cell, now.wall);
-            let mut plan =
-                planner.compute_plan(postponed_time.unwrap_or(now.wall), |it| self.is_usable(it));
+            let mut plan = self.compute_plan(&planner, postponed_time.unwrap_or(now.wall));
             let mut deadline = now.monotonic
                 + postponed_time.map_or(plan.valid_until - now.wall, |_| READINESS_POLL_INTERVAL);
             if plan.placement.leader == holder && postponed_time.is_none() {
@@ -176,6 +181,20 @@ impl Placer {
             self.groups.engine.borrow_mut().set_placement(now.monotonic, group, plan.placement);
             self.worker.timers.run_until(deadline, self.placement_outdated.listen()).await;
         }
+    }
+
+    /// Plans without the satellites of a host that seems lost, each of which would cost a timeout.
+    /// Its scheduled voters are still tried, and an answer from one ends the suspicion.
+    fn compute_plan(&self, planner: &Planner<'_>, time: Timestamp) -> Plan {
+        let Planner { schedule, cell, holder, .. } = *planner;
+        let mut lost_hosts = self.groups.engine.borrow().list_unreachable_hosts();
+        lost_hosts.retain(|host| *host != schedule.get_host(holder));
+        let scheduled_voters = LazyCell::new(|| schedule.select_voters(cell, time, |_| true));
+        planner.compute_plan(time, |satellite| {
+            self.is_usable(satellite)
+                && (!lost_hosts.contains(&schedule.get_host(satellite))
+                    || scheduled_voters.contains(&satellite))
+        })
     }
 
     /// Returns the last instant of this satellite's tenure if that has ended, but the lease should
@@ -345,6 +364,13 @@ mod tests {
             let plan = fixture.create_planner(1, by_transfer).compute_plan(time, |_| true);
             assert_eq!(plan.placement.leader, fixture.owners[expected_index]);
         }
+    }
+
+    #[test]
+    fn next_owner_passes_on_a_lease_that_arrives_long_before_its_tenure() {
+        let fixture = Fixture::new();
+        let plan = fixture.create_planner(1, true).compute_plan(fixture.tenure.start, |_| true);
+        assert_eq!(plan.placement.leader, fixture.owners[0]);
     }
 
     #[test]

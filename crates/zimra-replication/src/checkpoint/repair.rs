@@ -22,7 +22,7 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    /// Starts or prolongs a repair. `held_bytes` is the size of the groups that the engine leads.
+    /// Starts or prolongs a repair. `held_bytes` is the size of the groups that the engine leads or sends.
     pub(crate) fn record_failure(&mut self, config: &Config, now: MonotonicTime, held_bytes: u64) {
         let bytes_per_second = MIN_BYTES_PER_SECOND.max(held_bytes / REPAIR_DURATION.as_secs());
         self.slowdown = (config.staging_bytes_per_second / bytes_per_second).max(1);

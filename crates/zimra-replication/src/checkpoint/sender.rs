@@ -43,6 +43,8 @@ struct Stream {
     round: u32,
     responded_at: MonotonicTime,
     query_at: MonotonicTime,
+    /// Whether the receiver is not yet needed as a voter, by the last placement that the sender had.
+    is_early: bool,
     /// Counts only the parts that are sent ahead of need.
     early_pacer: Pacer,
 }
@@ -55,6 +57,13 @@ impl Stream {
     fn can_send(&self) -> bool {
         self.next_sequence < self.get_encoded_count()
             || (self.chunks.is_some() && self.window_bytes < WINDOW_BYTES)
+    }
+
+    /// Returns whether this stream goes before `other`: a needed voter goes first, and a group gets
+    /// one new copy before the next, since sharing the rate would delay both.
+    fn has_precedence_over(&self, other: &Self) -> bool {
+        (self.is_early, self.id) < (other.is_early, other.id)
+            && (self.group == other.group || self.is_early != other.is_early)
     }
 
     fn send(&mut self, now: MonotonicTime, outbox: &mut Outbox, part: Option<StreamPart>) {
@@ -180,12 +189,17 @@ impl CheckpointSender {
             round: 0,
             responded_at: now,
             query_at: now + QUERY_INTERVAL,
+            is_early: false,
             early_pacer: self.early_pacer.clone(),
         });
     }
 
     pub(crate) fn has_stream(&self, group: GroupId, to: SatelliteId) -> bool {
         self.streams.iter().any(|stream| stream.group == group && stream.receiver.satellite == to)
+    }
+
+    pub(crate) fn is_sending(&self, group: GroupId) -> bool {
+        self.streams.iter().any(|stream| stream.group == group)
     }
 
     pub(crate) fn cancel_stream(&mut self, group: GroupId, to: SatelliteId) {
@@ -201,23 +215,30 @@ impl CheckpointSender {
     }
 
     /// Sends one turn's share of parts, at the rate divided by `slowdown`, and the queries that are
-    /// due. `is_early` tells whether a group does not yet need a satellite as a voter.
+    /// due. `is_early` tells whether a group does not yet need a satellite as a voter, if that is known.
     pub(crate) fn send_parts(
         &mut self,
         now: MonotonicTime,
         slowdown: u64,
         outbox: &mut Outbox,
-        is_early: impl Fn(GroupId, SatelliteId) -> bool,
+        is_early: impl Fn(GroupId, SatelliteId) -> Option<bool>,
     ) {
         self.pacer.begin_turn();
-        self.streams.iter_mut().for_each(|stream| stream.early_pacer.begin_turn());
+        for stream in &mut self.streams {
+            stream.early_pacer.begin_turn();
+            stream.is_early =
+                is_early(stream.group, stream.receiver.satellite).unwrap_or(stream.is_early);
+        }
         let is_ready = |stream: &Stream| stream.can_send() && stream.early_pacer.is_ready(now);
         while self.pacer.is_ready(now)
-            && let Some(index) = self.streams.iter().position(is_ready)
+            && let Some(index) = self.streams.iter().position(|stream| {
+                let mut ready_streams = self.streams.iter().filter(|other| is_ready(other));
+                is_ready(stream) && !ready_streams.any(|other| other.has_precedence_over(stream))
+            })
         {
             let stream = &mut self.streams[index];
             let size_bytes = stream.send_next_part(now, outbox);
-            if is_early(stream.group, stream.receiver.satellite) {
+            if stream.is_early {
                 stream.early_pacer.consume(now, size_bytes);
             }
             self.pacer.consume(now, size_bytes * slowdown);

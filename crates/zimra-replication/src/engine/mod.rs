@@ -24,6 +24,9 @@ use crate::{
     WitnessSorter,
 };
 
+/// The number of unreachable satellites that suggests the loss of their host.
+const LOST_HOST_SATELLITE_COUNT: usize = 3;
+
 /// The replicas of one worker thread, each with its own state machine `M`.
 ///
 /// Methods that name a group without a local replica do nothing, unless they say otherwise.
@@ -186,6 +189,21 @@ impl<M: StateMachine> Engine<M> {
     /// changes only together with an [`Event::SuspicionChanged`].
     pub fn is_suspected(&self, satellite: SatelliteId) -> bool {
         self.context.peers.is_suspected(satellite)
+    }
+
+    /// Lists the hosts on which several satellites fail to answer heartbeats, and none answers.
+    pub fn list_unreachable_hosts(&self) -> Vec<usize> {
+        let get_host = |satellite: SatelliteId| self.context.hosts.get(usize::from(satellite.0));
+        let unreachable_peers = self.context.peers.iter().filter(|(_, peer)| !peer.is_reachable());
+        let mut counts = BTreeMap::<u16, usize>::new();
+        for host in unreachable_peers.filter_map(|(&satellite, _)| get_host(satellite)) {
+            *counts.entry(*host).or_default() += 1;
+        }
+        counts.retain(|host, count| {
+            *count >= LOST_HOST_SATELLITE_COUNT
+                && self.list_round_trips().all(|(satellite, _)| get_host(satellite) != Some(host))
+        });
+        counts.into_keys().map(usize::from).collect()
     }
 
     /// Sets whether peers should name this satellite in placements. It replicates and votes in

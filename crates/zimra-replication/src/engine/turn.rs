@@ -137,8 +137,11 @@ impl<M: StateMachine> Engine<M> {
 
         let now = self.context.now;
         if self.context.peers.iter().any(|(_, peer)| !peer.is_reachable()) {
-            let leaders = self.replicas.values().filter(|replica| replica.is_leader());
-            let held_bytes = leaders.map(|replica| replica.estimate_state_bytes()).sum();
+            // A stream continues after a transfer.
+            let sources = self.replicas.iter().filter(|&(&group, replica)| {
+                replica.is_leader() || self.context.checkpoint_sender.is_sending(group)
+            });
+            let held_bytes = sources.map(|(_, replica)| replica.estimate_state_bytes()).sum();
             self.repair.record_failure(&self.context.config, now, held_bytes);
         }
         if self.next_peer_sweep_at <= now {
@@ -174,9 +177,7 @@ impl<M: StateMachine> Engine<M> {
             context.peers.compute_staging_slowdown(&context.config).max(repair_slowdown),
             &mut context.outbox,
             |group, satellite| {
-                self.replicas
-                    .get(&group)
-                    .is_some_and(|replica| replica.is_planned_learner(satellite))
+                self.replicas.get(&group).and_then(|replica| replica.is_planned_learner(satellite))
             },
         );
     }

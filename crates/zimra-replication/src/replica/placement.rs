@@ -34,10 +34,10 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Returns whether this replica leads, and its placement names `satellite` as a learner.
-    pub(crate) fn is_planned_learner(&self, satellite: SatelliteId) -> bool {
-        let RoleState::Leader(leader) = &self.role else { return false };
-        leader.placement.as_ref().is_some_and(|placement| placement.learners.contains(&satellite))
+    /// Returns whether the placement names `satellite` as a learner, if this replica leads and has one.
+    pub(crate) fn is_planned_learner(&self, satellite: SatelliteId) -> Option<bool> {
+        let RoleState::Leader(leader) = &self.role else { return None };
+        Some(leader.placement.as_ref()?.learners.contains(&satellite))
     }
 
     /// Takes the next step. Returns the successor if that step is a transfer.

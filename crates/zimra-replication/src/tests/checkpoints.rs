@@ -212,3 +212,28 @@ fn checkpoints_replace_old_entries_on_disk() {
         assert!((disk_bytes as u64) < 2 * checkpoint_bytes + batch_bytes);
     }
 }
+
+/// Returns a group of 64 MiB whose voter on node 2 has crashed, and which stages nodes 3 and 4.
+fn start_repair() -> Cluster {
+    let mut cluster = Cluster::start();
+    (0..256).for_each(|_| cluster.write(0, 256 << 10));
+    cluster.call_engine(0, |engine, _| engine.request_checkpoint(GROUP));
+    cluster.crash(2);
+    cluster.run_for(from_ms(3000));
+    cluster.set_placement(build_placement(0, [0, 1, 4], &[3]));
+    cluster.run_for(from_ms(500));
+    cluster
+}
+
+#[test]
+fn replacement_of_a_lost_voter_precedes_other_staging() {
+    let mut cluster = start_repair();
+    cluster.wait_until(from_ms(10_000), |cluster| cluster.get_role(4) == Some(Role::Follower));
+}
+
+#[test]
+fn replacement_of_a_lost_voter_keeps_its_rate_and_precedence_after_a_transfer() {
+    let mut cluster = start_repair();
+    cluster.set_placement(build_placement(1, [1, 0, 4], &[3]));
+    cluster.wait_until(from_ms(10_000), |cluster| cluster.get_role(4) == Some(Role::Follower));
+}

@@ -91,6 +91,9 @@ impl Replay {
                 cluster.crash(2);
                 cluster.set_placement(build_placement(3, [3, 4, 5], &[]));
                 cluster.run_under_load(from_ms(2000), from_ms(500), 0);
+                // The holder forgets its notice of retirement.
+                cluster.restart(3);
+                cluster.run_under_load(from_ms(6000), from_ms(500), 0);
                 cluster.restart_with_old_disk(1, 0);
                 cluster.restart(2);
             }
@@ -251,9 +254,12 @@ fn every_bounded_fault_sequence_is_safe_and_converges() {
 
 #[test]
 fn model_check_exposes_deliberate_defects() {
-    for defect in
-        [Defect::AcknowledgeBeforeSecondSync, Defect::ReadWithoutLease, Defect::VoteFromOldDisk]
-    {
+    for defect in [
+        Defect::AcknowledgeBeforeSecondSync,
+        Defect::ReadWithoutLease,
+        Defect::VoteFromOldDisk,
+        Defect::RecoverWithoutWitnesses,
+    ] {
         let checker = FaultModel { max_fault_count: 1, defect: Some(defect) }.check();
         assert!(checker.discovery("safety").is_some(), "{defect:?} caused no violation");
     }

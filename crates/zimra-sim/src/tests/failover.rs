@@ -17,9 +17,13 @@ const FAULT_DURATION: Duration = Duration::from_secs(10);
 
 /// Returns a cluster without cells, whose directory has a holder.
 pub(super) fn start_cluster() -> Cluster {
+    start_cluster_with(ClusterConfig::load_dev())
+}
+
+pub(super) fn start_cluster_with(config: ClusterConfig) -> Cluster {
     let hardware =
         Hardware { max_turn_delay_us: 50, max_sync_delay_us: 200, max_clock_drift_ppm: 0 };
-    let config = ClusterConfig { directory_shard_count: 1, ..ClusterConfig::load_dev() };
+    let config = ClusterConfig { directory_shard_count: 1, ..config };
     let mut cluster =
         Cluster::new(config.into(), hardware, NetworkQuality::default(), Random::new(0));
     run_for(&mut cluster, Duration::from_secs(2));

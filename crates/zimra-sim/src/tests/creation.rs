@@ -1,0 +1,106 @@
+//! A sign-up creates and finds its cell despite faults.
+
+use std::time::Duration;
+
+use zimra_config::ClusterConfig;
+use zimra_protocol::api::ServerFrame;
+use zimra_protocol::{GroupId, SatelliteId, WorkerAddress};
+
+use super::failover::{build_sign_up, run_for, start_cluster, start_cluster_with};
+use crate::cluster::{Cluster, Condition};
+
+const FAULT_DURATION: Duration = Duration::from_secs(120);
+
+/// Repeats the sign-up at `satellite` after each error, until it succeeds.
+#[track_caller]
+fn assert_sign_up_succeeds(cluster: &mut Cluster, satellite: SatelliteId, timeout: Duration) {
+    let (address, start) = (WorkerAddress { satellite, worker: 0 }, cluster.get_time());
+    let mut frames = cluster.open_connection(address, build_sign_up().1).1;
+    while cluster.get_time() < start + timeout {
+        match frames.try_recv() {
+            Ok(ServerFrame::Response { result: Ok(_), .. }) => return,
+            Ok(ServerFrame::Response { .. }) => {
+                frames = cluster.open_connection(address, build_sign_up().1).1;
+            }
+            _ => run_for(cluster, Duration::from_millis(100)),
+        }
+    }
+    panic!("no sign-up succeeded within {timeout:?}");
+}
+
+#[test]
+fn cell_is_created_while_the_disk_of_its_creator_hangs() {
+    let cluster = &mut start_cluster();
+    let cell = build_sign_up().0;
+    let first_end = cluster.schedule.get_tenure(cell, cluster.get_time()).end;
+    let tenure = cluster.schedule.get_tenure(cell, first_end);
+    let condition = Condition::SlowDisk { sync_delay: FAULT_DURATION };
+    cluster.add_condition(tenure.owner, condition, FAULT_DURATION);
+    run_for(cluster, tenure.end - cluster.get_time() - Duration::from_secs(1));
+    let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
+    assert_sign_up_succeeds(cluster, successor, Duration::from_secs(5));
+}
+
+#[test]
+fn cell_is_created_after_its_creator_stops_with_a_joint_membership() {
+    let cluster =
+        &mut start_cluster_with(ClusterConfig { time_scale: 0.12, ..ClusterConfig::load_dev() });
+    let (cell, frame) = build_sign_up();
+    run_for(
+        cluster,
+        cluster.schedule.get_tenure(cell, cluster.get_time()).end - cluster.get_time(),
+    );
+    let [owner, successor, _] = cluster.schedule.select_voters(cell, cluster.get_time(), |_| true);
+    let _connection = cluster.open_connection(WorkerAddress { satellite: owner, worker: 0 }, frame);
+    let count_joint_replicas = |cluster: &Cluster| {
+        let statuses = cluster.list_cores().flat_map(|(_, core)| {
+            let cells =
+                core.list_groups().into_iter().filter(|it| matches!(it, GroupId::Cell { .. }));
+            cells.filter_map(|group| core.get_group_status(group))
+        });
+        statuses.filter(|status| status.is_joint).count()
+    };
+    while count_joint_replicas(cluster) < 2 {
+        cluster.handle_next_event();
+    }
+    cluster.add_condition(owner, Condition::Paused, FAULT_DURATION);
+    assert_sign_up_succeeds(cluster, successor, Duration::from_millis(2500));
+}
+
+#[test]
+fn cell_is_created_while_one_of_three_hosts_is_down() {
+    let hosts = (0..3).map(|index| format!("host{index}")).collect();
+    let cluster = &mut start_cluster_with(ClusterConfig { hosts, ..ClusterConfig::load_dev() });
+    let (schedule, cell) = (cluster.schedule.clone(), build_sign_up().0);
+    let start = schedule.get_tenure(cell, cluster.get_time() + Duration::from_secs(3)).end;
+    let [owner, _, third] = schedule.select_voters(cell, start, |_| true);
+    for satellite in schedule.get_constellation().list_satellites() {
+        if schedule.get_host(satellite) == schedule.get_host(third) {
+            cluster.add_condition(satellite, Condition::Stopped, FAULT_DURATION);
+        }
+    }
+    run_for(cluster, start - cluster.get_time());
+    assert_sign_up_succeeds(cluster, owner, Duration::from_secs(5));
+}
+
+/// An open bug: callers guess only the scheduled voters and the previous owner.
+#[test]
+#[should_panic(expected = "no sign-up succeeded within 10s")]
+fn cell_is_found_while_three_adjacent_scheduled_owners_are_down() {
+    let cluster =
+        &mut start_cluster_with(ClusterConfig { time_scale: 0.12, ..ClusterConfig::load_dev() });
+    let (schedule, cell) = (cluster.schedule.clone(), build_sign_up().0);
+    run_for(cluster, schedule.get_tenure(cell, cluster.get_time()).end - cluster.get_time());
+    assert_sign_up_succeeds(cluster, SatelliteId(2), Duration::from_secs(4));
+    for voter in schedule.select_voters(cell, cluster.get_time(), |_| true) {
+        cluster.add_condition(voter, Condition::Stopped, FAULT_DURATION);
+        run_for(cluster, Duration::from_secs(8));
+    }
+    let has_holder = cluster.list_cores().any(|(_, core)| {
+        let mut cells =
+            core.list_groups().into_iter().filter(|it| matches!(it, GroupId::Cell { .. }));
+        cells.any(|group| core.get_group_status(group).is_some_and(|it| it.holder.is_some()))
+    });
+    assert!(has_holder, "the cell has no holder");
+    assert_sign_up_succeeds(cluster, SatelliteId(2), Duration::from_secs(10));
+}
