@@ -70,7 +70,7 @@ impl Notice {
 }
 
 /// How soon the notices of a topic are sent. Each class has its own queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum DeliveryClass {
     /// Within tens of milliseconds.
     Interactive,
@@ -106,7 +106,7 @@ pub struct BacklogEntry {
     pub versions: Versions,
     /// Changes whenever more is deferred, so that an earlier delivery cannot remove the entry.
     pub position: u64,
-    /// The time of the first deferral, on the cell's clock.
+    /// The time of the first deferral, or of the queue's oldest dated entry then, on the cell's clock.
     pub deferred_at: Timestamp,
 }
 
@@ -129,21 +129,33 @@ pub struct Settle {
     pub now: Timestamp,
 }
 
+/// Records the time of entries that are late, which a later holder could not tell otherwise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DateEntries {
+    /// The queue.
+    pub class: DeliveryClass,
+    /// It concerns the entries below this position that have no time yet.
+    pub end_position: u64,
+    /// When the first of them was published, on the cell's clock.
+    pub time: Timestamp,
+}
+
 define_requests! {
     Outbox: Command -> Outcome {
         ApplyNotices -> (),
         Settle -> (),
+        DateEntries -> (),
     }
 }
 
 /// The changes that other cells have yet to learn.
 #[derive(Default)]
 pub struct Outbox {
-    interactive: Queue,
-    bulk: Queue,
+    pub(crate) interactive: Queue,
+    pub(crate) bulk: Queue,
+    /// The [`DateEntries`] of unsettled entries, by class and end position.
+    pub(crate) entry_times: Table<(DeliveryClass, u64), Timestamp>,
 }
-
-checkpoint_fields!(Outbox { interactive, bulk });
 
 impl Outbox {
     /// Records that `topic` changed. `version` tells the topic's module which part to send, for
@@ -184,7 +196,32 @@ impl Outbox {
         }
     }
 
+    /// Returns the earliest time that [`DateEntries`] gave an entry of `class` from `position` on.
+    pub fn find_entry_time(&self, class: DeliveryClass, position: u64) -> Option<Timestamp> {
+        let times = self.entry_times.range((class, position + 1)..=(class, u64::MAX));
+        times.map(|(_, &time)| time).min()
+    }
+
+    fn date_entries(&mut self, DateEntries { class, end_position, time }: DateEntries) {
+        let first_entry = self.get_queue(class).list_entries(0).next();
+        if first_entry.is_some_and(|(position, ..)| position < end_position) {
+            self.entry_times.get_or_insert_with((class, end_position), || time);
+        }
+    }
+
+    fn settle_entries(&mut self, mut command: Settle) {
+        let class = command.class;
+        // A deferral must not make a late entry look new.
+        command.now = self.find_entry_time(class, 0).unwrap_or(command.now);
+        let settled_times = self.entry_times.range((class, 0)..=(class, command.end_position));
+        for key in Vec::from_iter(settled_times.map(|(&key, _)| key)) {
+            self.entry_times.remove(&key);
+        }
+        self.get_queue_mut(class).settle_entries(command);
+    }
+
     pub(crate) fn reset_times(&mut self) {
+        self.entry_times.update_values(|time| *time = Timestamp(0));
         for queue in [&mut self.interactive, &mut self.bulk] {
             queue.backlog.update_values(|entry| entry.deferred_at = Timestamp(0));
         }
@@ -318,8 +355,12 @@ pub(crate) fn apply_command(
         }
         Command::Settle(mut command) => {
             command.now = state.clock.resolve_time(command.now);
-            state.outbox.get_queue_mut(command.class).settle_entries(command);
+            state.outbox.settle_entries(command);
             Outcome::Settle(())
+        }
+        Command::DateEntries(command) => {
+            state.outbox.date_entries(command);
+            Outcome::DateEntries(())
         }
     }
 }

@@ -51,7 +51,8 @@ checkpoint_fields!(CellState {
     streams.erasures,
     streams.partitions,
     streams.refusals,
-    outbox,
+    outbox.interactive,
+    outbox.bulk,
     send_intents,
     messaging.applied_deletions_v2,
     messaging.applied_deletions,
@@ -65,6 +66,7 @@ checkpoint_fields!(CellState {
     clock.rules,
     erasures.rejoined_conversations,
     streams.audits,
+    outbox.entry_times,
 });
 
 impl CellState {

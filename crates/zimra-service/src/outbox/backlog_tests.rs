@@ -225,3 +225,42 @@ fn backlog_of_long_posts_is_sent_within_the_bound_of_a_link() {
     }
     assert_eq!(count_backlog(authors[0]), 0);
 }
+
+#[test]
+fn age_of_waiting_entries_and_of_a_backlog_survives_failovers() {
+    // One change moves to the backlog at once. Most of a burst waits for its first attempt.
+    for change_count in [1, 3000] {
+        let cluster = create_cluster();
+        let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+        let members = create_members(&cluster, 1);
+        let group = create_group(admin, &members);
+        cluster.move_lease_to(members[0].key.cell, SatelliteId(20));
+        members[0].set_cell_reachable(false);
+        let start = cluster.get_time().monotonic;
+        rename_group(admin, group, change_count).unwrap();
+        for satellite in 10..14 {
+            cluster.advance_time(Duration::from_secs(8));
+            cluster.move_lease_to(admin.key.cell, SatelliteId(satellite));
+        }
+        let (age, expected) = (get_age(admin), cluster.get_time().monotonic - start);
+        assert!(age <= expected && age >= expected * 3 / 4, "{age:?}, expected {expected:?}");
+    }
+}
+
+#[test]
+fn age_of_entries_that_await_their_first_attempt_survives_a_failover() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let members = create_members(&cluster, 1);
+    let group = create_group(admin, &members);
+    cluster.set_background_delay(Duration::from_millis(400));
+    rename_group(admin, group, 8000).unwrap();
+    cluster.advance_time(Duration::from_secs(6));
+    cluster.move_lease(admin.key.cell);
+    assert_eq!(count_backlog(admin), 0);
+    assert!(get_row(members[0], group).0 < 8000);
+    assert!(get_age(admin) >= Duration::from_millis(3500), "{:?}", get_age(admin));
+    cluster.set_background_delay(Duration::ZERO);
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!((get_row(members[0], group).0, get_age(admin)), (8000, Duration::ZERO));
+}

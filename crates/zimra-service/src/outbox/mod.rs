@@ -5,6 +5,7 @@
 //! failed. Each `source` cell tracks its unanswered notices in memory, within a `budget`, and
 //! settles them lazily.
 
+mod age;
 #[cfg(test)]
 mod backlog_tests;
 mod batches;
@@ -21,11 +22,10 @@ mod step;
 mod tests;
 mod ticker;
 
-use std::time::Duration;
-
 use zimra_protocol::CellId;
 use zimra_social::outbox::DeliveryClass;
 
+pub(crate) use age::get_backlog_age;
 pub(crate) use capacity::{check_backlog, check_capacity, check_wait};
 pub(crate) use envelope::{Attachment, Envelope};
 pub(crate) use pump::handle_new_entries;
@@ -77,17 +77,6 @@ pub(crate) fn settle_delivered(service: &Service, cell: CellId) {
     for pump in &service.outbox.pumps {
         pump.settle_if_due(service, cell, SettleTrigger::Handoff);
     }
-}
-
-pub(crate) fn get_backlog_age(service: &Service, cell: CellId) -> Duration {
-    let Some(state) = service.host.peek_cell(cell) else { return Duration::ZERO };
-    let queues = DeliveryClass::ALL.map(|class| state.outbox.get_queue(class));
-    let oldest_time = queues.iter().filter_map(|queue| queue.find_oldest_deferral()).min();
-    let stored_age =
-        oldest_time.map_or(Duration::ZERO, |time| service.get_cell_time(&state) - time);
-    let sources = service.outbox.pumps.iter().filter_map(|pump| pump.get_source(cell));
-    let read_times = sources.filter_map(|source| source.borrow().find_oldest_time());
-    read_times.map(|time| service.host.get_time().monotonic - time).fold(stored_age, Duration::max)
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {

@@ -16,6 +16,7 @@ use zimra_social::streams::Streams;
 use zimra_social::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
 
 use super::MAX_BUFFERED_BYTES;
+use super::age::commit_age;
 use super::batches::{Batch, Batches};
 use super::budget::get_step_cost;
 use super::receiver::{CommitNow, RelayOnTick, get_call_timeout};
@@ -133,6 +134,7 @@ impl Pump {
         };
         let queue = state.outbox.get_queue(self.class);
         source.borrow_mut().start_step(&state, service.host.get_time().monotonic);
+        commit_age(service, &state, self.class, &mut source.borrow_mut());
         if self.in_flight_bytes.get() < MAX_BUFFERED_BYTES
             && step.add_source(service, &state, self.class, &source)
         {

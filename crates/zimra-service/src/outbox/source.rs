@@ -11,6 +11,7 @@ use zimra_social::CellState;
 use zimra_social::messaging::Topic::OwnMessage;
 use zimra_social::outbox::{DeliveryClass, Queue, Settle, Topic, Versions};
 
+use super::age::AgeCommits;
 use super::budget::{NOTICE_COST, get_step_cost, get_window_cost};
 use super::fair_queue::{FairQueue, FirstAttempt};
 use super::retries::{Retries, Retry};
@@ -66,6 +67,7 @@ pub(super) struct Source {
     failures: VecDeque<Failure>,
     redelivered: VecDeque<(CellId, Topic, u64)>,
     retries: Retries,
+    pub(super) age_commits: AgeCommits,
 }
 
 impl Source {
@@ -82,6 +84,7 @@ impl Source {
             failures: VecDeque::new(),
             redelivered: VecDeque::new(),
             retries: Retries::default(),
+            age_commits: AgeCommits::default(),
         }
     }
 
@@ -99,9 +102,15 @@ impl Source {
         self.unanswered_cost > get_step_cost(self.class) && self.is_unreachable(destination)
     }
 
-    /// Returns when this holder read the oldest entry that is neither delivered nor deferred.
-    pub(super) fn find_oldest_time(&self) -> Option<MonotonicTime> {
-        self.open_entries.first_key_value().map(|(_, entry)| entry.read_at)
+    /// Returns when this holder read the first entry from `position` on that is neither delivered
+    /// nor deferred.
+    pub(super) fn find_read_time(&self, position: u64) -> Option<MonotonicTime> {
+        self.open_entries.range(position..).next().map(|(_, entry)| entry.read_at)
+    }
+
+    /// Makes the entries that have been read settle as soon as they are delivered.
+    pub(super) fn await_settlement(&mut self) {
+        self.awaited_position = self.read_position;
     }
 
     /// Returns since when the topics wait that a new one of `conversation` would follow.
@@ -124,7 +133,7 @@ impl Source {
             self.add_attempt(FirstAttempt { position, topic, versions, own_message }, now);
             self.read_position = position + 1;
             if topic.is_settlement_awaited() {
-                self.awaited_position = self.read_position;
+                self.await_settlement();
             }
         }
         self.retries.start_pass(queue);
@@ -246,7 +255,8 @@ impl Source {
         }
     }
 
-    fn get_delivered_position(&self) -> u64 {
+    /// Returns the position below which all entries are delivered or deferred.
+    pub(super) fn get_delivered_position(&self) -> u64 {
         self.open_entries.first_key_value().map_or(self.read_position, |(&position, _)| position)
     }
 
