@@ -60,6 +60,8 @@ pub(crate) struct Parameters {
     pub(crate) fault_phase_duration: Duration,
     pub(crate) locations: Vec<Location>,
     pub(crate) user_count: usize,
+    /// Adds groups of the largest size, whose members live in this many cells. That takes seconds.
+    pub(crate) large_group_cell_count: Option<usize>,
     /// Each action appears in proportion to its frequency.
     pub(crate) actions: Vec<Action>,
     pub(crate) max_action_interval_ms: u64,
@@ -109,6 +111,7 @@ impl Parameters {
             fault_phase_duration: random.draw_duration(8000..20_000),
             locations: random.choose_subset(&locations, 0.3),
             user_count: random.draw_number(2..=5),
+            large_group_cell_count: None,
             actions: [Action::BASE_MIX, &optional_actions].concat(),
             max_action_interval_ms: random.choose_item(&[300, 600, 3000]),
             long_text_probability: random.choose_item(&[0.0, 0.05, 0.3]),

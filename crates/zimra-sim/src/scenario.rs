@@ -23,11 +23,19 @@ const ARCHIVE_REPAIR_TIMEOUT: Duration = Duration::from_secs(1300);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run_scenario(simulation: &Rc<Simulation>) -> Result<(), String> {
+    let large_groups = match simulation.parameters.large_group_cell_count {
+        Some(cell_count) => Some(workload::LargeGroups::new(simulation, cell_count).await?),
+        None => None,
+    };
+    large_groups.iter().for_each(workload::LargeGroups::start_burst);
     workload::start_users(simulation);
     run_fault_phase(simulation).await;
     simulation.sleep_for(FAULT_FREE_LOAD_DURATION).await;
     run_phase(simulation, "finishing the writes", workload::stop_users(simulation)).await?;
     simulation.sleep_for(CheckOptions::default().lag_limit + Duration::from_millis(1)).await;
+    if let Some(groups) = large_groups {
+        run_phase(simulation, "delivering to large groups", groups.wait_for_delivery()).await??;
+    }
     run_phase(simulation, "reading back", workload::read_back(simulation)).await??;
     run_phase(simulation, "closing the streams", workload::close_streams(simulation)).await?;
     wait_for_convergence(simulation).await

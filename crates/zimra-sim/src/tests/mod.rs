@@ -7,6 +7,7 @@ mod creation;
 mod defects;
 mod failover;
 mod headings;
+mod large_groups;
 mod restarts;
 mod throttled_links;
 

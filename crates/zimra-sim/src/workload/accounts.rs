@@ -11,7 +11,7 @@ use crate::simulation::Simulation;
 
 pub(super) struct Login {
     pub(super) handle: String,
-    password: Password,
+    pub(super) password: Password,
 }
 
 /// Signs up with a handle that every user tries, and then, if that is taken, with a unique one.
@@ -34,7 +34,11 @@ pub(super) async fn race_for_handle(
     }
 }
 
-async fn sign_up(device: &Device, login: &Login, home: Location) -> Result<Response, Error> {
+pub(super) async fn sign_up(
+    device: &Device,
+    login: &Login,
+    home: Location,
+) -> Result<Response, Error> {
     let (handle, password) = (login.handle.clone(), login.password.clone());
     let Location { latitude, longitude, .. } = home;
     let request = AccountRequest::SignUp { handle, password, latitude, longitude, source: 0 };

@@ -29,6 +29,8 @@ pub(super) struct Device {
     pub(super) token: Option<Token>,
     /// The cell in which the device is.
     pub(super) cell: Cell<CellId>,
+    /// Whether its attempts enter the history.
+    pub(super) is_recorded: bool,
     address: Cell<Option<WorkerAddress>>,
     /// The probability of choosing a satellite again before an attempt.
     reattachment_probability: f64,
@@ -43,6 +45,7 @@ impl Device {
             number: simulation.workload.allocate_number(),
             token: None,
             cell: location.to_cell().into(),
+            is_recorded: true,
             address: Cell::new(None),
             reattachment_probability: simulation.random.choose_item(&[0.1, 0.5, 1.0]),
             clock_offset_ms: simulation.random.choose_item(&[0, 0, 60_000]),
@@ -138,7 +141,8 @@ impl Device {
         request: &Request,
         delay: Duration,
     ) -> oneshot::Receiver<Result<Response, Error>> {
-        let (device, address, request) = (self.number, self.select_address(), request.clone());
+        let device = self.is_recorded.then_some(self.number);
+        let (address, request) = (self.select_address(), request.clone());
         let (sender, receiver) = oneshot::channel();
         spawn_writer(&self.simulation, async move |simulation| {
             simulation.sleep_for(delay).await;
@@ -161,9 +165,10 @@ impl Device {
     }
 }
 
+/// Without a `device`, the attempt is not recorded.
 async fn run_attempt(
     simulation: &Rc<Simulation>,
-    device: u32,
+    device: Option<u32>,
     address: WorkerAddress,
     request: Request,
 ) -> Option<Result<Response, Error>> {
@@ -172,14 +177,19 @@ async fn run_attempt(
     let frame = ClientFrame::Request { id: 0, request: request.clone(), elapsed_ms: 0 };
     let mut connection = Connection::new(simulation, address, frame);
     let start = simulation.get_time();
-    connection.attempt =
-        Some(Attempt { device, address, start, request, result: None, has_timed_out: false });
-    let frame = connection.receive_frame(timeout).await;
-    let attempt = connection.attempt.as_mut()?;
-    match frame {
-        Ok(ServerFrame::Response { result, .. }) => attempt.result = Some(result),
-        Ok(frame) => simulation.record_result(Err(format!("{frame:?} answered a request"))),
-        Err(error) => attempt.has_timed_out = matches!(error, ReceiveError::Timeout),
+    let to_attempt =
+        |device| Attempt { device, address, start, request, result: None, has_timed_out: false };
+    connection.attempt = device.map(to_attempt);
+    let (result, has_timed_out) = match connection.receive_frame(timeout).await {
+        Ok(ServerFrame::Response { result, .. }) => (Some(result), false),
+        Ok(frame) => {
+            simulation.record_result(Err(format!("{frame:?} answered a request")));
+            (None, false)
+        }
+        Err(error) => (None, matches!(error, ReceiveError::Timeout)),
+    };
+    if let Some(attempt) = &mut connection.attempt {
+        (attempt.result, attempt.has_timed_out) = (result.clone(), has_timed_out);
     }
-    attempt.result.clone()
+    result
 }

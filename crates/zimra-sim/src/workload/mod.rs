@@ -5,6 +5,7 @@ mod actions;
 mod connection;
 mod device;
 mod events;
+mod large_groups;
 mod read_back;
 
 use std::cell::{Cell, RefCell};
@@ -15,6 +16,7 @@ use zimra_protocol::{AccountId, ConversationId, PostId};
 
 pub(crate) use self::actions::Action;
 use self::device::Device;
+pub(crate) use self::large_groups::LargeGroups;
 pub(crate) use self::read_back::read_back;
 use crate::simulation::Simulation;
 
