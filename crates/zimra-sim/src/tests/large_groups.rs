@@ -14,7 +14,7 @@ fn simulate_large_groups(cell_count: usize, fault_mode: FaultMode) {
         parameters.large_group_cell_count = Some(cell_count);
         parameters.fault_mode = fault_mode;
         parameters.fault_kinds.retain(|kind| *kind != crate::FaultKind::ClusterStop);
-        parameters.fault_kinds.push(crate::FaultKind::Crash);
+        parameters.fault_kinds.push(crate::FaultKind::Kill);
         parameters.network = NetworkQuality::default();
         let coordinates = [(6.52, 3.38), (-12.0, -77.0)];
         parameters.locations = coordinates.map(|it| Location::new(it.0, it.1).unwrap()).into();
