@@ -14,8 +14,13 @@ use zimra_transport::{TerminalConnection, TransportError};
 use crate::Cluster;
 use crate::dispatcher::Network;
 
+/// No error and no batch of events has this size.
+const MIN_PARTIAL_REPLY_BYTES: usize = 64 * 1024;
+
 pub(crate) enum SocketEvent {
     Established,
+    /// More bytes of a large, incomplete frame were read.
+    PartialReply,
     Frame(ServerFrame),
 }
 
@@ -37,7 +42,15 @@ impl Socket {
                 Poll::Ready(Ok(SocketEvent::Established))
             }
             Self::Established(connection) => {
-                connection.poll_frame(context).map_ok(SocketEvent::Frame)
+                let previous_bytes = connection.count_buffered_bytes();
+                let poll = connection.poll_frame(context);
+                if poll.is_pending()
+                    && connection.count_buffered_bytes() > previous_bytes
+                    && connection.count_arrived_bytes() >= MIN_PARTIAL_REPLY_BYTES
+                {
+                    return Poll::Ready(Ok(SocketEvent::PartialReply));
+                }
+                poll.map_ok(SocketEvent::Frame)
             }
         }
     }

@@ -237,6 +237,11 @@ impl<N: Network> Dispatcher<N> {
         self.streams.handle_disconnected(satellite, stream_delays, &mut self.context);
     }
 
+    /// Handles the arrival of a further part of a large reply, behind which all other frames wait.
+    pub fn handle_partial_reply(&mut self, satellite: SatelliteId) {
+        self.context.pool.record_partial_reply(satellite, self.context.now.monotonic);
+    }
+
     pub fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
         let context = &mut self.context;
         context.pool.record_frame(satellite, &frame, context.now.monotonic);

@@ -193,6 +193,11 @@ impl<N: Network> Pool<N> {
         }
     }
 
+    /// Only a successful reply is large, so each part proves service as the answer to a probe does.
+    pub(super) fn record_partial_reply(&mut self, satellite: SatelliteId, now: MonotonicTime) {
+        self.record_frame(satellite, &ServerFrame::Serving, now);
+    }
+
     pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
         self.connections.retain(|connection| connection.satellite != satellite);
         self.network.close_connection(satellite);

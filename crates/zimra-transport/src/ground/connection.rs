@@ -175,6 +175,16 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
         }
     }
 
+    /// Returns the size of what was read from the socket, but not yet returned as a frame.
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.inbound.count_bytes()
+    }
+
+    /// Returns the part of [`Self::count_buffered_bytes`] whose emulated delay has passed.
+    pub fn count_arrived_bytes(&self) -> usize {
+        self.inbound.get_arrived_bytes().len()
+    }
+
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
         loop {
             ready!(self.stream.poll_flush(context))?;

@@ -234,3 +234,18 @@ fn slow_write_is_not_hedged_while_its_satellite_answers_probes() {
     assert_eq!(harness.measure_worst_latency_ms(1, 1), 1500 + ROUND_TRIP_MS);
     assert_eq!(harness.get_network().connect_times_ms.len(), 1);
 }
+
+#[test]
+fn large_reply_on_a_slow_link_causes_no_hedge_and_no_failover() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().processing_ms = 1500;
+    let receiver = harness.submit_write();
+    for _ in 0..30 {
+        harness.run_for(50);
+        harness.receive_partial_reply(owner);
+    }
+    harness.wait_for_reply(receiver).0.unwrap();
+    assert_eq!(harness.get_network().requests.len(), 1);
+    assert_eq!(harness.get_statistics().failover_count, 0);
+}

@@ -86,6 +86,10 @@ impl Harness {
         self.run_turn(|dispatcher| dispatcher.handle_command(command));
     }
 
+    pub(super) fn receive_partial_reply(&mut self, satellite: SatelliteId) {
+        self.run_turn(|dispatcher| dispatcher.handle_partial_reply(satellite));
+    }
+
     pub(super) fn submit_write(&mut self) -> oneshot::Receiver<Reply> {
         self.submit_write_with_timeout(TIMEOUT)
     }
