@@ -165,7 +165,10 @@ impl Callee {
                         let Ok(call) = codec::decode(body) else {
                             return self.worker.counters.malformed_frames.increment();
                         };
-                        match self.handlers.execute_call(target, &call).await {
+                        let handler = pin!(self.handlers.execute_call(target, &call));
+                        let request_permit =
+                            if class == WorkClass::Admitted { &mut None } else { &mut permit };
+                        match self.worker.run_with_permit(request_permit, handler).await {
                             Some(Err(error)) => {
                                 break self.refuse_call(caller, lease_number, &call, error).await;
                             }

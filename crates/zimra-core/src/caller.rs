@@ -17,6 +17,7 @@ use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryKey};
 use crate::groups::Groups;
 use crate::handlers::Handlers;
 use crate::scheduler::Scheduler;
+use crate::unreachable_targets::UnreachableTargets;
 use crate::wire::{CallTraits, HolderCall, PeerMessage, Reply, Resolution, Target};
 use crate::worker::Worker;
 
@@ -25,6 +26,7 @@ pub(crate) struct CallSender {
     groups: Rc<Groups>,
     scheduler: Rc<Scheduler>,
     handlers: Rc<Handlers>,
+    unreachable_targets: RefCell<UnreachableTargets>,
     pub(crate) calls: RefCell<Calls<oneshot::Sender<Result<Reply, Error>>>>,
 }
 
@@ -46,7 +48,7 @@ impl CallSender {
             work_scale,
         )
         .into();
-        Self { worker, groups, scheduler, handlers, calls }
+        Self { worker, groups, scheduler, handlers, unreachable_targets: RefCell::default(), calls }
     }
 
     /// Sends the attempts that are due, and wakes the tasks whose calls have ended.
@@ -124,10 +126,29 @@ impl CallSender {
     }
 
     async fn run_call(&self, request: NewCall) -> Result<Reply, Error> {
+        let NewCall { destination, deadline, traits, was_interrupted, .. } = request;
+        let _permit = match destination {
+            // A refusal must mean that the call has not run.
+            Destination::Holder(target) if !was_interrupted => {
+                let take_permit = || self.worker.take_task_permit();
+                self.unreachable_targets.borrow().exchange_permit(
+                    target,
+                    traits.is_read,
+                    take_permit,
+                )?
+            }
+            _ => None,
+        };
         let (sender, receiver) = oneshot::channel();
         let id = self.calls.borrow_mut().start_call(self, request, sender);
-        let _guard = CallGuard { sender: self, id };
-        receiver.await.map_err(|_| ErrorCode::OutcomeUnknown)?
+        let _guard = CallGuard { sender: self, id, destination, deadline };
+        let result = receiver.await.map_err(|_| ErrorCode::OutcomeUnknown)?;
+        if let Destination::Holder(target) = destination
+            && self.worker.get_time().monotonic < deadline
+        {
+            self.unreachable_targets.borrow_mut().record_answer(target);
+        }
+        result
     }
 }
 
@@ -149,14 +170,21 @@ impl Context for CallSender {
     }
 }
 
-/// Ends the attempts of a call whose task is cancelled.
+/// Ends the attempts of a call whose task is cancelled, and records its timeout.
 struct CallGuard<'a> {
     sender: &'a CallSender,
     id: u64,
+    destination: Destination,
+    deadline: MonotonicTime,
 }
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
         self.sender.calls.borrow_mut().cancel_call(self.id);
+        if let Destination::Holder(target) = self.destination
+            && self.sender.worker.get_time().monotonic >= self.deadline
+        {
+            self.sender.unreachable_targets.borrow_mut().record_timeout(target);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -233,7 +234,10 @@ impl RequestContext {
                 if is_write { error } else { convert_to_retry_signal(error, false) }
             })
         };
-        window.answer_request(&self.service, id, request, permit, handler).await;
+        let release_permit = || drop(self.worker.take_task_permit());
+        let answer =
+            pin!(window.answer_request(&self.service, id, request, release_permit, handler));
+        self.worker.run_with_permit(&mut Some(permit), answer).await;
     }
 
     async fn execute_request(

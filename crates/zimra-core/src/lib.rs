@@ -35,6 +35,8 @@ mod groups;
 mod handlers;
 mod host;
 mod io;
+#[cfg(test)]
+mod isolation_tests;
 mod jobs;
 mod leases;
 mod metrics;
@@ -46,6 +48,7 @@ mod scheduler;
 mod slowdown;
 mod status;
 mod timers;
+mod unreachable_targets;
 mod wire;
 mod witnesses;
 mod worker;

@@ -16,6 +16,7 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
+use zimra_service::Permit;
 
 use crate::io::ConnectionId;
 use crate::jobs::Jobs;
@@ -37,6 +38,8 @@ pub(crate) struct Worker {
     pub(crate) outgoing: RefCell<Outgoing>,
     /// The deadline of the request that the running task serves.
     task_deadline: Cell<MonotonicTime>,
+    /// The permit of the client request that the running task serves.
+    task_permit: Cell<Option<Permit>>,
     spawner: LocalSpawner,
 }
 
@@ -68,6 +71,7 @@ impl Worker {
             jobs: RefCell::default(),
             outgoing: RefCell::default(),
             task_deadline: Cell::new(MonotonicTime::NEVER),
+            task_permit: Cell::default(),
             spawner,
         }
     }
@@ -95,6 +99,25 @@ impl Worker {
             poll
         });
         self.timers.run_until(deadline, work).await
+    }
+
+    /// Runs `work`, which may release `permit` early with [`Self::take_task_permit`].
+    pub(crate) async fn run_with_permit<F: Future + Unpin>(
+        &self,
+        permit: &mut Option<Permit>,
+        mut work: F,
+    ) -> F::Output {
+        poll_fn(|context| {
+            let outer_permit = self.task_permit.replace(permit.take());
+            let poll = Pin::new(&mut work).poll(context);
+            *permit = self.task_permit.replace(outer_permit);
+            poll
+        })
+        .await
+    }
+
+    pub(crate) fn take_task_permit(&self) -> Option<Permit> {
+        self.task_permit.take()
     }
 
     /// Returns the worker of `satellite` that carries the same groups as this one.

@@ -16,15 +16,15 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{Either, select};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::api::{
     ConversationRequest, Operation, PostRequest, Request, Response, ServerFrame,
 };
 use zimra_protocol::limits::{DEFAULT_PAGE_ITEMS, MAX_FRAME_BYTES, MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
-use zimra_protocol::{AccountKey, Error, ErrorCode, Token, codec};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SessionKey, Token, codec};
 
+use crate::Service;
 use crate::accounts::decrypt_session;
-use crate::{Permit, Service};
 
 /// An account starts no read while its running reads have reserved this much.
 const MAX_RESERVED_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -34,6 +34,11 @@ const WINDOW_BYTES: usize = 1024 * 1024;
 /// While all accounts together have this much unacknowledged, replies over `SEGMENT_BYTES` are
 /// refused. The transport closes a connection at twice this amount.
 const MAX_CONNECTION_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// Events wait while all accounts together have this much unacknowledged, which leaves room for replies.
+const MAX_EVENT_BYTES: usize = MAX_CONNECTION_BYTES / 2;
+/// The reads of all refused sessions reserve their bytes under this key, which no account has.
+const REFUSED_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: u32::MAX };
+const MAX_REFUSED_SESSION_COUNT: usize = 1024;
 /// One acknowledgement covers this much.
 const SEGMENT_BYTES: usize = WINDOW_BYTES / 4;
 /// A cached feed page up to this size is not counted. It costs the client more to request such pages
@@ -64,6 +69,18 @@ struct State {
     closed_segments: VecDeque<Segment>,
     /// An account without usage has no entry.
     accounts: FxHashMap<AccountKey, Usage>,
+    /// The frames that wait for [`MAX_EVENT_BYTES`], oldest first. A stream has at most one.
+    waiting_frames: VecDeque<WaitingFrame>,
+    /// The sessions whose last read was not authenticated.
+    refused_sessions: FxHashSet<SessionKey>,
+}
+
+struct WaitingFrame {
+    account: AccountKey,
+    frame: ServerFrame,
+    size_bytes: usize,
+    /// Dropping it wakes the stream.
+    waiter: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
@@ -91,6 +108,31 @@ impl Usage {
 }
 
 impl State {
+    fn take_sendable_frame(&mut self) -> Option<WaitingFrame> {
+        self.waiting_frames.pop_front_if(|_| self.unacknowledged_bytes < MAX_EVENT_BYTES)
+    }
+
+    fn add_waiting_frame(&mut self, frame: WaitingFrame) {
+        // Closed streams must not make the queue grow.
+        if self.waiting_frames.len() == self.waiting_frames.capacity() {
+            self.waiting_frames.retain(|it| !it.waiter.is_canceled());
+        }
+        self.waiting_frames.push_back(frame);
+    }
+
+    fn record_authentication(&mut self, session: SessionKey, result: &Result<Response, Error>) {
+        match result {
+            Ok(_) => _ = self.refused_sessions.remove(&session),
+            Err(error) if error.code == ErrorCode::Unauthenticated => {
+                if self.refused_sessions.len() >= MAX_REFUSED_SESSION_COUNT {
+                    self.refused_sessions.clear();
+                }
+                self.refused_sessions.insert(session);
+            }
+            Err(_) => {}
+        }
+    }
+
     /// Applies `release` to the usage of `account`, and wakes its tasks.
     fn release_bytes(&mut self, account: AccountKey, release: impl FnOnce(&mut Usage)) {
         let Entry::Occupied(mut entry) = self.accounts.entry(account) else { return };
@@ -131,6 +173,11 @@ impl ReplyWindow {
         for (account, size_bytes) in segment.bytes_by_account {
             state.release_bytes(account, |usage| usage.unacknowledged_bytes -= size_bytes);
         }
+        drop(state);
+        let frames = std::iter::from_fn(|| self.0.state.borrow_mut().take_sendable_frame());
+        for waiting in frames.filter(|it| !it.waiter.is_canceled()) {
+            self.send_counted_frame(waiting.account, waiting.frame, waiting.size_bytes);
+        }
     }
 
     /// Answers the request `id` if [`Service::try_handle_request`] can, and its account need not wait.
@@ -162,20 +209,26 @@ impl ReplyWindow {
     }
 
     /// Answers the request `id` with the result of `handler`, within the bounds of its account. A
-    /// read that waits for them gives up its `permit`, so that it delays no other account.
+    /// read that waits for them calls `release_permit`, so that it delays no other account.
     pub async fn answer_request(
         &self,
         service: &Service,
         id: u64,
         request: Request,
-        permit: Permit,
+        release_permit: impl Fn(),
         handler: impl AsyncFnOnce(Request) -> Result<Response, Error>,
     ) {
         let result = match request.token.zip(count_reply_items(&request.operation)) {
             None => handler(request).await,
             Some((token, item_count)) => {
-                let read =
-                    self.answer_read(service, id, token, item_count, permit, handler(request));
+                let read = self.answer_read(
+                    service,
+                    id,
+                    token,
+                    item_count,
+                    release_permit,
+                    handler(request),
+                );
                 let Err(error) = Box::pin(read).await else { return };
                 Err(error)
             }
@@ -190,15 +243,23 @@ impl ReplyWindow {
         id: u64,
         token: Token,
         item_count: u32,
-        permit: Permit,
+        release_permit: impl Fn(),
         read: impl Future<Output = Result<Response, Error>>,
     ) -> Result<(), Error> {
-        let account = decrypt_session(service, &token)?.account;
-        let permit = self.check_usage(account, Usage::can_reserve).then_some(permit);
-        self.wait_briefly(service, account, Usage::can_reserve).await?;
-        let _reservation = self.add_reservation(account, item_count as usize);
-        let response = read.await?;
-        drop(permit);
+        let session = decrypt_session(service, &token)?;
+        let account = session.account;
+        // Only the holder checks a token, so a revoked one still names its account here.
+        let is_refused = self.0.state.borrow().refused_sessions.contains(&session);
+        let reserving_account = if is_refused { REFUSED_ACCOUNT } else { account };
+        if !self.check_usage(reserving_account, Usage::can_reserve) {
+            release_permit();
+        }
+        self.wait_briefly(service, reserving_account, Usage::can_reserve).await?;
+        let _reservation = self.add_reservation(reserving_account, item_count as usize);
+        let result = read.await;
+        self.0.state.borrow_mut().record_authentication(session, &result);
+        let response = result?;
+        release_permit();
         self.wait_briefly(service, account, Usage::can_send).await?;
         let size_bytes = codec::measure_size(&response);
         if size_bytes > SEGMENT_BYTES && self.is_saturated() {
@@ -227,7 +288,13 @@ impl ReplyWindow {
         size_bytes: usize,
     ) {
         self.wait_until(account, Usage::can_send).await;
-        self.send_counted_frame(account, frame, size_bytes);
+        if self.0.state.borrow().unacknowledged_bytes < MAX_EVENT_BYTES {
+            return self.send_counted_frame(account, frame, size_bytes);
+        }
+        let (waiter, receiver) = oneshot::channel();
+        let frame = WaitingFrame { account, frame, size_bytes, waiter };
+        self.0.state.borrow_mut().add_waiting_frame(frame);
+        _ = receiver.await;
     }
 
     fn add_reservation(&self, account: AccountKey, item_count: usize) -> Reservation<'_> {
@@ -327,9 +394,11 @@ mod tests {
     use std::cell::Cell;
 
     use futures::FutureExt;
-    use zimra_protocol::CellId;
+    use zimra_protocol::api::SyncPosition;
 
     use super::*;
+    use crate::testing::TestCluster;
+    use crate::testing::user::{LAGOS, TestUser};
 
     const ACCOUNT: AccountKey = AccountKey { cell: CellId(1), index: 0 };
     const OTHER_ACCOUNT: AccountKey = AccountKey { index: 1, ..ACCOUNT };
@@ -367,5 +436,47 @@ mod tests {
         reservations.clear();
         assert!(waiting_read.now_or_never().is_some());
         assert!(window.0.state.borrow().accounts.is_empty());
+    }
+
+    #[test]
+    fn events_of_many_accounts_wait_in_order_and_leave_room_for_replies() {
+        let sent_ids = Rc::new(RefCell::new(Vec::new()));
+        let ids = sent_ids.clone();
+        let window = ReplyWindow::new(move |frame| {
+            if let ServerFrame::Response { id, .. } = frame {
+                ids.borrow_mut().push(id);
+            }
+        });
+        let mut sends = Vec::from_iter((0..1023).map(|index| {
+            let frame = ServerFrame::Response { id: index.into(), result: Ok(Response::Done) };
+            Box::pin(window.send_frame(AccountKey { index, ..ACCOUNT }, frame, 2 * MAX_TEXT_BYTES))
+        }));
+        for _ in 0..200 {
+            sends.retain_mut(|send| send.now_or_never().is_none());
+            assert!(!window.is_saturated());
+            window.handle_acknowledgement();
+        }
+        assert!(sends.is_empty());
+        assert_eq!(*sent_ids.borrow(), Vec::from_iter(0..1023));
+    }
+
+    #[test]
+    fn reads_of_a_refused_session_reserve_nothing_of_its_account() {
+        let cluster = TestCluster::new();
+        let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+        let (window, service) = (ReplyWindow::new(drop), cluster.get_access_service());
+        let position = SyncPosition::Newest;
+        let request = user.build_request(PostRequest::GetFeed { position, limit: MAX_PAGE_ITEMS });
+        let start_read = || {
+            let handler = async |_| {
+                service.sleep_for(MAX_WAIT / 10).await;
+                Err(ErrorCode::Unauthenticated.into())
+            };
+            Box::pin(window.answer_request(&service, 0, request.clone(), || (), handler))
+        };
+        cluster.block_on(start_read());
+        let mut reads = [(); 20].map(|()| start_read());
+        reads.iter_mut().for_each(|read| assert_eq!(read.now_or_never(), None));
+        assert!(window.reserve_items(user.key, 1).now_or_never().is_some());
     }
 }

@@ -1,0 +1,145 @@
+//! One core whose calls nobody answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zimra_config::ClusterConfig;
+use zimra_orbit::Location;
+use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::api::{
+    AccountRequest, ClientFrame, Password, PostRequest, Request, ServerFrame,
+};
+use zimra_protocol::{
+    AccountId, AccountKey, CellId, Error, ErrorCode, IdCipher, LogOperation, Now, PostId, Priority,
+    SatelliteId, SessionKey, Token, WorkerAddress, codec,
+};
+use zimra_service::MemoryStore;
+
+use crate::wire::{PeerMessage, Target};
+use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState};
+
+const ID_KEY: [u8; 16] = [0; 16];
+const CONNECTION: ConnectionId = ConnectionId(0);
+const WRITE: PostRequest =
+    PostRequest::SetFollowing { account_id: AccountId([0; 16]), is_following: true };
+const READ: PostRequest = PostRequest::GetPost { post_id: PostId([0; 16]) };
+
+#[derive(Default)]
+struct RecordedOutputs {
+    targets: Vec<Target>,
+    errors: Vec<ErrorCode>,
+}
+
+impl Outputs for RecordedOutputs {
+    fn send_to_peer(&mut self, _: WorkerAddress, _: Priority, frame: Bytes) {
+        let mut remainder = &frame[..];
+        while let Ok(message) = codec::decode_next(&mut remainder) {
+            if let PeerMessage::HolderCall(_, route, _) = message {
+                self.targets.push(route.target);
+            }
+        }
+    }
+
+    fn send_to_client(&mut self, _: ConnectionId, frame: ServerFrame) {
+        if let ServerFrame::Response { result, .. } = frame {
+            self.errors.push(result.unwrap_err().code);
+        }
+    }
+
+    fn reply_to_admin(&mut self, _: u64, _: Result<(), Error>) {}
+    fn write_log(&mut self, _: u64, _: Vec<LogOperation>) {}
+    fn run_job(&mut self, _: Job) {}
+    fn prepare_connection(&mut self, _: SatelliteId) {}
+    fn record_lease_event(&mut self, _: LeaseEvent) {}
+}
+
+struct Harness {
+    core: NodeCore,
+    now: Now,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let cluster = Arc::new(ClusterConfig::load_dev());
+        let config = CoreConfig {
+            address: WorkerAddress { satellite: SatelliteId(0), worker: 1 },
+            schedule: cluster.build_schedule().unwrap().into(),
+            cluster,
+            shared: SharedState::new(IdCipher::new(ID_KEY), Arc::new(MemoryStore::default())),
+            seed: [0; 32],
+            replication: Default::default(),
+            work_scale: 1,
+        };
+        let mut core = NodeCore::new(config, Vec::new(), Now::default()).unwrap();
+        core.handle_input(Input::ClientConnected { connection: CONNECTION, terminal: 0 });
+        Self { core, now: Now::default() }
+    }
+
+    /// Sends `count` requests, and returns the outputs of the next `duration_ms`.
+    fn send_requests(
+        &mut self,
+        build_request: impl Fn(u32) -> Request,
+        count: u64,
+        duration_ms: u64,
+    ) -> RecordedOutputs {
+        for id in 0..count {
+            let frame =
+                ClientFrame::Request { id, request: build_request(id as u32), elapsed_ms: 0 };
+            let age = Duration::ZERO;
+            self.core.handle_input(Input::ClientFrame { connection: CONNECTION, frame, age });
+        }
+        let mut outputs = RecordedOutputs::default();
+        for _ in 0..duration_ms {
+            self.core.advance(self.now, &mut outputs);
+            self.now.monotonic = self.now.monotonic + Duration::from_millis(1);
+        }
+        outputs
+    }
+}
+
+/// Returns a function from the index of an account of `cell` to its request.
+fn create_requests(cell: CellId, operation: PostRequest) -> impl Fn(u32) -> Request {
+    move |index| {
+        let account = AccountKey { cell, index };
+        let session_id = IdCipher::new(ID_KEY).encrypt_session(SessionKey { account, number: 0 });
+        let token = Some(Token { session_id, secret: [0; 16] });
+        Request { token, idempotency_key: None, operation: operation.clone().into() }
+    }
+}
+
+#[test]
+fn unreachable_cell_exhausts_only_its_own_permits_and_reads_first() {
+    let mut harness = Harness::new();
+    let [cell, other_cell] = [Location::LAGOS, Location::default()].map(|it| it.to_cell());
+    assert_eq!(harness.send_requests(create_requests(cell, READ), 1, 2000).errors.len(), 1);
+    for operation in [READ, WRITE] {
+        let outputs = harness.send_requests(create_requests(cell, operation), 2048 + 1, 100);
+        assert_eq!(outputs.errors, [ErrorCode::Unavailable]);
+    }
+    let outputs = harness.send_requests(create_requests(other_cell, READ), 1, 1);
+    assert!(outputs.targets.contains(&Target::Cell(other_cell)));
+
+    harness.send_requests(create_requests(cell, READ), 0, 2000);
+    let outputs = harness.send_requests(create_requests(cell, WRITE), 4096 + 1, 100);
+    assert_eq!(outputs.errors, [ErrorCode::Unavailable]);
+}
+
+#[test]
+fn unanswered_sign_ins_at_their_limit_are_refused_as_unavailable() {
+    let outputs = Harness::new().send_requests(build_sign_in, 64 + 1, 1300);
+    assert_eq!(outputs.errors, [ErrorCode::Unavailable]);
+}
+
+#[test]
+fn sign_ins_that_wait_for_an_unreachable_target_leave_the_password_window_open() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.send_requests(build_sign_in, 1, 9000).errors.len(), 1);
+    assert_eq!(harness.send_requests(build_sign_in, 200, 1300).errors, []);
+}
+
+fn build_sign_in(_: u32) -> Request {
+    let password = Password("password".into());
+    let sign_in = AccountRequest::SignIn { handle: "amara".into(), password, source: 0 };
+    Request { token: None, idempotency_key: None, operation: sign_in.into() }
+}
