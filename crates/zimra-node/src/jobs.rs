@@ -136,4 +136,16 @@ mod tests {
         assert_eq!(pools.archive.state.lock().unwrap().thread_count, ARCHIVE_THREAD_COUNT);
         assert_eq!(pools.password_hash.state.lock().unwrap().thread_count, 0);
     }
+
+    /// On a starved machine, a thread of lower priority computes no hash within a request's timeout.
+    #[test]
+    #[should_panic(expected = "password hashes have a lower priority than workers")]
+    fn password_hashes_get_the_same_share_of_a_core_as_workers() {
+        let (pools, (sender, receiver)) = (JobPools::new(Threads::new().0), mpsc::channel());
+        let get_niceness = || rustix::process::nice(0).unwrap();
+        pools.run_task(JobPool::PasswordHash, move || sender.send(get_niceness()).unwrap());
+        // The kernel's limit of 19 would hide an increase.
+        let is_equal = receiver.recv().unwrap() == get_niceness().min(18);
+        assert!(is_equal, "password hashes have a lower priority than workers");
+    }
 }

@@ -68,7 +68,7 @@ pub(super) async fn create_conversation(
             if !is_repeat {
                 check_wait(service, group)?;
                 let cells = command.members.iter().map(|member| member.cell);
-                check_backlog(service, cell, DeliveryClass::Interactive, cells)?;
+                check_backlog(service, cell, DeliveryClass::Interactive, Some(group), cells)?;
                 take_token()?;
             }
             service.propose_write(cell, caller, Some(write), command).await?

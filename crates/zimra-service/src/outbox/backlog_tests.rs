@@ -217,6 +217,7 @@ fn backlog_of_long_posts_is_sent_within_the_bound_of_a_link() {
     cluster.set_reachable(satellite, true);
     let holder = cluster.get_holder(authors[0].key.cell);
     let count_sent_bytes = || holder.outbox.get_pump(DeliveryClass::Bulk).get_counters().sent_bytes;
+    let initial_bytes = count_sent_bytes();
     for _ in 0..100 {
         let previous_bytes = count_sent_bytes();
         cluster.advance_time(Duration::from_millis(200));
@@ -224,6 +225,8 @@ fn backlog_of_long_posts_is_sent_within_the_bound_of_a_link() {
         assert!(count_sent_bytes() - previous_bytes < 24 * MIB as u64);
     }
     assert_eq!(count_backlog(authors[0]), 0);
+    // The posts have 1.25 MiB, and all 40 cells are on one satellite.
+    assert!(count_sent_bytes() - initial_bytes < 2 * MIB as u64);
 }
 
 #[test]
@@ -253,7 +256,7 @@ fn age_of_entries_that_await_their_first_attempt_survives_a_failover() {
     let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
     let members = create_members(&cluster, 1);
     let group = create_group(admin, &members);
-    cluster.set_background_delay(Duration::from_millis(400));
+    cluster.set_background_delay(Duration::from_millis(150));
     rename_group(admin, group, 8000).unwrap();
     cluster.advance_time(Duration::from_secs(6));
     cluster.move_lease(admin.key.cell);
@@ -263,4 +266,44 @@ fn age_of_entries_that_await_their_first_attempt_survives_a_failover() {
     cluster.set_background_delay(Duration::ZERO);
     cluster.advance_time(Duration::from_secs(10));
     assert_eq!((get_row(members[0], group).0, get_age(admin)), (8000, Duration::ZERO));
+}
+
+#[test]
+fn bodies_of_long_posts_delay_no_notice() {
+    let cluster = create_cluster();
+    let sign_up = |index| TestUser::sign_up(&cluster, &format!("author{index}"), LAGOS);
+    let authors = Vec::from_iter((0..400).map(sign_up));
+    for index in 0..20 {
+        let follower = TestUser::sign_up(&cluster, &format!("follower{index}"), locate_cell(index));
+        for author in &authors {
+            let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
+            follower.execute(follow).unwrap();
+        }
+        cluster.move_lease_to(follower.key.cell, SatelliteId(index as u16));
+    }
+    cluster.advance_time(Duration::from_secs(2));
+    let post = PostRequest::CreatePost { text: "x".repeat(MAX_TEXT_BYTES), reply_to: None };
+    let requests = Vec::from_iter(authors.iter().map(|it| it.build_request(post.clone())));
+    let results = cluster.block_on(join_all(requests.iter().map(|it| cluster.send_request(it))));
+    assert!(results.iter().all(Result::is_ok));
+    cluster.advance_time(Duration::from_secs(3));
+    assert_eq!(get_age(authors[0]), Duration::ZERO);
+}
+
+#[test]
+fn backlog_of_one_account_stops_no_change_to_the_group_of_another() {
+    let cluster = create_cluster();
+    let [admin, other] = ["admin", "other"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let members = create_members(&cluster, 1000);
+    let (group, other_group) = (create_group(admin, &members), create_group(other, &members[..1]));
+    let satellite = SatelliteId(20);
+    members.iter().for_each(|member| cluster.move_lease_to(member.key.cell, satellite));
+    cluster.set_reachable(satellite, false);
+    rename_group(admin, group, 140).unwrap();
+    cluster.advance_time(Duration::from_secs(40));
+    assert_eq!(rename_group(admin, group, 1), Err(ErrorCode::Overloaded));
+    for _ in 0..3 {
+        rename_group(other, other_group, 1).unwrap();
+        cluster.advance_time(Duration::from_secs(3));
+    }
 }

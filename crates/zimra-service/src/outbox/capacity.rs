@@ -4,19 +4,25 @@
 //! follows. Only a write with a topic of its own needs a check: a new group, a change to one, a
 //! deletion or a reply.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
 use zimra_social::outbox::DeliveryClass;
 
+use super::fair_queue::Flow;
 use crate::Service;
 
 /// The time for which the entries before a new one may have waited for their first attempt.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// The backlog that a destination which answers must work off before it is sent more.
 const MAX_DESTINATION_ENTRY_COUNT: usize = 4096;
-/// The backlog, about 12 MB, from which a queue takes no more for any destination that has a part of it.
-const MAX_BACKLOG_ENTRY_COUNT: usize = 128 * 1024;
+/// The backlog, about 12 MB, from which a queue takes no more from the flows that have filled it.
+const SHARED_BACKLOG_ENTRY_COUNT: usize = 128 * 1024;
+/// The entries that a flow may have beyond that, for the destinations of one write.
+const FLOW_ENTRY_COUNT: usize = 1024;
+/// The backlog from which a queue takes no more for any destination that has a part of it.
+const MAX_BACKLOG_ENTRY_COUNT: usize = 1024 * 1024;
 
 /// Returns `Overloaded` while the outbox is too far behind to take a new topic of `conversation`.
 /// It runs on the holder of the conversation's home cell.
@@ -28,7 +34,7 @@ pub(crate) fn check_capacity(
     let cell = conversation.get_home_cell();
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
     let destinations = state.messaging.conversations.list_member_cells(conversation);
-    check_backlog(service, cell, DeliveryClass::Interactive, destinations)
+    check_backlog(service, cell, DeliveryClass::Interactive, Some(conversation), destinations)
 }
 
 /// Returns `Overloaded` while a new topic of `conversation` would follow one that is overdue.
@@ -41,10 +47,12 @@ pub(crate) fn check_wait(service: &Service, conversation: ConversationKey) -> Re
 }
 
 /// Returns `Overloaded` while a backlog of `cell` takes no new topic for one of `destinations`.
+/// A write without a `conversation` is charged with the entries of all flows.
 pub(crate) fn check_backlog(
     service: &Service,
     cell: CellId,
     class: DeliveryClass,
+    conversation: Option<ConversationKey>,
     destinations: impl IntoIterator<Item = CellId>,
 ) -> Result<(), Error> {
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
@@ -60,7 +68,15 @@ pub(crate) fn check_backlog(
         _ if total_count >= MAX_BACKLOG_ENTRY_COUNT => true,
         entry_count => entry_count >= MAX_DESTINATION_ENTRY_COUNT && !is_unreachable(cell),
     };
-    if destinations.into_iter().any(is_full) { Err(create_overloaded_error()) } else { Ok(()) }
+    let destinations = BTreeSet::from_iter(destinations);
+    let flow = conversation.map(Flow::from_conversation);
+    let entries = destinations.iter().flat_map(|&cell| queue.list_backlog(cell));
+    let mut own_entries =
+        entries.filter(|(topic, _)| flow.is_none_or(|it| it == Flow::from_topic(*topic)));
+    let is_refused = destinations.iter().copied().any(is_full)
+        || (total_count >= SHARED_BACKLOG_ENTRY_COUNT
+            && own_entries.nth(FLOW_ENTRY_COUNT).is_some());
+    if is_refused { Err(create_overloaded_error()) } else { Ok(()) }
 }
 
 fn create_overloaded_error() -> Error {

@@ -33,12 +33,14 @@ pub(crate) enum Attachment {
 
 /// Appends the envelopes that cover `versions` of `topic`, built from the current state. With a
 /// `destination`, they have at most one notice for that cell, and usually none for another.
+/// `includes_bodies` attaches new posts.
 pub(super) fn build_envelopes(
     service: &Service,
     state: &CellState,
     topic: Topic,
     versions: Versions,
     destination: Option<CellId>,
+    includes_bodies: bool,
     envelopes: &mut Vec<Envelope>,
 ) {
     match topic {
@@ -46,7 +48,15 @@ pub(super) fn build_envelopes(
             messaging::build_envelopes(state, topic, versions, destination, envelopes);
         }
         Topic::Publishing(topic) => {
-            publishing::build_envelopes(service, state, topic, versions, destination, envelopes);
+            publishing::build_envelopes(
+                service,
+                state,
+                topic,
+                versions,
+                destination,
+                includes_bodies,
+                envelopes,
+            );
         }
     }
 }

@@ -13,7 +13,7 @@ use zimra_social::{messaging, publishing};
 
 /// Identifies the topics that leave in order.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Flow {
+pub(super) enum Flow {
     /// The groups that this account created.
     Groups(AccountKey),
     /// The direct conversations in which this account has the lower key.
@@ -27,7 +27,11 @@ enum Flow {
 }
 
 impl Flow {
-    fn from_topic(topic: Topic) -> Self {
+    pub(super) fn from_conversation(conversation: ConversationKey) -> Self {
+        Self::from_topic(Topic::Messaging(messaging::Topic::Records(conversation)))
+    }
+
+    pub(super) fn from_topic(topic: Topic) -> Self {
         use publishing::Topic::{Block, FollowerCount, Head, MissedHead, Reply};
         match topic {
             Topic::Messaging(topic) => match topic.get_conversation() {
@@ -113,9 +117,17 @@ impl FairQueue {
         self.topics.remove(&topic)
     }
 
+    /// Returns the waiting attempt for the new records of `conversation`.
+    pub(super) fn find_records_attempt(
+        &self,
+        conversation: ConversationKey,
+    ) -> Option<FirstAttempt> {
+        self.topics.get(&Topic::Messaging(messaging::Topic::Records(conversation))).copied()
+    }
+
     /// Returns the position of the oldest entry that a new topic of `conversation` would follow.
     pub(super) fn find_oldest_position(&self, conversation: ConversationKey) -> Option<u64> {
-        let flow = Flow::from_topic(Topic::Messaging(messaging::Topic::Records(conversation)));
+        let flow = Flow::from_conversation(conversation);
         Some(self.topics.get(self.flows.get(&flow)?.front()?)?.position)
     }
 }

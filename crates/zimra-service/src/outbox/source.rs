@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use zimra_protocol::{CellId, ConversationKey, MonotonicTime, Now};
 use zimra_social::CellState;
-use zimra_social::messaging::Topic::OwnMessage;
+use zimra_social::messaging::Topic::{GroupChange, OwnMessage};
 use zimra_social::outbox::{DeliveryClass, Queue, Settle, Topic, Versions};
 
 use super::age::AgeCommits;
@@ -92,6 +92,10 @@ impl Source {
         self.read_position
     }
 
+    pub(super) fn get_unanswered_cost(&self) -> usize {
+        self.unanswered_cost
+    }
+
     pub(super) fn is_unreachable(&self, destination: CellId) -> bool {
         self.retries.is_unreachable(destination)
     }
@@ -129,6 +133,13 @@ impl Source {
                 Topic::Messaging(topic) => topic.find_own_message(state, version),
                 Topic::Publishing(_) => None,
             };
+            if let Topic::Messaging(change @ GroupChange(..)) = topic
+                && let Some(group) = change.get_conversation()
+                && let Some(attempt) = self.waiting_topics.find_records_attempt(group)
+            {
+                // The change may have removed the sender, whom that notice then does not reach.
+                self.add_own_message(&attempt, now);
+            }
             let versions = Versions { first: version, last: version };
             self.add_attempt(FirstAttempt { position, topic, versions, own_message }, now);
             self.read_position = position + 1;

@@ -9,7 +9,7 @@ use zimra_social::CellState;
 use zimra_social::outbox::DeliveryClass;
 
 use super::batches::list_destinations;
-use super::budget::{NOTICE_COST, get_step_cost, measure_cost};
+use super::budget::{NOTICE_COST, get_step_cost, get_window_cost, measure_cost};
 use super::envelope::{Envelope, build_envelopes};
 use super::retries::Retry;
 use super::source::{Delivery, Source};
@@ -59,7 +59,12 @@ impl Step {
                 };
                 let Some(delivery) = delivery else { break };
                 self.is_awaited |= is_retry;
-                self.add_delivery(service, state, source, delivery);
+                // Bodies only fill caches, so they get half of a step and of the window, and delay no
+                // notice. A retry would carry them for each cell, instead of for each satellite.
+                let includes_bodies = !is_retry
+                    && self.cost < end_cost - get_step_cost(class) / 2
+                    && source.borrow().get_unanswered_cost() < get_window_cost(class) / 2;
+                self.add_delivery(service, state, source, delivery, includes_bodies);
             }
             is_cut_short |= self.cost >= end_cost;
         }
@@ -73,6 +78,7 @@ impl Step {
         state: &CellState,
         shared_source: &Rc<RefCell<Source>>,
         delivery: Delivery,
+        includes_bodies: bool,
     ) {
         let (topic, versions, destination) = match delivery {
             Delivery::FirstAttempt(attempt) => (attempt.topic, attempt.versions, None),
@@ -81,7 +87,15 @@ impl Step {
             }
         };
         let start = self.envelopes.len();
-        build_envelopes(service, state, topic, versions, destination, &mut self.envelopes);
+        build_envelopes(
+            service,
+            state,
+            topic,
+            versions,
+            destination,
+            includes_bodies,
+            &mut self.envelopes,
+        );
         let envelopes = &mut self.envelopes[start..];
         if let Some(destination) = destination {
             // Names are built for all cells of an account's peers.

@@ -23,6 +23,7 @@ pub(crate) fn build_envelopes(
     topic: Topic,
     versions: Versions,
     destination: Option<CellId>,
+    includes_bodies: bool,
     envelopes: &mut Vec<Envelope>,
 ) {
     let topic = match (topic, destination) {
@@ -33,7 +34,7 @@ pub(crate) fn build_envelopes(
     };
     let (notice, destinations) = build_notice(state, topic, versions.first);
     let bodies = match &notice {
-        Notice::Head(author, head) => {
+        Notice::Head(author, head) if includes_bodies => {
             encode_new_posts(service, state, *author, head.revision, versions)
         }
         _ => None,

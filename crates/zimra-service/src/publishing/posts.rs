@@ -75,7 +75,7 @@ pub(super) async fn store_post(service: &Service, call: &StorePost) -> Result<Re
     let content = PostContent::from_record(record).ok_or(ErrorCode::Internal)?;
     let (author, stream) = (record.sender, StreamKey::Posts(record.sender));
     let parent_cell = content.reply_to.map(|parent| parent.author.cell);
-    check_backlog(service, author.cell, DeliveryClass::Bulk, parent_cell)?;
+    check_backlog(service, author.cell, DeliveryClass::Bulk, None, parent_cell)?;
     let build_command = |append| CreatePost { append, is_parent_missing };
     let stored =
         service.append_record(stream, record.clone(), lookup.as_ref(), build_command).await?;

@@ -236,3 +236,26 @@ fn stream_continues_after_a_forced_recovery_lost_a_deletion() {
     cluster.advance_time(DELIVERY_TIME);
     assert_eq!(list_sequences(&select_messages(&stream.take_events())), [1]);
 }
+
+#[test]
+#[should_panic(expected = "the deletions held back the older messages")]
+fn stream_catches_up_while_another_member_keeps_deleting() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let cursor = far.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    for index in 0..320 {
+        near.send_text(conversation_id, &"x".repeat(if index < 20 { 16_000 } else { 1 })).unwrap();
+    }
+    cluster.advance_time(DELIVERY_TIME);
+    // The new holder has no cached record, and a fetch takes longer than one tick of the outbox.
+    cluster.move_lease(far.key.cell);
+    cluster.set_link_rate(300_000);
+    let stream = far.subscribe(Some(cursor));
+    for sequence in 21..320 {
+        near.execute(ConversationRequest::DeleteMessage { conversation_id, sequence }).unwrap();
+    }
+    let early_count = select_messages(&stream.take_events()).len();
+    cluster.advance_time(20 * DELIVERY_TIME);
+    assert_eq!(early_count + select_messages(&stream.take_events()).len(), 320);
+    assert!(early_count >= 20, "the deletions held back the older messages");
+}

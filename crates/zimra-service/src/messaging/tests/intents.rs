@@ -175,3 +175,25 @@ fn unacknowledged_message_is_read_by_its_sender_although_its_notice_merges_with_
         assert_eq!((get_numbers(&row), row.unread_count), ((3, 2), 1), "{is_reachable}");
     }
 }
+
+#[test]
+fn unacknowledged_message_is_read_by_its_sender_who_is_removed_in_the_same_tick() {
+    let cluster = TestCluster::new();
+    let (near, far, direct_id) = create_far_pair(&cluster);
+    let conversation_id = near.create_conversation(&[far], Some("Group")).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    // An idle outbox would send the message's notice before the removal commits.
+    near.send_text(direct_id, "hello").unwrap();
+    let holder = cluster.get_holder(near.key.cell);
+    let conversation = holder.shared.cipher.decrypt_conversation(conversation_id).unwrap();
+    let (idempotency_key, created_at) = (Some(generate_key()), cluster.get_time().wall);
+    let record = Record { sender: far.key, idempotency_key, created_at, body: encode_text("own") };
+    let append = holder.append_record(conversation.into(), record, None, AppendMessage);
+    let removal = ConversationRequest::RemoveMember { conversation_id, account_id: far.id };
+    let removal = near.build_request(removal);
+    let writes = futures::future::try_join(append, holder.handle_request(&removal, 0));
+    cluster.block_on(writes).unwrap();
+    cluster.advance_time(COLLECTION_TIME);
+    let row = far.list_conversations(SyncPosition::Newest, 1).items.remove(0);
+    assert_eq!((get_numbers(&row), row.unread_count), ((2, 1), 0));
+}

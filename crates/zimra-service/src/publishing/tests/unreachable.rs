@@ -79,3 +79,21 @@ fn account_lists_keep_an_unreachable_account_without_its_names() {
         assert_eq!(load_list(carol, 20, |page| PostRequest::ListBlocks { page }), [handle]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the feed is unavailable")]
+fn feed_has_the_posts_of_reachable_cells_behind_an_unreachable_post() {
+    use crate::testing::user::{DHAKA, LAGOS};
+    let cluster = TestCluster::new();
+    let [reader, near, far] = [("reader", LAGOS), ("near", LAGOS), ("far", DHAKA)]
+        .map(|(handle, home)| TestUser::sign_up(&cluster, handle, home));
+    for author in [near, far] {
+        let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
+        reader.execute(follow).unwrap();
+        author.execute(PostRequest::CreatePost { text: "hello".into(), reply_to: None }).unwrap();
+        cluster.advance_time(Duration::from_secs(2));
+    }
+    far.set_cell_reachable(false);
+    let load = PostRequest::GetFeed { position: SyncPosition::Newest, limit: 20 };
+    reader.execute(load).expect("the feed is unavailable");
+}
