@@ -1,0 +1,14 @@
+# A large reply on a slow link was sent three times
+
+clients-7. Found by a model tester of the clients.
+
+**Symptom.** At 20 Mbit/s, one page of 3.3 MB was hedged twice, and another account's posts got `outcome_unknown`.
+
+**Cause.** Only a complete frame showed that a satellite works, and the answer to the probe waited behind the page.
+
+**Fix.** Further bytes of an incomplete frame of at least 64 KiB count as the answer to a probe, for hedges and pings.
+
+**Cost.** None measured. Small replies still wait behind a large one, so a link that needs over 1.8 s for one page still fails others' writes.
+
+**Tests.** `large_reply_on_a_slow_link_causes_no_hedge_and_no_failover` fails without the fix. It asserts on a simulated clock what the cluster's isolation
+tests no longer do for large reads: no failover. No test asserts that for large requests.
