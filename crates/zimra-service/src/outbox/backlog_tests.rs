@@ -254,18 +254,16 @@ fn age_of_waiting_entries_and_of_a_backlog_survives_failovers() {
 fn age_of_entries_that_await_their_first_attempt_survives_a_failover() {
     let cluster = create_cluster();
     let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
-    let members = create_members(&cluster, 1);
+    let members = create_members(&cluster, 1000);
     let group = create_group(admin, &members);
-    cluster.set_background_delay(Duration::from_millis(150));
-    rename_group(admin, group, 8000).unwrap();
+    rename_group(admin, group, 2000).unwrap();
     cluster.advance_time(Duration::from_secs(6));
     cluster.move_lease(admin.key.cell);
     assert_eq!(count_backlog(admin), 0);
-    assert!(get_row(members[0], group).0 < 8000);
+    assert!(get_row(members[0], group).0 < 2000);
     assert!(get_age(admin) >= Duration::from_millis(3500), "{:?}", get_age(admin));
-    cluster.set_background_delay(Duration::ZERO);
     cluster.advance_time(Duration::from_secs(10));
-    assert_eq!((get_row(members[0], group).0, get_age(admin)), (8000, Duration::ZERO));
+    assert_eq!((get_row(members[0], group).0, get_age(admin)), (2000, Duration::ZERO));
 }
 
 #[test]
