@@ -181,6 +181,8 @@ pub(crate) struct VoteResponse {
     /// The lowest term in which the responder can vote.
     pub(crate) min_term: Term,
     pub(crate) history: History,
+    /// Whether the responder has a group's initial state and no entry, as on an empty disk.
+    pub(crate) is_initial: bool,
 }
 
 /// The vote of the leader of `term` for `successor` in the next term, with a promise.

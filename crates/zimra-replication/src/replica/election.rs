@@ -117,6 +117,7 @@ impl<M: StateMachine> Replica<M> {
             term: self.term,
             min_term: self.get_min_vote_term(),
             history: self.get_history(),
+            is_initial: self.state.is_some() && self.log.get_last().index == 0,
         }
     }
 

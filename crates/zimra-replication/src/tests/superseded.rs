@@ -148,3 +148,19 @@ fn fixed_group_with_two_empty_disks_waits_for_a_forced_recovery() {
     cluster.wait_for_convergence();
     assert_eq!(cluster.count_commands(0), Some(2));
 }
+
+#[test]
+fn empty_disk_of_a_fixed_group_stays_bad_after_it_learns_the_term() {
+    let mut cluster = Cluster::start_fixed(Config::default(), 1);
+    cluster.crash(2);
+    cluster.wait_until(from_ms(2000), |cluster| cluster.find_readable().is_some());
+    let holder = cluster.find_readable().unwrap();
+    cluster.write(holder, 0);
+    cluster.restart_with_old_disk(1 - holder, 0);
+    cluster.run_for(from_ms(15_000));
+    cluster.restart_with_old_disk(holder, 0);
+    cluster.restart(2);
+    cluster.run_for(from_ms(30_000));
+    let command_count = cluster.find_readable().and_then(|node| cluster.count_commands(node));
+    assert!(command_count.is_none_or(|count| count == 2), "it serves {command_count:?} commands");
+}
