@@ -73,3 +73,13 @@ fn fixed_group_does_not_start_again_empty_beside_its_substitute_voters() {
     cluster.heal_and_check().unwrap();
     assert_eq!(cluster.count_commands(0), Some(3));
 }
+
+#[test]
+#[should_panic(expected = "the lost voters serve")]
+fn lost_voters_that_start_first_elect_no_holder() {
+    let mut cluster = start_recovered_from_learner(Cluster::crash);
+    (3..7).for_each(|node| cluster.crash(node));
+    (0..3).for_each(|node| cluster.restart(node));
+    cluster.run_for(from_ms(5000));
+    assert_eq!(cluster.find_readable(), None, "the lost voters serve");
+}

@@ -164,3 +164,16 @@ fn empty_disk_of_a_fixed_group_stays_bad_after_it_learns_the_term() {
     let command_count = cluster.find_readable().and_then(|node| cluster.count_commands(node));
     assert!(command_count.is_none_or(|count| count == 2), "it serves {command_count:?} commands");
 }
+
+#[test]
+#[should_panic(expected = "the voters wait for other hosts")]
+fn voters_that_share_a_host_recover_while_two_hosts_are_down() {
+    let mut cluster = Cluster::new(5, Config::default(), 1);
+    cluster.hosts = vec![0, 1, 1, 2, 3];
+    cluster.create_group();
+    cluster.wait_for_convergence();
+    (0..5).for_each(|node| cluster.crash(node));
+    (0..3).for_each(|node| cluster.restart(node));
+    cluster.run_for(from_ms(30_000));
+    assert!(cluster.find_readable().is_some(), "the voters wait for other hosts");
+}
