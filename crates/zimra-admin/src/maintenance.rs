@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{self, Instant};
+use zimra_protocol::STRICT_GENERATION_FLAG;
 use zimra_protocol::admin::{AccountSelector, AdminRequest, CoreRequest, ReplicaFilter};
 
 use crate::{AdminClient, Cluster, ClusterStatus, GroupName, GroupStatus};
@@ -58,7 +59,8 @@ impl AdminClient {
             bail!("satellite {} is running: stop every host first", report.satellite);
         }
         let mut config = (*self.cluster.config).clone();
-        config.restore_generation = select_next_generation(config.restore_generation)?;
+        let previous = config.restore_generation & !STRICT_GENERATION_FLAG;
+        config.restore_generation = select_next_generation(previous)? | STRICT_GENERATION_FLAG;
         self.cluster.update_config(config)
     }
 

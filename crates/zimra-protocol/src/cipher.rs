@@ -17,6 +17,10 @@ use crate::{
     SessionId, SessionKey,
 };
 
+/// The bit of a restore generation that makes it invalidate session ids and message cursors too.
+/// The generations of versions up to 0.4.0 lack it, because those issued both without a generation.
+pub const STRICT_GENERATION_FLAG: u64 = 1 << 52;
+
 const ACCOUNT_TAG: u8 = 1;
 const SESSION_TAG: u8 = 2;
 const POST_TAG: u8 = 3;
@@ -80,7 +84,9 @@ impl IdCipher {
 
     /// Returns the id of a session.
     pub fn encrypt_session(&self, session: SessionKey) -> SessionId {
-        let value = self.restore_generation << u32::BITS | u64::from(session.number);
+        let is_strict = self.restore_generation & STRICT_GENERATION_FLAG != 0;
+        let generation = if is_strict { self.restore_generation } else { 0 };
+        let value = generation << u32::BITS | u64::from(session.number);
         SessionId(self.encrypt(SESSION_TAG, session.account, value))
     }
 

@@ -27,7 +27,7 @@ mod scheduling;
 mod state_machine;
 mod time;
 
-pub use cipher::{CursorKind, IdCipher};
+pub use cipher::{CursorKind, IdCipher, STRICT_GENERATION_FLAG};
 pub use error::{Error, ErrorCode};
 pub use fair_queue::FairQueue;
 pub use idempotency_key::IdempotencyKey;

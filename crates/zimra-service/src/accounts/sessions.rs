@@ -157,9 +157,12 @@ pub(super) async fn revoke_session(
     let session = match authenticate_revocation_token(service, request, session_id)? {
         Some(session) => session,
         None => {
-            let caller = admit_request(service, request)?.account;
-            (service.shared.cipher.decrypt_current_session(session_id))
-                .filter(|session| session.account == caller)
+            let caller = admit_request(service, request)?;
+            // A token keeps the id of its sign-in, which may be of an earlier restore generation.
+            let is_own = request.token.is_some_and(|token| token.session_id == session_id);
+            (is_own.then_some(caller))
+                .or_else(|| service.shared.cipher.decrypt_current_session(session_id))
+                .filter(|session| session.account == caller.account)
                 .ok_or_else(|| Error::new(ErrorCode::NotFound, "the session does not exist"))?
         }
     };

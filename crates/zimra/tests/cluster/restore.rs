@@ -178,6 +178,40 @@ fn password_change_in_the_backup_can_be_repeated_after_a_restore() {
     change_password(&user);
 }
 
+#[test]
+fn device_in_the_backup_signs_out_after_a_restore() {
+    let environment = Environment::new();
+    let (_server, user, session_id) = restore_backup(&environment, true, |_, user| {
+        get_text(&user.get("/v1/sessions")["items"][0], "session_id")
+    });
+    user.expect_success("DELETE", &format!("/v1/sessions/{session_id}"), "", Value::Null);
+    assert_eq!(user.send_request("GET", "/v1/accounts/me", "", Value::Null).0, 401);
+}
+
+/// Version 0.4.0 issued the same session ids and message cursors in every generation.
+#[test]
+fn generation_of_version_0_4_0_keeps_its_session_ids_and_message_cursors() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let mut user = User::sign_up(&server, "ada");
+    let mut conversation = Conversation::create(&user, &User::sign_up(&server, "chidi"));
+    (0..4).for_each(|_| _ = conversation.send_message(&user));
+    let (device, session_id) = user.add_device();
+    server.stop(Signal::TERM);
+    let path = environment.get_path("zimra-data/cluster.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    let config = config.replace("restore_generation = 0", "restore_generation = 1790000000");
+    fs::write(&path, config).unwrap();
+    let _server = resume_cluster(&environment, &mut user);
+    assert_ne!(user.get("/v1/accounts/me")["account_id"], user.account_id);
+
+    let page = user.get(&format!("{}?cursor=after-3", get_messages_path(&user)));
+    assert_eq!(list_texts(&page), ["message-4"]);
+    user.expect_success("DELETE", &format!("/v1/sessions/{session_id}"), "", Value::Null);
+    let device = user.with_token(&device.token);
+    assert_eq!(device.send_request("GET", "/v1/accounts/me", "", Value::Null).0, 401);
+}
+
 /// journal/restore-without-marking.md shows why the cluster cannot recognize every such restore.
 #[test]
 #[should_panic(expected = "the id of a lost account names another person")]
