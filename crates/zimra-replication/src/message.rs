@@ -176,13 +176,11 @@ pub(crate) struct VoteResponse {
     pub(crate) is_granted: bool,
     /// `None` from a satellite without a replica.
     pub(crate) replica: Option<ReplicaId>,
-    /// The highest term that the responder has seen.
+    /// The highest term that the responder has seen, or 0 if it has only the initial state.
     pub(crate) term: Term,
     /// The lowest term in which the responder can vote.
     pub(crate) min_term: Term,
     pub(crate) history: History,
-    /// Whether the responder has a group's initial state and no entry, as on an empty disk.
-    pub(crate) is_initial: bool,
 }
 
 /// The vote of the leader of `term` for `successor` in the next term, with a promise.

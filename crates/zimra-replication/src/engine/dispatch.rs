@@ -235,7 +235,6 @@ impl<M: StateMachine> Engine<M> {
             term: tombstone.term,
             min_term,
             history: tombstone.history.clone(),
-            is_initial: false,
         };
         let message = GroupMessage::VoteResponse { candidate: request.candidate, response };
         let context = &mut self.context;

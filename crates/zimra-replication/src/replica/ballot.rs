@@ -71,14 +71,12 @@ impl Ballot {
 
     /// Returns the satellites that have not granted, or whose grant shows a bad disk: they know
     /// nothing of the group, or only what they knew before their voter existed. A fixed group's
-    /// replica on an empty disk has the history of index 0, but may have learned the current term.
+    /// replica on an empty disk has the history of index 0.
     fn list_unusable_grants(&self, log: &Log) -> Vec<SatelliteId> {
         let membership = log.get_membership();
-        let has_commit = self.responses.iter().any(|(_, it)| it.history.get_position().index > 0);
         let has_usable_grant = |voter: Member| {
             self.find_grant(voter.satellite).is_some_and(|grant| {
                 grant.history != History::Unknown
-                    && !(grant.is_initial && has_commit)
                     && (grant.history.get_position().index >= voter.replica.first_index.max(1)
                         || grant.term >= log.get_membership_position().term)
             })

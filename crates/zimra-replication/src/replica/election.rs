@@ -110,14 +110,15 @@ impl<M: StateMachine> Replica<M> {
     }
 
     fn build_vote_response(&self, kind: VoteKind, is_granted: bool) -> VoteResponse {
+        // A replica on an empty disk can learn the current term, which must not vouch for that disk.
+        let is_initial = self.state.is_some() && self.log.get_last().index == 0;
         VoteResponse {
             kind,
             is_granted,
             replica: Some(self.member.replica),
-            term: self.term,
+            term: if is_initial { 0 } else { self.term },
             min_term: self.get_min_vote_term(),
             history: self.get_history(),
-            is_initial: self.state.is_some() && self.log.get_last().index == 0,
         }
     }
 
