@@ -33,7 +33,16 @@ impl AdminClient {
             // This is repeated because a satellite that restarts is no longer draining.
             self.set_draining(host, true).await?;
             let status = self.get_cluster_status().await;
-            let dependents = Drain::new(&self.cluster.schedule, host, &status).list_dependents();
+            let drain = Drain::new(&self.cluster.schedule, host, &status);
+            // Of two concurrent drains, at least the later one sees the other here.
+            if drain.is_other_host_draining() && !can_start(&status) {
+                self.set_draining(host, false).await?;
+                bail!(
+                    "the drain is undone: another host is draining too, and every cell, directory \
+                     shard and archive shard needs {required_count} hosts that are not"
+                );
+            }
+            let dependents = drain.list_dependents();
             let Some(first) = dependents.first() else { return Ok(()) };
             ensure!(
                 start.elapsed() < timeout,
@@ -91,6 +100,10 @@ impl<'a> Drain<'a> {
             remaining_hosts: remaining.iter().map(get_host).collect(),
             remaining,
         }
+    }
+
+    fn is_other_host_draining(&self) -> bool {
+        self.status.satellites.iter().any(|it| it.is_draining && !self.drained.contains(&it.id))
     }
 
     /// Returns the names of the groups and archive shards for which the host is not safe to stop.

@@ -78,6 +78,21 @@ impl Creation {
         true
     }
 
+    /// Repeats the claim of the active cell `group`, which a forced recovery of the directory shard
+    /// `shard` may have lost. Inactive attempts and the cells of other shards are skipped.
+    pub(crate) async fn register_cell(&self, group: GroupId, shard: u16) -> Result<(), Error> {
+        let GroupId::Cell { cell, attempt } = group else { return Ok(()) };
+        let key = DirectoryKey::Cell(cell);
+        if key.select_shard(self.worker.cluster.directory_shard_count) != shard {
+            return Ok(());
+        }
+        self.groups.get_status(group).ok_or(ErrorCode::NotHolder)?;
+        if self.groups.is_active(group) {
+            self.sender.call_directory(key, Some(DirectoryEntry::Attempt(attempt))).await?;
+        }
+        Ok(())
+    }
+
     /// Runs on every replica until it is active or gone. Returns true instead if its attempt has
     /// lost, because no holder retires the followers of such an attempt.
     pub(crate) async fn wait_until_superseded(&self, cell: CellId, attempt: u32) -> bool {

@@ -316,11 +316,10 @@ impl NodeCore {
             }
             Input::ClientClosed { connection } => self.clients.close_connection(connection),
             Input::Admin { id, request } => {
-                let (worker, groups, service) =
-                    (worker.clone(), groups.clone(), self.service.clone());
+                let (creation, service) = (self.leases.creation.clone(), self.service.clone());
                 self.worker.spawn_task(Box::pin(async move {
-                    let result = execute_admin_request(&worker, &groups, &service, request).await;
-                    worker.outgoing.borrow_mut().admin_replies.push((id, result));
+                    let result = execute_admin_request(&creation, &service, request).await;
+                    creation.worker.outgoing.borrow_mut().admin_replies.push((id, result));
                 }))
             }
             Input::LogSynced { batch_number } => {
@@ -440,12 +439,13 @@ fn list_directory_groups(
 }
 
 async fn execute_admin_request(
-    worker: &Worker,
-    groups: &Groups,
+    creation: &Creation,
     service: &Service,
     request: CoreRequest,
 ) -> Result<(), Error> {
+    let Creation { worker, groups, .. } = creation;
     match request {
+        CoreRequest::RegisterCell { group, shard } => creation.register_cell(group, shard).await,
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
         CoreRequest::Archive { cell } => service.archive_cell(cell).await,
         CoreRequest::Suspend { account, is_suspended, key } => {

@@ -60,6 +60,9 @@ pub enum CoreRequest {
     /// Archives the records of `cell` that are due, without waiting for its next inspection. Any
     /// worker of any satellite routes it.
     Archive { cell: CellId },
+    /// Restores the entry of the active cell `group`, if it belongs in the directory shard `shard`.
+    /// It is sent to the worker that has a replica.
+    RegisterCell { group: GroupId, shard: u16 },
 }
 
 /// How an operator names an account.

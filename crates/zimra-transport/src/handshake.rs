@@ -59,7 +59,13 @@ pub(crate) struct Hello {
 /// What the connector claims to be.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Origin {
-    Satellite { id: SatelliteId, host_generation: u64, setting_hashes: Vec<SettingHash> },
+    Satellite {
+        id: SatelliteId,
+        host_generation: u64,
+        /// The entry of `host_generations` that the connector has for the acceptor's host.
+        acceptor_generation: u64,
+        setting_hashes: Vec<SettingHash>,
+    },
     Terminal(Location),
     Admin,
 }
@@ -67,12 +73,19 @@ pub(crate) enum Origin {
 impl Origin {
     pub(crate) fn from_satellite(
         id: SatelliteId,
+        acceptor: SatelliteId,
         cluster: &ClusterConfig,
         schedule: &Schedule,
         settings: &SharedSettings,
     ) -> Self {
-        let host_generation = cluster.get_host_generation(schedule.get_host(id));
-        Self::Satellite { id, host_generation, setting_hashes: settings.list_hashes() }
+        let [host_generation, acceptor_generation] =
+            [id, acceptor].map(|it| cluster.get_host_generation(schedule.get_host(it)));
+        Self::Satellite {
+            id,
+            host_generation,
+            acceptor_generation,
+            setting_hashes: settings.list_hashes(),
+        }
     }
 }
 
@@ -105,4 +118,9 @@ pub enum Refusal {
          stopped or, if it is the new machine, restart it with the cluster.toml that `replace` wrote"
     )]
     ReplacedHost,
+    /// The connector has a higher entry of `host_generations` for the satellite's own host.
+    #[error(
+        "it runs on a machine that `zimra replace` has replaced, or with an older cluster.toml"
+    )]
+    ReplacedAcceptor,
 }

@@ -105,7 +105,7 @@ impl Connector {
         peer: SatelliteId,
     ) -> Result<(), TransportError> {
         let origin =
-            Origin::from_satellite(id, &self.cluster, &self.schedule, &self.hash_settings());
+            Origin::from_satellite(id, peer, &self.cluster, &self.schedule, &self.hash_settings());
         let hello = Hello { satellite: peer, service: Service::Peers, origin };
         self.connect::<(), ()>(hello, 0, None).await.map(drop)
     }

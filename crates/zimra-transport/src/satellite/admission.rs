@@ -32,8 +32,19 @@ pub(super) fn check_hello(
     }
     let location = match (role, &hello.origin, service) {
         (Role::Admin, Origin::Admin, Service::Admin) => return Ok(None),
-        (Role::Host, Origin::Satellite { id, host_generation, setting_hashes }, Service::Peers) => {
-            return check_peer(network, *id, *host_generation, setting_hashes).map(|()| None);
+        (
+            Role::Host,
+            Origin::Satellite { id, host_generation, acceptor_generation, setting_hashes },
+            Service::Peers,
+        ) => {
+            return check_peer(
+                network,
+                *id,
+                *host_generation,
+                *acceptor_generation,
+                setting_hashes,
+            )
+            .map(|()| None);
         }
         (Role::Terminal | Role::Admin, Origin::Terminal(location), Service::Worker(_)) => *location,
         _ => return Err(Refusal::WrongRole(role)),
@@ -54,6 +65,7 @@ fn check_peer(
     network: &Network,
     id: SatelliteId,
     host_generation: u64,
+    acceptor_generation: u64,
     setting_hashes: &[SettingHash],
 ) -> Result<(), Refusal> {
     if let Some(name) = network.settings.find_peer_mismatch(setting_hashes) {
@@ -65,6 +77,11 @@ fn check_peer(
     // A higher generation is accepted, because a new machine starts before the others learn of it.
     if host_generation < network.cluster.get_host_generation(network.schedule.get_host(id)) {
         return Err(Refusal::ReplacedHost);
+    }
+    // A connection carries both directions, so a replaced machine must not accept one either.
+    let own_host = network.schedule.get_host(network.satellite);
+    if network.cluster.get_host_generation(own_host) < acceptor_generation {
+        return Err(Refusal::ReplacedAcceptor);
     }
     Ok(())
 }

@@ -165,8 +165,21 @@ fn satellite_of_a_replaced_host_is_refused() {
     assert_peer_is_refused(|config| config.host_generations = vec![1]);
 }
 
-fn assert_peer_is_refused(change_config: fn(&mut zimra_config::ClusterConfig)) {
+#[test]
+fn satellite_of_a_replaced_host_accepts_no_peer() {
     let mut cluster = TestCluster::without_emulation();
+    Arc::make_mut(&mut cluster.config).host_generations = vec![1];
+    assert_receiver_refuses(cluster, |config| config.host_generations.clear());
+}
+
+fn assert_peer_is_refused(change_config: fn(&mut zimra_config::ClusterConfig)) {
+    assert_receiver_refuses(TestCluster::without_emulation(), change_config);
+}
+
+fn assert_receiver_refuses(
+    mut cluster: TestCluster,
+    change_config: fn(&mut zimra_config::ClusterConfig),
+) {
     let mut sender = cluster.start_links(FIRST);
     change_config(Arc::make_mut(&mut cluster.config));
     cluster.schedule = cluster.config.build_schedule().unwrap().into();

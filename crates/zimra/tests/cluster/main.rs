@@ -16,6 +16,7 @@ mod isolation;
 mod launcher;
 mod maintenance;
 mod monitoring;
+mod operator_faults;
 mod replacement;
 mod restore;
 mod rust_client;

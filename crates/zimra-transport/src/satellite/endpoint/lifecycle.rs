@@ -80,7 +80,7 @@ impl Endpoint {
         let socket = self.network.connect_socket(satellite)?;
         let mut stream = Stream::connect(socket, &self.network.tls, self.service)?;
         let Network { satellite: id, cluster, schedule, settings, .. } = &*self.network;
-        let origin = Origin::from_satellite(*id, cluster, schedule, settings);
+        let origin = Origin::from_satellite(*id, satellite, cluster, schedule, settings);
         let hello = Hello { satellite, service: self.service, origin };
         append_frame(&mut stream.output, &hello, MAX_HELLO_BYTES)?;
         Ok(self.add_connection(stream, State::Connecting(satellite)))
