@@ -1,7 +1,24 @@
 # A live cell was created again after a directory recovery
 
-- **Found by:** a model tester of the operator's tools (operator3-7).
-- **Symptom:** Two groups served one cell, and account ids were reused.
-- **Cause:** The surviving voter lacked the entry of the cell, and nothing claimed it again.
-- **Fix:** `recover --directory-shard` registers every active cell with a reachable replica, at one request per cell. Still open: a cell without a reachable replica gets no entry until the command is repeated, and the shard accepts other claims before the registration ends.
-- **Test:** `recovered_directory_shard_has_the_cell_that_its_voter_missed`
+**Found by** a model tester of the operator's tools, on real processes (operator3-7).
+
+**Symptom.** Long after `recover --directory-shard`, two groups served one cell, account ids were reused, and the status was healthy.
+
+**Cause.** The surviving voter had missed the cell's claim, and an active cell never claimed again.
+
+**Fix.**
+
+- The forced recovery's first command marks the shard as incomplete. It then answers `unavailable` for a cell without an entry.
+- `recover` registers every reported cell, and clears the mark unless the unreachable satellites could be all three voters of a cell.
+- An elected holder repeats its cell's claim after 5 s. That covers a cell that was hidden on two hosts during a drain, and entries that 0.4.0 lost.
+- `status` lists an incomplete shard, and a served cell whose attempt the directory does not name.
+
+**First attempt.** Only the registration, after the shard already served. It left a window, and skipped unreachable cells silently.
+
+**Cost.** One directory read for each election. No new cell in a recovered shard while three hosts are down.
+
+**What remains.** A cell that was on two hosts, which are both lost with the two directory voters, is created again by a sign-up before it returns. The status then lists it.
+Requiring every satellite would prevent that, but would stop the creation of cells after every loss of two hosts.
+
+**Tests.** Each failed without its part of the fix: `recovered_directory_shard_has_the_cell_that_its_voter_missed`,
+`recovered_directory_shard_creates_no_cell_while_one_may_be_unreachable`, `cell_that_returns_after_the_registration_claims_its_entry_again`.

@@ -12,6 +12,7 @@ mod fault;
 mod fixed_keys;
 mod launcher;
 mod maintenance;
+mod recovery;
 mod satellite_data;
 mod status;
 

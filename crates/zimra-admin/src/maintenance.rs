@@ -1,21 +1,18 @@
-//! Operator procedures: replacing hosts, restores, overriding recovery, suspensions.
+//! Operator procedures: replacing hosts, restores, suspensions.
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::stream::{self, StreamExt, TryStreamExt};
+use anyhow::{Result, bail, ensure};
 use tokio::time::{self, Instant};
 use zimra_protocol::STRICT_GENERATION_FLAG;
 use zimra_protocol::admin::{AccountSelector, AdminRequest, CoreRequest, ReplicaFilter};
 
-use crate::{AdminClient, Cluster, ClusterStatus, GroupName, GroupStatus};
+use crate::{AdminClient, Cluster, ClusterStatus};
 
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The number of satellites that are asked to route a request before it fails.
 const ROUTING_ATTEMPT_COUNT: usize = 5;
-const REGISTRATION_CONCURRENCY: usize = 32;
 
 impl AdminClient {
     /// Polls the cluster's status until `is_done` accepts it or `timeout` has passed, and returns
@@ -64,63 +61,6 @@ impl AdminClient {
         let previous = config.restore_generation & !STRICT_GENERATION_FLAG;
         config.restore_generation = select_next_generation(previous)? | STRICT_GENERATION_FLAG;
         self.cluster.update_config(config)
-    }
-
-    /// Recovers the unavailable group `name` from its reachable replicas, which loses the writes
-    /// that only the others have. It returns when the group can commit again.
-    pub async fn force_recovery(&self, name: GroupName, timeout: Duration) -> Result<()> {
-        let status = self.get_cluster_status().await;
-        let group = status.find_group(name);
-        if group.is_some_and(GroupStatus::is_available) {
-            // An earlier command may have been interrupted after the recovery itself.
-            if let GroupName::DirectoryShard(shard) = name {
-                self.register_cells(shard, timeout).await?;
-            }
-            bail!("{name} is available and needs no recovery");
-        }
-        let (satellite, group) = group
-            .and_then(|group| group.newest_replica)
-            .with_context(|| format!("no reachable satellite has a replica of {name}"))?;
-        let request = AdminRequest::Core(CoreRequest::ForceRecovery { group });
-        let is_recovered =
-            |status: &ClusterStatus| status.find_group(name).is_some_and(GroupStatus::is_available);
-        let start = Instant::now();
-        loop {
-            // This is repeated because a holder without a quorum ignores it until it has resigned.
-            self.send_request(satellite, request.clone(), REQUEST_TIMEOUT).await?;
-            let status = self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_recovered).await;
-            if is_recovered(&status) {
-                let GroupName::DirectoryShard(shard) = name else { return Ok(()) };
-                return self.register_cells(shard, timeout).await;
-            }
-            ensure!(
-                start.elapsed() < timeout,
-                "{name} is still unavailable after {timeout:?}: `zimra status` lists the satellites \
-                 that it waits for"
-            );
-        }
-    }
-
-    /// Restores the entries of the directory shard `shard` for all cells with a reachable replica.
-    /// A cell without an entry would be created a second time.
-    async fn register_cells(&self, shard: u16, timeout: Duration) -> Result<()> {
-        let start = Instant::now();
-        loop {
-            let groups = self.get_cluster_status().await.groups;
-            let replicas = Vec::from_iter(groups.iter().filter_map(|group| group.newest_replica));
-            let requests = stream::iter(replicas).map(|(satellite, group)| {
-                let request = AdminRequest::Core(CoreRequest::RegisterCell { group, shard });
-                self.send_request(satellite, request, REQUEST_TIMEOUT)
-            });
-            let results = requests.buffer_unordered(REGISTRATION_CONCURRENCY);
-            let Err(error) = results.try_collect::<Vec<_>>().await else { return Ok(()) };
-            ensure!(
-                start.elapsed() < timeout,
-                "directory shard {shard} may still lack cells after {timeout:?}, so repeat the \
-                 command: {error}"
-            );
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
     }
 
     /// Suspends or reinstates `account`.

@@ -3,15 +3,18 @@
 //! Any number of attempts may start, each as a group of its own. An attempt grows to three voters,
 //! then claims the cell in the directory, and serves only after the directory has named it. The
 //! claim never changes and its group is durable before it, so a cell is never created again, empty.
+//! A forced recovery of the directory can lose claims, so the shard then refuses new ones until the
+//! existing cells are registered again.
 
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use zimra_protocol::{CellId, Error, ErrorCode, GroupId, Priority};
 use zimra_service::{CallOptions, RETRY_DELAY};
 
 use crate::caller::CallSender;
-use crate::directory::{DirectoryEntry, DirectoryKey};
+use crate::directory::{DirectoryEntry, DirectoryKey, DirectoryState};
 use crate::group_state::ACTIVATE_COMMAND;
 use crate::groups::Groups;
 use crate::wire::{HolderCall, Target};
@@ -78,19 +81,44 @@ impl Creation {
         true
     }
 
-    /// Repeats the claim of the active cell `group`, which a forced recovery of the directory shard
-    /// `shard` may have lost. Inactive attempts and the cells of other shards are skipped.
-    pub(crate) async fn register_cell(&self, group: GroupId, shard: u16) -> Result<(), Error> {
-        let GroupId::Cell { cell, attempt } = group else { return Ok(()) };
-        let key = DirectoryKey::Cell(cell);
-        if key.select_shard(self.worker.cluster.directory_shard_count) != shard {
-            return Ok(());
-        }
-        self.groups.get_status(group).ok_or(ErrorCode::NotHolder)?;
-        if self.groups.is_active(group) {
-            self.sender.call_directory(key, Some(DirectoryEntry::Attempt(attempt))).await?;
+    /// Restores those entries of `cells` that belong in the held directory shard `shard`. If
+    /// `is_complete`, the shard then permits the creation of cells again.
+    pub(crate) async fn register_cells(
+        &self,
+        shard: u16,
+        cells: Vec<GroupId>,
+        is_complete: bool,
+    ) -> Result<(), Error> {
+        let propose_command = |command| {
+            self.groups.propose_command(GroupId::Directory(shard), command, Priority::Interactive)
+        };
+        let claims = cells.into_iter().filter_map(|group| {
+            let GroupId::Cell { cell, attempt } = group else { return None };
+            let key = DirectoryKey::Cell(cell);
+            (key.select_shard(self.worker.cluster.directory_shard_count) == shard)
+                .then(|| DirectoryState::encode_claim(&key, DirectoryEntry::Attempt(attempt)))
+        });
+        try_join_all(claims.map(propose_command)).await?;
+        if is_complete {
+            propose_command(DirectoryState::encode_registration(false)).await?;
         }
         Ok(())
+    }
+
+    /// Repeats the claim of an active cell after an election. A forced recovery of the directory
+    /// may have lost it while no replica of the cell was reachable.
+    pub(crate) async fn repeat_claim(&self, cell: CellId, attempt: u32) {
+        let claim = Some(DirectoryEntry::Attempt(attempt));
+        while self.groups.is_active(GroupId::Cell { cell, attempt }) {
+            // The delay keeps these calls apart from the failover's own.
+            let time = self.worker.get_time().monotonic + CREATION_TIMEOUT;
+            self.worker.timers.sleep_until(time).await;
+            match self.sender.call_directory(DirectoryKey::Cell(cell), claim).await {
+                Ok(entry) if entry == claim => return,
+                Ok(_) => return tracing::error!(%cell, "the directory names another group"),
+                Err(_) => {}
+            }
+        }
     }
 
     /// Runs on every replica until it is active or gone. Returns true instead if its attempt has

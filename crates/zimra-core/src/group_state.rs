@@ -85,7 +85,10 @@ impl StateMachine for GroupState {
 
     /// An inactive replica may have lost its activation too.
     fn encode_data_loss(&self) -> Option<Bytes> {
-        (!matches!(self, Self::Directory(_))).then(|| codec::encode(&Command::SkipLostNumbers))
+        Some(match self {
+            Self::Cell(_) | Self::InactiveCell(_) => codec::encode(&Command::SkipLostNumbers),
+            Self::Directory(_) => DirectoryState::encode_registration(true),
+        })
     }
 
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

@@ -46,7 +46,7 @@ impl WorkerHost {
             match sender.call_directory(key, claim.map(DirectoryEntry::Account)).await? {
                 None => Ok(None),
                 Some(DirectoryEntry::Account(account)) => Ok(Some(account)),
-                Some(DirectoryEntry::Attempt(_)) => Err(ErrorCode::Internal.into()),
+                Some(_) => Err(ErrorCode::Internal.into()),
             }
         })
     }

@@ -445,7 +445,9 @@ async fn execute_admin_request(
 ) -> Result<(), Error> {
     let Creation { worker, groups, .. } = creation;
     match request {
-        CoreRequest::RegisterCell { group, shard } => creation.register_cell(group, shard).await,
+        CoreRequest::RegisterCells { shard, cells, is_complete } => {
+            creation.register_cells(shard, cells, is_complete).await
+        }
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
         CoreRequest::Archive { cell } => service.archive_cell(cell).await,
         CoreRequest::Suspend { account, is_suspended, key } => {

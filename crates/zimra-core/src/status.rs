@@ -47,9 +47,11 @@ impl Status<'_> {
             }
             _ => 0,
         };
-        let registered_cells = match engine.read_state(now, group) {
-            Some(GroupState::Directory(state)) => state.list_cells(),
-            _ => Vec::new(),
+        let (registered_cells, is_registration_pending) = match engine.read_state(now, group) {
+            Some(GroupState::Directory(state)) => {
+                (state.list_cells(), state.is_registration_pending())
+            }
+            _ => (Vec::new(), false),
         };
         let mut unreachable = status.waiting_for;
         unreachable.extend(status.voters.iter().filter(|voter| engine.is_suspected(**voter)));
@@ -66,6 +68,7 @@ impl Status<'_> {
             unreachable,
             outbox_age_ms,
             registered_cells,
+            is_registration_pending,
         })
     }
 

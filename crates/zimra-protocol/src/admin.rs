@@ -60,9 +60,9 @@ pub enum CoreRequest {
     /// Archives the records of `cell` that are due, without waiting for its next inspection. Any
     /// worker of any satellite routes it.
     Archive { cell: CellId },
-    /// Restores the entry of the active cell `group`, if it belongs in the directory shard `shard`.
-    /// It is sent to the worker that has a replica.
-    RegisterCell { group: GroupId, shard: u16 },
+    /// Restores those entries of `cells` that belong in the directory shard `shard`. If `is_complete`,
+    /// the shard then permits the creation of cells again. It is sent to the shard's holder.
+    RegisterCells { shard: u16, cells: Vec<GroupId>, is_complete: bool },
 }
 
 /// How an operator names an account.
@@ -171,7 +171,9 @@ pub struct ReplicaStatus {
     /// The age of the holder's oldest undelivered outbox entry.
     pub outbox_age_ms: u64,
     /// The cells that exist according to a served directory shard.
-    pub registered_cells: Vec<CellId>,
+    pub registered_cells: Vec<GroupId>,
+    /// Whether a served directory shard may lack cells, because of a forced recovery.
+    pub is_registration_pending: bool,
 }
 
 /// A lease event, and when it happened.

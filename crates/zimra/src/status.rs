@@ -109,6 +109,7 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
         ("unreachable", errors.collect::<Vec<_>>()),
         ("misconfigured", mismatches.collect()),
         ("unavailable", describe_groups(&status.unavailable)),
+        ("unregistered", status.unregistered.iter().map(ToString::to_string).collect()),
         ("under-replicated", under_replicated.collect()),
         ("faults", faults.collect()),
         ("late handoffs", describe_groups(&status.late_handoffs)),

@@ -8,6 +8,7 @@ use zimra_protocol::admin::{NodeStatus, ReplicaFilter};
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use super::group::summarize_groups;
+use super::registration::{list_served_shards, list_unregistered};
 use super::satellite_faults::{MISSED_BATCH_GAUGE, list_archive_shards, list_faults};
 use super::{
     ArchiveShardStatus, COPY_COUNT, GroupName, GroupStatus, QUORUM_SIZE, RECHECK_COUNT,
@@ -27,8 +28,8 @@ const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct ClusterStatus {
     /// The cluster's identity.
     pub cluster_id: String,
-    /// Whether no satellite is unreachable, is misconfigured or has a fault, every group is served,
-    /// no group or archive shard is under-replicated, and no outbox entry is older than 10 s.
+    /// Whether no satellite is unreachable, is misconfigured or has a fault, every group is served
+    /// and registered, no group or archive shard is under-replicated, and no outbox entry is older than 10 s.
     pub healthy: bool,
     /// The number of cells.
     pub cell_count: usize,
@@ -38,6 +39,8 @@ pub struct ClusterStatus {
     pub misconfigured: Vec<SatelliteId>,
     /// The groups that no satellite serves, or that cannot commit.
     pub unavailable: Vec<GroupStatus>,
+    /// The directory shards that may lack cells, and the served cells that the directory does not name.
+    pub unregistered: Vec<GroupName>,
     /// The served groups with fewer than three reachable voters, or with those on fewer than
     /// `required_host_count` hosts.
     pub under_replicated: Vec<GroupStatus>,
@@ -88,6 +91,7 @@ impl AdminClient {
         let groups = self.collect_groups(&reports).await;
         let late_handoffs = groups.iter().filter(|it| self.is_handoff_late(it, start, &reports));
         let late_handoffs = late_handoffs.cloned().collect();
+        let unregistered = self.collect_unregistered(&reports).await;
         self.recheck_missed_batches(&mut reports).await;
         let select_groups = |predicate: &dyn Fn(&GroupStatus) -> bool| -> Vec<_> {
             groups.iter().filter(|group| predicate(group)).cloned().collect()
@@ -114,6 +118,7 @@ impl AdminClient {
             healthy: unreachable.is_empty()
                 && misconfigured.is_empty()
                 && unavailable.is_empty()
+                && unregistered.is_empty()
                 && under_replicated.is_empty()
                 && under_replicated_archive_shards.is_empty()
                 && faults.is_empty()
@@ -125,6 +130,7 @@ impl AdminClient {
             unreachable,
             misconfigured,
             unavailable,
+            unregistered,
             under_replicated,
             required_host_count,
             under_replicated_archive_shards,
@@ -175,6 +181,20 @@ impl AdminClient {
         groups.into_values().collect()
     }
 
+    /// Returns [`ClusterStatus::unregistered`]. A new cell may have been created after its shard's
+    /// report, so the shards are asked again.
+    async fn collect_unregistered(&self, reports: &Reports) -> Vec<GroupName> {
+        let shard_count = self.cluster.config.directory_shard_count;
+        let unregistered = list_unregistered(reports, reports, shard_count);
+        if unregistered.is_empty() {
+            return unregistered;
+        }
+        let holders = list_served_shards(reports).filter_map(|shard| shard.holder);
+        let holders = Vec::from_iter(BTreeSet::from_iter(holders));
+        let directory_reports = self.fetch_reports(holders, ReplicaFilter::All).await;
+        list_unregistered(reports, &directory_reports, shard_count)
+    }
+
     /// Updates the metrics of the satellites that report a missed archive batch, until each has
     /// reported none. While a satellite is unreachable, such a report is expected to last.
     async fn recheck_missed_batches(&self, reports: &mut Reports) {
@@ -200,7 +220,7 @@ impl AdminClient {
         let replicas = reports.values().flatten().flat_map(|status| &status.replicas);
         let cells = replicas.flat_map(|replica| &replica.registered_cells).copied();
         let shards = (0..self.cluster.config.directory_shard_count).map(GroupName::DirectoryShard);
-        for name in shards.chain(cells.map(GroupName::Cell)) {
+        for name in shards.chain(cells.map(GroupName::from)) {
             groups.entry(name).or_insert_with(|| {
                 let voters = match name {
                     GroupName::Cell(cell) => schedule.select_voters(cell, now, |_| true),

@@ -190,6 +190,7 @@ mod tests {
                 unreachable: draining.to_vec(),
                 outbox_age_ms: 0,
                 registered_cells: Vec::new(),
+                is_registration_pending: false,
             };
             let status = NodeStatus {
                 satellite,

@@ -3,6 +3,7 @@
 mod cell;
 mod cluster;
 mod group;
+mod registration;
 mod satellite_faults;
 
 use std::collections::BTreeMap;

@@ -1,11 +1,11 @@
-//! The replicated state of one directory shard. An entry is written once and never changes.
+//! The replicated state of one directory shard. The entry of a cell or handle never changes.
 
 use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::hash::hash_value;
-use zimra_protocol::{AccountKey, CellId};
+use zimra_protocol::{AccountKey, CellId, GroupId};
 
 const CHUNK_ENTRY_COUNT: usize = 2048;
 
@@ -13,6 +13,8 @@ const CHUNK_ENTRY_COUNT: usize = 2048;
 pub(crate) enum DirectoryKey {
     Cell(CellId),
     Handle(Box<str>),
+    /// Exists once the shard has had a forced recovery.
+    Registration,
 }
 
 impl DirectoryKey {
@@ -29,6 +31,8 @@ pub(crate) enum DirectoryEntry {
     Attempt(u32),
     /// The owner of a handle.
     Account(AccountKey),
+    /// Whether a forced recovery may have lost cells that are not registered again yet.
+    Registration { is_pending: bool },
 }
 
 #[derive(Default)]
@@ -41,13 +45,25 @@ impl DirectoryState {
         self.entries.get(key).copied()
     }
 
-    pub(crate) fn list_cells(&self) -> Vec<CellId> {
+    /// Returns whether a cell without an entry may exist.
+    pub(crate) fn is_registration_pending(&self) -> bool {
+        self.get_entry(&DirectoryKey::Registration)
+            == Some(DirectoryEntry::Registration { is_pending: true })
+    }
+
+    pub(crate) fn list_cells(&self) -> Vec<GroupId> {
         // Cells sort before handles, so no handle is visited.
-        let cells = self.entries.keys().map_while(|key| match key {
-            DirectoryKey::Cell(cell) => Some(*cell),
-            DirectoryKey::Handle(_) => None,
+        let cells = self.entries.iter().map_while(|entry| match entry {
+            (&DirectoryKey::Cell(cell), &DirectoryEntry::Attempt(attempt)) => {
+                Some(GroupId::Cell { cell, attempt })
+            }
+            _ => None,
         });
         cells.collect()
+    }
+
+    pub(crate) fn encode_registration(is_pending: bool) -> Bytes {
+        Self::encode_claim(&DirectoryKey::Registration, DirectoryEntry::Registration { is_pending })
     }
 
     pub(crate) fn encode_claim(key: &DirectoryKey, entry: DirectoryEntry) -> Bytes {
@@ -60,11 +76,14 @@ impl DirectoryState {
         codec::decode(command)
     }
 
-    /// Inserts the claimed entry unless its key has one, and returns the key's entry.
+    /// Inserts the claimed entry unless its cell or handle has one, and returns the key's entry.
     pub(crate) fn apply_claim(&mut self, command: &[u8]) -> DirectoryEntry {
         let (key, entry) = Self::decode_claim(command).unwrap_or_else(|error| {
             panic!("a committed claim of a directory shard does not decode: {error}")
         });
+        if key == DirectoryKey::Registration {
+            self.entries.remove(&key);
+        }
         *self.entries.entry(key).or_insert(entry)
     }
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use zimra_config::ClusterConfig;
+use zimra_protocol::SatelliteId;
 
 use crate::harness::{DHAKA, Environment, LAGOS, Server, copy_directory, send_signal, wait_until};
-use crate::http::{Conversation, User, get_text};
+use crate::http::{Conversation, PASSWORD, User};
 use crate::maintenance::{create_three_host_cluster, start_healthy_hosts, start_host};
 
 fn list_satellites(environment: &Environment) -> Vec<Value> {
@@ -25,56 +26,137 @@ fn kill_satellite(environment: &Environment, id: impl Display, duration_ms: u32)
     environment.expect_success(&format!("fault kill --satellite {id} --duration-ms {duration_ms}"));
 }
 
-/// Recovers the only directory shard from a voter that missed the creation of the cell of Dhaka.
-/// Returns the cluster and its terminal in Dhaka, and the id of that voter.
-fn recover_lagging_directory(environment: &Environment) -> ([Server; 2], impl Display) {
-    environment.extend_profile("directory_shard_count = 1");
-    let server = environment.start_cluster("--time-scale 0.001");
-    environment.expect_success("status --wait-healthy");
-    let text = fs::read_to_string(environment.get_path("zimra-data/cluster.toml")).unwrap();
-    let schedule = ClusterConfig::parse(&text).unwrap().build_schedule().unwrap();
-    let [lost @ .., survivor] = schedule.get_directory_satellites(0);
-    kill_satellite(environment, survivor, 600_000);
-    let terminal = environment.start_terminal(DHAKA);
-    User::sign_up_with_retries(&terminal, "ada");
-    lost.iter().for_each(|id| kill_satellite(environment, id, 600_000));
-    kill_satellite(environment, survivor, 1);
-    wait_until("the shard is recovered", || {
-        environment.run_command("recover --directory-shard 0 --accept-data-loss").status.success()
-    });
-    ([server, terminal], survivor)
+const RECOVER_SHARD: &str = "recover --directory-shard 0 --accept-data-loss";
+/// The duration of a fault that lasts until the test ends it.
+const UNLIMITED_MS: u32 = 600_000;
+
+/// A cluster whose only directory shard has one voter left, which missed the creation of a cell.
+struct LaggingDirectory {
+    _server: Server,
+    /// The terminal in that cell.
+    terminal: Server,
+    /// The first account of that cell.
+    user: User,
+    lost: [SatelliteId; 2],
+    survivor: SatelliteId,
+    /// The satellites that have a replica of that cell.
+    cell_replicas: Vec<Value>,
+    environment: Environment,
+}
+
+impl LaggingDirectory {
+    fn new() -> Self {
+        let environment = Environment::new();
+        environment.extend_profile("directory_shard_count = 1");
+        let _server = environment.start_cluster("--time-scale 0.001");
+        environment.expect_success("status --wait-healthy");
+        let config = ClusterConfig::load(&environment.get_path("zimra-data/cluster.toml")).unwrap();
+        let [lost @ .., survivor] = config.build_schedule().unwrap().get_directory_satellites(0);
+        kill_satellite(&environment, survivor, UNLIMITED_MS);
+        let terminal = environment.start_terminal(DHAKA);
+        let user = User::sign_up_with_retries(&terminal, "ada");
+        lost.iter().for_each(|id| kill_satellite(&environment, id, UNLIMITED_MS));
+        kill_satellite(&environment, survivor, 1);
+        let mut cell = Value::Null;
+        wait_until("the survivor runs, and the cell has a holder", || {
+            cell = environment.get_status(&format!("--at {DHAKA}"));
+            cell["owner"].is_object() && environment.get_status("")["unreachable"] == json!(lost)
+        });
+        let voters = cell["replicas"].as_array().unwrap().iter().chain([&cell["owner"]]);
+        let ids = voters.map(|voter| &voter["id"]).chain(cell["learners"].as_array().unwrap());
+        let cell_replicas = ids.cloned().collect();
+        Self { _server, terminal, user, lost, survivor, cell_replicas, environment }
+    }
+
+    fn kill_cell_replicas(&self, duration_ms: u32) {
+        // A paused holder stages no replacement for the replicas that are killed before it.
+        let satellites = list_satellites(&self.environment);
+        let replicas = satellites.iter().filter(|it| self.cell_replicas.contains(&it["id"]));
+        replicas.filter_map(|it| it["pid"].as_u64()).for_each(|pid| send_signal(pid, Signal::STOP));
+        self.cell_replicas.iter().for_each(|id| kill_satellite(&self.environment, id, duration_ms));
+    }
+
+    /// Without a reachable replica, only the directory shows that the cell exists.
+    fn wait_until_cell_is_unavailable(&self) {
+        wait_until("the cell is listed as unavailable", || {
+            self.environment.get_status("")["unavailable"].to_string().contains("cell")
+        });
+    }
 }
 
 #[test]
 fn recovered_directory_shard_has_the_cell_that_its_voter_missed() {
-    let environment = &Environment::new();
-    let _cluster = recover_lagging_directory(environment);
-    let mut cell = Value::Null;
-    wait_until("the cell has a holder", || {
-        cell = environment.get_status(&format!("--at {DHAKA}"));
-        cell["owner"].is_object()
+    let cluster = LaggingDirectory::new();
+    cluster.environment.expect_success(RECOVER_SHARD);
+    assert_eq!(cluster.environment.get_status("")["unregistered"], json!([]));
+    cluster.kill_cell_replicas(UNLIMITED_MS);
+    cluster.wait_until_cell_is_unavailable();
+}
+
+#[test]
+fn recovered_directory_shard_creates_no_cell_while_one_may_be_unreachable() {
+    let cluster = LaggingDirectory::new();
+    let LaggingDirectory { environment, terminal, user, .. } = &cluster;
+    cluster.kill_cell_replicas(UNLIMITED_MS);
+    wait_until("the shard is recovered", || {
+        let output = environment.run_command(&format!("{RECOVER_SHARD} --timeout 1"));
+        assert!(!output.status.success(), "the registration is complete");
+        String::from_utf8(output.stderr).unwrap().contains("may have every replica of a cell")
     });
-    // Without a reachable replica, only the directory shows that the cell exists.
-    let voters = cell["replicas"].as_array().unwrap().iter().chain([&cell["owner"]]);
-    voters.clone().for_each(|voter| send_signal(voter["pid"].as_u64().unwrap(), Signal::STOP));
-    let ids = voters.map(|voter| &voter["id"]).chain(cell["learners"].as_array().unwrap());
-    ids.for_each(|id| kill_satellite(environment, id, 600_000));
-    wait_until("the cell is listed as unavailable", || {
-        environment.get_status("")["unavailable"].to_string().contains(&get_text(&cell, "cell"))
-    });
+    assert_eq!(environment.get_status("")["unregistered"], json!([{"directory_shard": 0}]));
+    let body =
+        json!({"handle": "rafi", "password": PASSWORD, "latitude": 23.81, "longitude": 90.41});
+    let lagos = environment.start_terminal(LAGOS);
+    let mut client = user.with_token("");
+    client.set_terminal(&lagos);
+    for _ in 0..3 {
+        assert_eq!(client.send_request("POST", "/v1/accounts", "", body.clone()).0, 503);
+    }
+    cluster.kill_cell_replicas(1);
+    environment.expect_success(RECOVER_SHARD);
+    assert_ne!(User::sign_up_with_retries(terminal, "rafi").account_id, user.account_id);
+    User::sign_up_with_retries(&lagos, "chidi");
+    environment.expect_error(RECOVER_SHARD, "needs no recovery");
+}
+
+/// The cell's replicas are absent from the registration, as those behind a drained host can be.
+#[test]
+fn cell_that_returns_after_the_registration_claims_its_entry_again() {
+    let cluster = LaggingDirectory::new();
+    let environment = &cluster.environment;
+    let move_disks = |from: &str, to: &str| {
+        cluster.kill_cell_replicas(UNLIMITED_MS);
+        for id in &cluster.cell_replicas {
+            let [from, to] = [from, to]
+                .map(|it| environment.get_path(&format!("zimra-data/satellites/{id}{it}")));
+            if to.exists() {
+                fs::remove_dir_all(&to).unwrap();
+            }
+            fs::rename(from, to).unwrap();
+        }
+        cluster.kill_cell_replicas(1);
+    };
+    move_disks("", ".saved");
+    environment.expect_success(RECOVER_SHARD);
+    move_disks(".saved", "");
+    cluster.lost.iter().for_each(|id| kill_satellite(environment, id, 1));
+    environment.expect_success("status --wait-healthy");
+    assert_eq!(environment.get_status("")["cell_count"], 1);
+    cluster.kill_cell_replicas(UNLIMITED_MS);
+    cluster.wait_until_cell_is_unavailable();
 }
 
 #[test]
 #[should_panic(expected = "timed out waiting until a sign-up")]
 fn recovered_directory_shard_serves_without_its_own_satellites() {
-    let environment = &Environment::new();
-    let ([_server, terminal], survivor) = recover_lagging_directory(environment);
+    let LaggingDirectory { environment, terminal, survivor, .. } = &LaggingDirectory::new();
+    environment.expect_success(RECOVER_SHARD);
     wait_until("the shard has three voters", || {
         !environment.get_status("")["under_replicated"].to_string().contains("directory_shard")
     });
-    User::sign_up(&terminal, "rafi");
-    kill_satellite(environment, survivor, 600_000);
-    User::sign_up_with_retries(&terminal, "chidi");
+    User::sign_up(terminal, "rafi");
+    kill_satellite(environment, survivor, UNLIMITED_MS);
+    User::sign_up_with_retries(terminal, "chidi");
 }
 
 #[test]
