@@ -10,12 +10,14 @@
 
 - The forced recovery's first command marks the shard as incomplete. It then answers `unavailable` for a cell without an entry.
 - `recover` registers every reported cell, and clears the mark unless the unreachable satellites could be all three voters of a cell.
-- An elected holder repeats its cell's claim after 5 s. That covers a cell that was hidden on two hosts during a drain, and entries that 0.4.0 lost.
+- A restarted replica repeats its cell's claim after 5 s. That covers a cell that was hidden on two hosts during a drain, and entries that 0.4.0 lost.
 - `status` lists an incomplete shard, and a served cell whose attempt the directory does not name.
 
 **First attempt.** Only the registration, after the shard already served. It left a window, and skipped unreachable cells silently.
+The second repeated the claim after every election. It gave up when the replica moved, and added calls to each failover; the simulated
+`busy_owner_loses_power_and_no_write_fails`, which has no margin, failed with it.
 
-**Cost.** One directory read for each election. No new cell in a recovered shard while three hosts are down.
+**Cost.** One directory read for each replica at a start. No new cell in a recovered shard while three hosts are down.
 
 **What remains.** A cell that was on two hosts, which are both lost with the two directory voters, is created again by a sign-up before it returns. The status then lists it.
 Requiring every satellite would prevent that, but would stop the creation of cells after every loss of two hosts.

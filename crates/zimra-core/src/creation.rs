@@ -105,12 +105,19 @@ impl Creation {
         Ok(())
     }
 
-    /// Repeats the claim of an active cell after an election. A forced recovery of the directory
-    /// may have lost it while no replica of the cell was reachable.
-    pub(crate) async fn repeat_claim(&self, cell: CellId, attempt: u32) {
+    /// Repeats the claim of a cell whose replica was on the disk at the start. A forced recovery of
+    /// the directory may have lost it while all replicas of the cell were stopped.
+    pub(crate) async fn repeat_claim(&self, group: GroupId) {
+        let GroupId::Cell { cell, attempt } = group else { return };
+        while !self.groups.is_active(group) {
+            if self.groups.get_status(group).is_none() {
+                return;
+            }
+            self.groups.replica_changed.listen().await;
+        }
         let claim = Some(DirectoryEntry::Attempt(attempt));
-        while self.groups.is_active(GroupId::Cell { cell, attempt }) {
-            // The delay keeps these calls apart from the failover's own.
+        loop {
+            // The directory may be starting too.
             let time = self.worker.get_time().monotonic + CREATION_TIMEOUT;
             self.worker.timers.sleep_until(time).await;
             match self.sender.call_directory(DirectoryKey::Cell(cell), claim).await {

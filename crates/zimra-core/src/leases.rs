@@ -212,14 +212,6 @@ impl Leases {
     fn acquire_lease(self: &Rc<Self>, group: GroupId, number: LeaseNumber, by_transfer: bool) {
         if by_transfer { &self.worker.counters.handoffs } else { &self.worker.counters.elections }
             .increment();
-        if let GroupId::Cell { cell, attempt } = group
-            && !by_transfer
-        {
-            // It outlasts the lease, which an elected holder may transfer at once.
-            let creation = self.creation.clone();
-            self.worker
-                .spawn_task(Box::pin(async move { creation.repeat_claim(cell, attempt).await }));
-        }
         let leases = self.clone();
         let task = self.worker.spawn_cancellable_task(async move {
             match group {

@@ -146,7 +146,11 @@ impl NodeCore {
             service: service.clone(),
         };
         let stored_groups = groups.engine.borrow().list_groups();
-        stored_groups.into_iter().for_each(|group| leases.track_replica(group));
+        for group in stored_groups {
+            leases.track_replica(group);
+            let creation = leases.creation.clone();
+            worker.spawn_task(Box::pin(async move { creation.repeat_claim(group).await }));
+        }
         Ok(Self {
             clients: Clients::new(context, leases.clone()),
             worker,
