@@ -9,6 +9,5 @@
 | New | The recovered cell lacks the conversations and posts that healthy cells had delivered. | Nobody tells those cells of the recovery, and they have removed the delivered entries. | `recovered_cell_lists_the_conversations_that_other_cells_had_delivered`, `recovered_feed_has_the_posts_that_other_cells_had_delivered` |
 | New, K14 | A lost post stays in other cells' feeds, and a lost group in their lists. | Their cached bodies and previews stay valid. | `lost_post_leaves_the_feeds_of_other_cells`, `list_of_another_cell_omits_a_lost_group_that_was_not_opened` |
 | New | `removed_post_ids` omits a deleted post from before the recovery. | By reading: an entry's number is counted back from the author's newest, which has jumped. | `refresh_reports_the_deletion_of_a_post_that_survived_a_recovery` |
-| K14 | Two accounts get the same id. | A replica that lacks the previous recovery skips the same range. | `recovery_from_a_replica_that_lacks_the_previous_recovery_issues_no_id_again` |
 
 Three of these tests passed at first: a delivered entry stays in its outbox until the next handoff, and sending it again repairs the loss.

@@ -6,7 +6,7 @@ core4-1. Found by a model tester of the election fixes. The fix in superseded-me
 
 **Cause.** The emptied replica learned the holder's term, but a holder without a quorum sends no checkpoint. A recovery election took the term as proof of a good disk.
 
-**Fix.** A replica that has only the initial state votes with term 0. By reading, a new shard whose first holder crashes before any follower has its first entry then needs `zimra recover`.
+**Fix.** A replica that has only the initial state votes with term 0. The tester's script and its control get 503. The fix caused interrupted-first-election.md.
 
 **First attempt.** A flag in every vote avoided that. With it, the simulated `busy_owner_loses_power_and_no_write_fails` had one failed write, presumably because the extra byte shifted its timing. That write was not diagnosed; it suggests that the scenario has no margin (missed-time-limits.md).
 

@@ -57,5 +57,5 @@ it for damage, and the retry of that message got `unavailable`. The call now say
 ## Assumptions
 
 - The ranges are fixed: a million sign-ups, 64 million positions, 16 million posts of one author.
-- A recovery from a replica that predates an earlier recovery skips to the same numbers as that one.
+- A recovery from a replica that predates an earlier recovery learns its count from the arbiters (recovery-from-before-a-recovery.md).
 - Restoring a backup rolls back every cell together, and `restore_generation` already changes the public ids.

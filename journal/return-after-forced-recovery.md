@@ -14,9 +14,10 @@ the 12 satellites nearest in the schedule, whose answers make the returned repli
 
 **Cost.** A recovery election takes one more round trip, or `election_timeout` and one retry if one of those satellites is down.
 
-**Limits.** Returned voters that cannot reach the recovered cell serve their old state until they do, and what they acknowledge meanwhile is
-discarded. Waiting without a timeout would make every restart depend on satellites without a replica. A recovery that 0.4.0 forced raised
+**Limits.** Returned voters that cannot reach the recovered cell are in lost-voters-that-start-first.md.
+A recovery that 0.4.0 forced raised
 the term by only 1,000, so only the witnesses protect it.
 
 **A weak test.** The added messages changed every seed's run, and none of the 200 then exposed the deliberate defect `AcceptOldLease`. Each
-seed now ends with a partition of the holder under load. Its earlier rounds and the number of seeds are unchanged.
+seed now ends with a partition of the holder under load. Its earlier rounds and the number of seeds are unchanged. The checker has since learned that a replica
+must not follow another satellite than its lease's holder. With that, seed 2 exposes the defect, and the test of the defects omits the partition again.

@@ -11,5 +11,5 @@ of a shard ask witnesses as those of a cell do.
 
 **Test.** `fixed_group_does_not_start_again_empty_beside_its_substitute_voters` in `zimra-replication`.
 
-**Cost.** A new cluster has no directory until its first 131 satellites run. If all three disks are emptied and no substitute ever had the
-shard, it still starts empty.
+**Cost.** A new cluster has no directory until its first 131 satellites run. Three empty disks without a substitute are in
+three-empty-directory-disks.md.

@@ -91,6 +91,10 @@ impl StateMachine for GroupState {
         })
     }
 
+    fn count_data_losses(&self) -> u64 {
+        self.as_cell().map_or(0, |state| state.streams.gaps.count_recoveries().into())
+    }
+
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
         match self {
             Self::InactiveCell(_) => Box::new(std::iter::empty()),

@@ -53,6 +53,8 @@ pub(crate) struct Groups {
 impl Groups {
     pub(crate) fn new(worker: Rc<Worker>, mut engine: Engine<GroupState>) -> Self {
         engine.set_witness_sorter(create_witness_sorter(worker.clone()));
+        let clock_owner = worker.clone();
+        engine.set_wall_clock(Box::new(move || clock_owner.get_time().wall));
         let commit_interval = Duration::from_millis(worker.cluster.commit_interval_ms.into());
         Self {
             worker,

@@ -31,6 +31,12 @@ pub trait StateMachine: Send + 'static {
         None
     }
 
+    /// Returns how many commands of [`Self::encode_data_loss`] the state has applied, if it counts
+    /// them. A forced recovery commits one for each recovery of the group beyond that number.
+    fn count_data_losses(&self) -> u64 {
+        0
+    }
+
     /// Returns a checkpoint of the current state as lazily encoded chunks of about 64 KiB.
     ///
     /// The call copies no more than a page table, and later commands do not affect its chunks.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::{GroupId, LeaseNumber, Priority, SatelliteId, StateMachine};
+use zimra_protocol::{GroupId, LeaseNumber, Priority, SatelliteId, StateMachine, Timestamp};
 
 /// The satellites on which a group should be. The holder converges to it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -20,6 +20,9 @@ pub struct Placement {
 /// most likely to have had a later replica come first. Without members, those are the satellites
 /// on which the group should be now.
 pub type WitnessSorter = Box<dyn Fn(GroupId, &[SatelliteId], &mut [SatelliteId])>;
+
+/// Reads the wall clock. It only orders forced recoveries that cannot learn of each other.
+pub type WallClock = Box<dyn Fn() -> Timestamp>;
 
 /// Identifies a proposal within one engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

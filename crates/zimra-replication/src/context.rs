@@ -7,18 +7,18 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use smallvec::SmallVec;
-use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine, Timestamp};
 
 use crate::catch_up::CatchUp;
 use crate::checkpoint::{CheckpointSender, CheckpointWriter};
-use crate::disk::Disk;
+use crate::disk::{Completion, Disk};
 use crate::heartbeat_grid::HeartbeatGrid;
-use crate::message::{Epoch, Incarnation};
+use crate::message::{Epoch, GroupMessage, Incarnation};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::promises::Promises;
 use crate::tombstones::{Tombstone, Tombstones};
-use crate::{Config, Event, WitnessSorter};
+use crate::{Config, Event, WallClock, WitnessSorter};
 
 pub(crate) struct Context<M: StateMachine> {
     pub(crate) config: Config,
@@ -32,7 +32,9 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) is_accepting_replicas: bool,
     /// The host of each satellite, by its id. Those that are not listed share one.
     pub(crate) hosts: Arc<[u16]>,
+    pub(crate) arbiters: Vec<SatelliteId>,
     pub(crate) sort_witnesses: WitnessSorter,
+    pub(crate) read_wall_clock: WallClock,
     pub(crate) outbox: Outbox,
     pub(crate) disk: Disk,
     pub(crate) peers: Peers,
@@ -63,7 +65,9 @@ impl<M: StateMachine> Context<M> {
             catch_up: CatchUp::default(),
             is_accepting_replicas: true,
             hosts: Arc::default(),
+            arbiters: Vec::new(),
             sort_witnesses: Box::new(|_, _, _| ()),
+            read_wall_clock: Box::new(Timestamp::default),
             outbox: Outbox::new(Incarnation(incarnation)),
             disk: Disk::default(),
             peers: Peers::default(),
@@ -122,6 +126,21 @@ impl<M: StateMachine> Context<M> {
 
     pub(crate) fn emit(&mut self, event: Event<M>) {
         self.events.push_back(event);
+    }
+
+    /// Sends `message` once the batch with `batch_number` is synced.
+    pub(crate) fn send_after_sync(
+        &mut self,
+        batch_number: u64,
+        to: SatelliteId,
+        group: GroupId,
+        message: GroupMessage,
+    ) {
+        if self.disk.is_synced(batch_number) {
+            self.outbox.send_to_group(to, group, message);
+        } else {
+            self.disk.defer(batch_number, Completion::Send { to, group, message });
+        }
     }
 
     pub(crate) fn write_tombstone(&mut self, group: GroupId, tombstone: Tombstone) {

@@ -31,13 +31,14 @@ mod outbox;
 mod peers;
 mod promises;
 mod record;
+mod recovery_term;
 mod replica;
 #[cfg(test)]
 mod tests;
 mod tombstones;
 
 pub use api::{
-    Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError, Role,
+    Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError, Role, WallClock,
     WitnessSorter,
 };
 pub use config::Config;

@@ -16,9 +16,6 @@ pub(crate) type Term = zimra_protocol::LeaseNumber;
 /// By how much the term of a voter's vote, or of a transfer, may exceed the term on its disk.
 pub(crate) const MAX_UNSYNCED_TERM_COUNT: Term = 2;
 
-/// How far a forced recovery raises the term, to pass any that unreachable replicas have used.
-pub(crate) const FORCED_TERM_INCREMENT: Term = 1_000_000;
-
 /// The least lead in terms that shows a forced recovery. An election raises the highest term that
 /// it has seen by at most `MAX_UNSYNCED_TERM_COUNT + 1`, and logs of directory format 4 and earlier
 /// have forced recoveries that raised it by 1,000.

@@ -106,6 +106,13 @@ pub(crate) enum GroupMessage {
     Conflict {
         history: History,
     },
+    /// Asks an arbiter to sync `term`, in which the sender has committed an entry.
+    RecordTerm {
+        term: Term,
+    },
+    TermRecorded {
+        term: Term,
+    },
 }
 
 /// The leader's commit state.

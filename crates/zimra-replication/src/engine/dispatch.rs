@@ -10,7 +10,7 @@ use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 use super::Engine;
 use crate::Event;
 use crate::disk::Completion;
-use crate::log::Position;
+use crate::log::{Position, Term};
 use crate::message::{
     self, Append, GroupMessage, HeartbeatResponse, Message, Notice, Sender, StreamOutcome,
     VoteKind, VoteRequest, VoteResponse,
@@ -132,7 +132,10 @@ impl<M: StateMachine> Engine<M> {
         let from = sender.satellite;
         let needs_disk = matches!(
             message,
-            GroupMessage::Append(_) | GroupMessage::VoteRequest(_) | GroupMessage::Stream(_)
+            GroupMessage::Append(_)
+                | GroupMessage::VoteRequest(_)
+                | GroupMessage::Stream(_)
+                | GroupMessage::RecordTerm { .. }
         );
         // Senders retransmit. Dropping their requests bounds what queues up behind a stalled disk.
         if needs_disk && self.context.disk.is_full() {
@@ -164,6 +167,8 @@ impl<M: StateMachine> Engine<M> {
             GroupMessage::LeaseQuery { term } => replica.handle_lease_query(context, from, term),
             GroupMessage::LeaseEnded { term } => replica.handle_resignation(context, term),
             GroupMessage::Conflict { history } => replica.handle_conflict(context, history),
+            GroupMessage::RecordTerm { term } => replica.handle_record_term(context, from, term),
+            GroupMessage::TermRecorded { term } => replica.handle_term_recorded(from, term),
         });
     }
 
@@ -190,6 +195,16 @@ impl<M: StateMachine> Engine<M> {
                 outcome: StreamOutcome::Refused,
             },
             GroupMessage::LeaseQuery { term } => GroupMessage::LeaseEnded { term },
+            GroupMessage::RecordTerm { term } => {
+                let message = GroupMessage::TermRecorded { term };
+                return self.answer_after_recording(
+                    sender.satellite,
+                    group,
+                    tombstone,
+                    term,
+                    message,
+                );
+            }
             _ => return,
         };
         self.context.outbox.send_to_group(sender.satellite, group, response);
@@ -237,15 +252,28 @@ impl<M: StateMachine> Engine<M> {
             history: tombstone.history.clone(),
         };
         let message = GroupMessage::VoteResponse { candidate: request.candidate, response };
-        let context = &mut self.context;
         if let (VoteKind::Vote(term), true) = (request.kind, is_granted) {
+            self.answer_after_recording(to, group, tombstone, term, message);
+        } else {
+            self.context.outbox.send_to_group(to, group, message);
+        }
+    }
+
+    /// Raises the term of `tombstone` to `term`, and sends `message` once that is synced.
+    fn answer_after_recording(
+        &mut self,
+        to: SatelliteId,
+        group: GroupId,
+        tombstone: Tombstone,
+        term: Term,
+        message: GroupMessage,
+    ) {
+        let context = &mut self.context;
+        if term > tombstone.term {
             let created_at = context.now;
             context
                 .write_tombstone(group, Tombstone { term, holder: None, created_at, ..tombstone });
-            let batch_number = context.disk.get_newest_number();
-            context.disk.defer(batch_number, Completion::Send { to, group, message });
-        } else {
-            context.outbox.send_to_group(to, group, message);
         }
+        context.send_after_sync(context.disk.get_newest_number(), to, group, message);
     }
 }

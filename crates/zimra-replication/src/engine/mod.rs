@@ -17,11 +17,11 @@ use crate::checkpoint::Repair;
 use crate::context::Context;
 use crate::log::MAX_UNSYNCED_TERM_COUNT;
 use crate::record::{self, Stored};
-use crate::replica::Replica;
+use crate::replica::{Replica, select_arbiters};
 use crate::tombstones::Tombstone;
 use crate::{
     Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError,
-    WitnessSorter,
+    WallClock, WitnessSorter,
 };
 
 /// The number of unreachable satellites that suggests the loss of their host.
@@ -128,7 +128,13 @@ impl<M: StateMachine> Engine<M> {
     /// holder's own host, so the placement must first name a leader on another one. Hosts are
     /// numbered from 0.
     pub fn set_hosts(&mut self, hosts: Arc<[u16]>) {
+        self.context.arbiters = select_arbiters(&hosts);
         self.context.hosts = hosts;
+    }
+
+    /// Sets the clock from which a forced recovery derives its lease number.
+    pub fn set_wall_clock(&mut self, clock: WallClock) {
+        self.context.read_wall_clock = clock;
     }
 
     /// Sets the order of the satellites that a recovery asks for a newer membership.

@@ -18,12 +18,18 @@ pub(super) enum ElectionResult {
 #[derive(Default)]
 pub(super) struct Ballot {
     responses: Vec<(SatelliteId, VoteResponse)>,
+    /// The highest term in a response from outside the membership.
+    witness_term: Term,
 }
 
 impl Ballot {
     pub(super) fn record_response(&mut self, from: SatelliteId, response: VoteResponse) {
         self.responses.retain(|(satellite, _)| *satellite != from);
         self.responses.push((from, response));
+    }
+
+    pub(super) fn record_witness_term(&mut self, term: Term) {
+        self.witness_term = self.witness_term.max(term);
     }
 
     fn find_response(&self, from: SatelliteId) -> Option<&VoteResponse> {
@@ -42,6 +48,28 @@ impl Ballot {
         self.responses.iter().map(|(_, response)| response.min_term).max().unwrap_or(0)
     }
 
+    /// Returns an upper bound of the terms that the responders and the witnesses have seen.
+    pub(super) fn get_highest_term(&self) -> Term {
+        self.get_min_term().max(self.witness_term)
+    }
+
+    /// Returns whether anything shows that the group has committed an entry.
+    fn shows_commit(&self) -> bool {
+        self.witness_term > 0
+            || self.responses.iter().any(|(_, it)| it.history.get_position().index > 0)
+    }
+
+    /// Returns whether `voter` itself has granted, so that its satellite has not restarted.
+    fn has_granted(&self, voter: Member) -> bool {
+        self.find_grant(voter.satellite).is_some_and(|it| it.replica == Some(voter.replica))
+    }
+
+    /// Returns whether a voter has run since it became one. An operator who forces a recovery stops
+    /// the satellites that it cannot reach.
+    pub(super) fn has_surviving_voter(&self, log: &Log) -> bool {
+        log.get_membership().iter().any(|voter| self.has_granted(voter))
+    }
+
     /// Returns each responder with the last entry that it knew to be committed.
     pub(super) fn list_commit_positions(&self) -> Vec<(SatelliteId, Position)> {
         Vec::from_iter(self.responses.iter().map(|(from, it)| (*from, it.history.get_position())))
@@ -53,10 +81,7 @@ impl Ballot {
         if membership.has_single_voter() || !membership.contains_satellite(candidate.satellite) {
             return None;
         }
-        let has_granted = |voter: Member| {
-            self.find_grant(voter.satellite).is_some_and(|it| it.replica == Some(voter.replica))
-        };
-        if membership.contains(candidate) && membership.has_quorum(has_granted) {
+        if membership.contains(candidate) && membership.has_quorum(|it| self.has_granted(it)) {
             return Some(ElectionResult::Quorum);
         }
 
@@ -64,21 +89,22 @@ impl Ballot {
         for voter in recovered.voters.iter_mut().chain(&mut recovered.outgoing) {
             voter.replica = self.find_grant(voter.satellite)?.replica.unwrap_or(voter.replica);
         }
-        // Two satellites with bad disks may have held the only copies of an entry.
-        (self.list_unusable_grants(log).len() <= 1)
+        // Two satellites with bad disks may have held the only copies of an entry. The disks
+        // of a fixed group look alike until its first commit.
+        (self.list_unusable_grants(log).len() <= 1 || !self.shows_commit())
             .then(|| ElectionResult::Recovery(Box::new(recovered)))
     }
 
     /// Returns the satellites that have not granted, or whose grant shows a bad disk: they know
     /// nothing of the group, or only what they knew before their voter existed. A fixed group's
     /// replica on an empty disk has the history of index 0.
-    fn list_unusable_grants(&self, log: &Log) -> Vec<SatelliteId> {
+    pub(super) fn list_unusable_grants(&self, log: &Log) -> Vec<SatelliteId> {
         let membership = log.get_membership();
         let has_usable_grant = |voter: Member| {
             self.find_grant(voter.satellite).is_some_and(|grant| {
                 grant.history != History::Unknown
                     && (grant.history.get_position().index >= voter.replica.first_index.max(1)
-                        || grant.term >= log.get_membership_position().term)
+                        || grant.term >= log.get_membership_position().term.max(1))
             })
         };
         let mut satellites = membership.list_satellites().to_vec();

@@ -17,7 +17,8 @@
 //! on that satellite is no voter, and skips that many terms, so a recovery reuses none.
 //!
 //! A forced recovery finds the newest reachable log and makes its replica the only voter. It
-//! raises the term so far that no log from before it can be elected in a later term.
+//! raises the term so far that no log from before it can be elected in a later term. The
+//! arbiters keep that term for the voters that it gave up: `arbiters.rs`.
 
 use std::time::Duration;
 
@@ -28,9 +29,10 @@ use super::witnesses::{WitnessQuorum, Witnesses};
 use super::{Replica, RoleState};
 use crate::Defect;
 use crate::context::Context;
-use crate::log::{FORCED_TERM_INCREMENT, MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
+use crate::log::{MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Membership, ReplicaId};
 use crate::message::{GroupMessage, VoteKind, VoteRequest, VoteResponse};
+use crate::recovery_term::{compute_recovery_term, count_recoveries, shows_missed_recovery};
 use crate::tombstones::History;
 
 /// The least delay before the second attempt. It doubles up to `MAX_RETRY_DOUBLING_COUNT` times.
@@ -148,8 +150,8 @@ impl<M: StateMachine> Replica<M> {
         let may_campaign = self.is_on_voter_satellite();
         let RoleState::Leaderless(election) = &mut self.role else { return None };
         if election.force_at.is_some_and(|force_at| force_at <= context.now) {
-            let min_term = election.pre_votes.get_min_term();
-            self.become_single_voter(context, min_term);
+            let highest_term = election.pre_votes.get_highest_term();
+            self.become_single_voter(context, highest_term);
             return Some(context.now);
         }
         if !may_campaign && election.force_at.is_none() {
@@ -183,6 +185,8 @@ impl<M: StateMachine> Replica<M> {
         if kind == VoteKind::PreVote {
             self.renew_witnesses(context);
             recipients.extend(self.list_unanswered_witnesses());
+        } else {
+            recipients.extend_from_slice(&context.arbiters);
         }
         recipients.sort_unstable();
         recipients.dedup();
@@ -192,7 +196,7 @@ impl<M: StateMachine> Replica<M> {
     /// Returns whether this replica or a responder has seen the term of a forced recovery that this
     /// log lacks.
     fn has_missed_forced_recovery(&self, ballot: &Ballot) -> bool {
-        ballot.get_min_term().max(self.term) > self.log.get_last().term + FORCED_TERM_INCREMENT / 2
+        shows_missed_recovery(ballot.get_highest_term().max(self.term), self.log.get_last().term)
     }
 
     /// Returns the answers that show that the grants in `ballot` hide no newer membership.
@@ -211,11 +215,15 @@ impl<M: StateMachine> Replica<M> {
             matches!(ballot.count_votes(&self.log, self.member), Some(ElectionResult::Recovery(_)));
         if Defect::RecoverWithoutWitnesses.is_enabled() {
             None
+        } else if is_recovery && ballot.list_unusable_grants(&self.log).len() > 1 {
+            // A fixed group starts empty, although it may have existed.
+            Some(WitnessQuorum::All)
         } else if self.log.get_last().index == 0 {
-            // A fixed group starts empty, although substitute voters may have it.
-            is_recovery.then_some(WitnessQuorum::All)
-        } else if ballot.has_unusable_grant(&self.log) || (shares_host && is_recovery) {
+            None
+        } else if ballot.has_unusable_grant(&self.log) {
             Some(WitnessQuorum::AllButOne)
+        } else if is_recovery && !ballot.has_surviving_voter(&self.log) {
+            Some(if shares_host { WitnessQuorum::AllButOne } else { WitnessQuorum::HalfOfArbiters })
         } else {
             (is_recovery || self.has_missed_forced_recovery(ballot))
                 .then_some(WitnessQuorum::Scheduled)
@@ -254,7 +262,7 @@ impl<M: StateMachine> Replica<M> {
             election.witnesses.as_ref().is_some_and(|witnesses| {
                 witnesses.covers_quorum(quorum)
                     && !witnesses.is_expired(context)
-                    && witnesses.has_enough_answers(context)
+                    && witnesses.has_enough_answers(context, quorum)
             })
         };
         let is_current = matches!(result, ElectionResult::Quorum)
@@ -360,7 +368,8 @@ impl<M: StateMachine> Replica<M> {
         if candidate != self.member.replica || !matches!(self.role, RoleState::Leaderless(_)) {
             return;
         }
-        if self.is_on_voter_satellite() {
+        // The operator may be recovering from this replica because all newer ones are lost.
+        if self.is_on_voter_satellite() && response.kind != VoteKind::Forced {
             self.remove_if_superseded(&response.history);
         }
         self.handle_conflict(context, response.history.clone());
@@ -379,9 +388,10 @@ impl<M: StateMachine> Replica<M> {
             if let Some(witnesses) = &mut election.witnesses {
                 witnesses.record_answer(from);
             }
-            let is_member = self.log.get_membership().contains_satellite(from);
-            if is_member || response.kind == VoteKind::Forced {
+            if self.log.get_membership().contains_satellite(from) {
                 election.pre_votes.record_response(from, response);
+            } else {
+                election.pre_votes.record_witness_term(response.term);
             }
             if may_proceed && self.renew_witnesses(context) {
                 let witnesses = self.list_unanswered_witnesses();
@@ -481,11 +491,19 @@ impl<M: StateMachine> Replica<M> {
         is_granted
     }
 
-    fn become_single_voter(&mut self, context: &mut Context<M>, min_term: Term) {
+    fn become_single_voter(&mut self, context: &mut Context<M>, highest_term: Term) {
         tracing::warn!(group = ?self.group, "forced recovery: acknowledged writes may be lost");
-        self.raise_term(context, min_term.max(self.term) + FORCED_TERM_INCREMENT);
-        if let Some(command) = self.state.as_ref().and_then(|state| state.encode_data_loss()) {
-            self.append_entry(Payload::Command(command));
+        self.commit_through(context, self.log.get_last().index);
+        let loss_count = self.state.as_ref().map_or(0, M::count_data_losses);
+        let recovery_count = 1 + loss_count.max(count_recoveries(highest_term.max(self.term)));
+        self.raise_term(
+            context,
+            compute_recovery_term(recovery_count, (context.read_wall_clock)()),
+        );
+        if let Some(command) = self.state.as_ref().and_then(M::encode_data_loss) {
+            for _ in loss_count..recovery_count {
+                self.append_entry(Payload::Command(command.clone()));
+            }
         }
         let membership = Membership::from_single_voter(self.member);
         let index = self.append_entry(Payload::Membership(Box::new(membership)));

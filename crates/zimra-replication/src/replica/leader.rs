@@ -9,6 +9,7 @@ use std::cell::Cell;
 use bytes::Bytes;
 use zimra_protocol::{MonotonicTime, Priority, SatelliteId, StateMachine};
 
+use super::arbiters::TermAnnouncement;
 use super::progress::{Progress, Source};
 use super::{PendingProposal, Replica, RoleState};
 use crate::context::Context;
@@ -40,6 +41,8 @@ pub(super) struct Leader {
     pub(super) is_by_transfer: bool,
     /// When the leader resigns, unless it regains its quorum.
     pub(super) resign_at: Option<MonotonicTime>,
+    /// Set in a fixed group, and in the term of a forced recovery.
+    pub(super) announcement: Option<Box<TermAnnouncement>>,
     catch_up: CatchUpState,
     /// Whether `Event::Readable` is owed: the lease is new, or a read was refused.
     is_readable_awaited: Cell<bool>,
@@ -65,6 +68,10 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn acquire_lease(&mut self, context: &mut Context<M>, by_transfer: bool) {
         self.cancel_installation(context);
         let last = self.log.get_last();
+        let membership = self.log.get_membership();
+        let is_forced = membership.has_single_voter() && self.term > 1;
+        let announcement = (is_forced || self.fixed_satellites.is_some())
+            .then(|| TermAnnouncement::new(context, membership));
         let leader = Leader {
             followers: Vec::new(),
             placement: None,
@@ -72,6 +79,7 @@ impl<M: StateMachine> Replica<M> {
             term_start_index: last.index + u64::from(last.term < self.term),
             is_by_transfer: by_transfer,
             resign_at: None,
+            announcement,
             catch_up: CatchUpState::Idle,
             is_readable_awaited: Cell::new(true),
         };

@@ -1,5 +1,6 @@
 //! One replica of one group: its state, and the transitions that all roles share.
 
+mod arbiters;
 mod ballot;
 mod election;
 mod follower;
@@ -20,6 +21,7 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
+pub(crate) use self::arbiters::select_arbiters;
 use self::election::Election;
 use self::install::Installation;
 use self::leader::Leader;
@@ -288,6 +290,7 @@ impl<M: StateMachine> Replica<M> {
         // Each step may change the role for the steps after it.
         let deadlines = [
             self.advance_leader(context, is_heartbeat_due),
+            self.announce_term(context),
             self.advance_transfer(context),
             self.advance_election(context),
             self.advance_installation(context),

@@ -6,7 +6,6 @@ use zimra_protocol::{LogOperation, SatelliteId, StateMachine};
 use super::Replica;
 use crate::checkpoint::Chunks;
 use crate::context::Context;
-use crate::disk::Completion;
 use crate::log::{Log, Position, Term};
 use crate::membership::Membership;
 use crate::message::{CheckpointHeader, GroupMessage};
@@ -69,12 +68,7 @@ impl<M: StateMachine> Replica<M> {
         to: SatelliteId,
         message: GroupMessage,
     ) {
-        let group = self.group;
-        if context.disk.is_synced(batch_number) {
-            context.outbox.send_to_group(to, group, message);
-        } else {
-            context.disk.defer(batch_number, Completion::Send { to, group, message });
-        }
+        context.send_after_sync(batch_number, to, self.group, message);
     }
 
     pub(super) fn raise_term(&mut self, context: &mut Context<M>, term: Term) {

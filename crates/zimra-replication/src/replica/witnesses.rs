@@ -11,6 +11,8 @@
 //!
 //! A forced recovery can supersede a membership without the knowledge of any of its satellites. So a
 //! recovery on good disks asks too, but only where the group would be running, and for a limited time.
+//! If no voter has survived, the operator may have stopped them all for a forced recovery. The
+//! candidate then waits for half of the arbiters, a majority of which would have its term.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +29,8 @@ const SCHEDULED_WITNESS_COUNT: usize = 12;
 pub(super) enum WitnessQuorum {
     /// Those that the satellites nearest in the schedule give within `election_timeout`.
     Scheduled,
+    /// The same, and those of at least half of the arbiters however long they take.
+    HalfOfArbiters,
     /// All but those of one satellite, or of one of three or more hosts.
     AllButOne,
     All,
@@ -46,13 +50,20 @@ impl Witnesses {
         quorum: WitnessQuorum,
     ) -> Self {
         let (members, count) = match quorum {
-            WitnessQuorum::Scheduled => (Satellites::new(), SCHEDULED_WITNESS_COUNT),
+            WitnessQuorum::Scheduled | WitnessQuorum::HalfOfArbiters => {
+                (Satellites::new(), SCHEDULED_WITNESS_COUNT)
+            }
             _ => (membership.list_satellites(), MAX_WITNESS_COUNT),
         };
         let mut satellites = Vec::from_iter(context.list_satellites());
         satellites.retain(|&satellite| !membership.contains_satellite(satellite));
         (context.sort_witnesses)(group, &members, &mut satellites);
-        let unanswered = satellites.into_iter().take(count).collect();
+        satellites.truncate(count);
+        if quorum >= WitnessQuorum::HalfOfArbiters {
+            satellites
+                .extend(context.arbiters.iter().filter(|it| !membership.contains_satellite(**it)));
+        }
+        let unanswered = satellites.into_iter().collect();
         Self { quorum, unanswered, started_at: context.now }
     }
 
@@ -73,12 +84,19 @@ impl Witnesses {
         self.started_at + context.config.orphan_timeout <= context.now
     }
 
-    pub(super) fn has_enough_answers<M: StateMachine>(&self, context: &Context<M>) -> bool {
+    pub(super) fn has_enough_answers<M: StateMachine>(
+        &self,
+        context: &Context<M>,
+        quorum: WitnessQuorum,
+    ) -> bool {
         let mut hosts = self.unanswered.iter().map(|it| context.hosts.get(usize::from(it.0)));
         let Some(first_host) = hosts.next() else { return true };
-        match self.quorum {
-            WitnessQuorum::Scheduled => {
-                self.started_at + context.config.election_timeout <= context.now
+        let has_timed_out = self.started_at + context.config.election_timeout <= context.now;
+        match quorum {
+            WitnessQuorum::Scheduled => has_timed_out,
+            WitnessQuorum::HalfOfArbiters => {
+                let silent = context.arbiters.iter().filter(|it| self.unanswered.contains(it));
+                has_timed_out && 2 * silent.count() <= context.arbiters.len()
             }
             WitnessQuorum::AllButOne => {
                 hosts.all(|host| host == first_host && context.has_three_hosts())

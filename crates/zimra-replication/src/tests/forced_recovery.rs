@@ -1,5 +1,7 @@
 //! The satellites that a forced recovery gave up never undo it.
 
+use zimra_protocol::{SatelliteId, StateMachine};
+
 use super::harness::{Checker, Cluster, GROUP, build_placement, from_ms};
 use crate::Config;
 
@@ -45,10 +47,18 @@ fn lost_voters_that_kept_their_quorum_do_not_overwrite_the_recovered_group() {
 }
 
 #[test]
-fn recovery_on_good_disks_does_not_need_the_other_satellites() {
+fn recovery_with_a_surviving_voter_does_not_need_the_other_satellites() {
     let mut cluster = Cluster::start();
-    (0..7).for_each(|node| cluster.crash(node));
-    (0..3).for_each(|node| cluster.restart(node));
+    (3..7).for_each(|node| cluster.crash(node));
+    (0..2).for_each(|node| cluster.restart(node));
+    cluster.wait_until(from_ms(3000), |cluster| cluster.find_readable().is_some());
+}
+
+#[test]
+fn recovery_on_good_disks_needs_only_half_of_the_arbiters() {
+    let mut cluster = Cluster::start_with(8, Config::default(), 1);
+    (0..8).for_each(|node| cluster.crash(node));
+    (0..4).for_each(|node| cluster.restart(node));
     cluster.wait_until(from_ms(2000), |cluster| cluster.find_readable().is_some());
 }
 
@@ -75,11 +85,126 @@ fn fixed_group_does_not_start_again_empty_beside_its_substitute_voters() {
 }
 
 #[test]
-#[should_panic(expected = "the lost voters serve")]
 fn lost_voters_that_start_first_elect_no_holder() {
     let mut cluster = start_recovered_from_learner(Cluster::crash);
     (3..7).for_each(|node| cluster.crash(node));
     (0..3).for_each(|node| cluster.restart(node));
     cluster.run_for(from_ms(5000));
     assert_eq!(cluster.find_readable(), None, "the lost voters serve");
+}
+
+#[test]
+fn arbiter_without_a_replica_keeps_the_lost_voters_from_electing_a_holder() {
+    let mut cluster = start_recovered_from_learner(Cluster::crash);
+    (3..7).for_each(|node| cluster.crash(node));
+    [0, 1, 2, 6].into_iter().for_each(|node| cluster.restart(node));
+    cluster.run_for(from_ms(30_000));
+    assert_eq!(cluster.statistics.election_count, 0);
+    cluster.heal();
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.count_commands(3), Some(4));
+}
+
+/// Forces a recovery from `node` onto `voters`, and writes `command_count` commands.
+fn recover_group(cluster: &mut Cluster, node: usize, voters: [usize; 3], command_count: usize) {
+    cluster.panics_on_violation = false;
+    cluster.set_placement(build_placement(node, voters, &[]));
+    cluster.call_engine(node, |engine, now| engine.force_recovery(now, GROUP));
+    cluster.run_for(from_ms(3000));
+    (0..command_count).for_each(|_| cluster.write(node, 0));
+    cluster.run_for(from_ms(1000));
+}
+
+/// Recovers a group from node 0, loses it again, and recovers it from node 1, which lacks the first
+/// recovery. The second recovery has one write. The first has 50, and `handoff_count` more terms.
+/// `spare_nodes` run throughout.
+fn start_recovered_twice(spare_nodes: &[usize], handoff_count: usize) -> Cluster {
+    let mut cluster = Cluster::start_with(8, Config::default(), 1);
+    (0..8).for_each(|node| cluster.crash(node));
+    spare_nodes.iter().for_each(|&node| cluster.restart(node));
+    for (voters, command_count) in [([0, 3, 4], 50), ([1, 5, 6], 1)] {
+        voters.into_iter().for_each(|node| cluster.restart(node));
+        recover_group(&mut cluster, voters[0], voters, command_count);
+        cluster.run_for(from_ms(10_000));
+        if command_count > 1 {
+            for leader in [3, 4, 0].into_iter().cycle().take(handoff_count) {
+                cluster.set_placement(build_placement(leader, voters, &[]));
+                cluster.run_for(from_ms(1000));
+            }
+            voters.into_iter().for_each(|node| cluster.crash(node));
+        }
+    }
+    cluster
+}
+
+#[test]
+fn later_of_two_recoveries_overwrites_the_earlier_one() {
+    for (spare_nodes, handoff_count) in [(&[][..], 0), (&[], 3), (&[7], 0), (&[7], 3)] {
+        let mut cluster = start_recovered_twice(spare_nodes, handoff_count);
+        let commands = cluster.get_engine(1).get_state(GROUP).unwrap().commands.clone();
+        cluster.set_placement(build_placement(0, [0, 3, 4], &[]));
+        cluster.restart_all();
+        cluster.run_for(from_ms(15_000));
+        cluster.wait_for_convergence();
+        let state = cluster.get_engine(0).get_state(GROUP).unwrap();
+        assert!(state.commands.starts_with(&commands), "{spare_nodes:?}, {handoff_count} handoffs");
+    }
+}
+
+#[test]
+fn recovery_from_before_the_previous_recovery_counts_both() {
+    let cluster = start_recovered_twice(&[7], 0);
+    assert_eq!(cluster.get_engine(1).get_state(GROUP).unwrap().count_data_losses(), 2);
+}
+
+/// No running satellite can tell this recovery from a first one.
+#[test]
+#[should_panic(expected = "the second recovery skips the same numbers")]
+fn recovery_that_reaches_no_satellite_of_the_previous_recovery_counts_both() {
+    let cluster = start_recovered_twice(&[], 0);
+    let count = cluster.get_engine(1).get_state(GROUP).unwrap().count_data_losses();
+    assert_eq!(count, 2, "the second recovery skips the same numbers");
+}
+
+/// The voters cannot tell this from `recovery_on_good_disks_needs_only_half_of_the_arbiters`.
+#[test]
+#[should_panic(expected = "the lost voters serve")]
+fn lost_majority_that_starts_first_elects_no_holder() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    [0, 1, 2, 6].into_iter().for_each(|node| cluster.crash(node));
+    cluster.run_for(from_ms(1000));
+    recover_group(&mut cluster, 3, [3, 4, 5], 1);
+    (3..6).for_each(|node| cluster.crash(node));
+    [0, 1, 2, 6].into_iter().for_each(|node| cluster.restart(node));
+    cluster.run_for(from_ms(5000));
+    assert_eq!(cluster.find_readable(), None, "the lost voters serve");
+}
+
+#[test]
+fn recovery_from_a_retired_replica_is_not_stopped_by_the_tombstone_of_an_arbiter() {
+    let mut cluster = Cluster::start();
+    cluster.crash(2);
+    for voters in [[0, 1, 6], [3, 4, 5]] {
+        cluster.set_placement(build_placement(voters[0], voters, &[]));
+        cluster.run_for(from_ms(5000));
+    }
+    [0, 1, 3, 4, 5].into_iter().for_each(|node| cluster.crash(node));
+    cluster.restart(2);
+    cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
+    cluster.panics_on_violation = false;
+    cluster.wait_until(from_ms(1000), |cluster| cluster.is_readable(2));
+}
+
+#[test]
+fn fixed_group_on_three_empty_disks_waits_for_a_forced_recovery() {
+    let mut cluster = Cluster::new(4, Config::default(), 1);
+    cluster.is_fixed = true;
+    cluster.heal_and_check().unwrap();
+    (0..3).for_each(|node| cluster.nodes[node].disk.operations.clear());
+    cluster.restart_all();
+    cluster.run_for(from_ms(30_000));
+    assert_eq!(cluster.get_status(0).unwrap().waiting_for, [0, 1, 2].map(SatelliteId));
+    recover_group(&mut cluster, 2, [0, 1, 2], 1);
 }

@@ -40,7 +40,6 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> (Cluster, Result<(), String>) 
         }
         cluster.heal_and_check()
     });
-    let result = result.and_then(|()| depose_holder(&mut cluster));
     set_defect(None);
     (cluster, result)
 }
@@ -106,7 +105,8 @@ fn inject_fault(cluster: &mut Cluster, bad_node: usize) {
 fn random_faults_preserve_safety_and_progress() {
     let first_seed = read_option("ZIMRA_FIRST_SEED", 0);
     for seed in first_seed..first_seed + read_option("ZIMRA_SEED_COUNT", 200) {
-        if let (_, Err(error)) = run_seed(seed, None) {
+        let (mut cluster, result) = run_seed(seed, None);
+        if let Err(error) = result.and_then(|()| depose_holder(&mut cluster)) {
             panic!("seed {seed}: {error}");
         }
     }

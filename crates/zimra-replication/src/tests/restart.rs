@@ -6,7 +6,7 @@ use zimra_protocol::{LogOperation, LogRecord, SatelliteId};
 use super::harness::{Checker, Cluster, GROUP, build_placement, from_ms};
 use crate::message::{CheckpointHeader, GroupMessage};
 use crate::record::Record;
-use crate::{Config, Role};
+use crate::{Config, Defect, Role, set_defect};
 
 fn has_holder(cluster: &Cluster) -> bool {
     (0..cluster.nodes.len()).any(|node| cluster.get_role(node) == Some(Role::Holder))
@@ -72,12 +72,18 @@ fn r9_replica_without_its_tail_cannot_elect_a_lagging_replica() {
 #[test]
 fn r9_recovery_tolerates_damage_to_any_record_of_one_disk() {
     for index in 0..start_with_lagging_replica().0.count_operations(0) {
-        let (mut cluster, _) = start_with_lagging_replica();
-        // The write-ahead log discards a record with an invalid checksum, and all later ones.
-        cluster.nodes[0].disk.operations.truncate(index);
-        cluster.restart_all();
-        cluster.wait_for_convergence();
-        assert_eq!(cluster.count_commands(0), Some(3));
+        for loses_later_records in [false, true] {
+            let (mut cluster, _) = start_with_lagging_replica();
+            let operations = &mut cluster.nodes[0].disk.operations;
+            if loses_later_records {
+                operations.truncate(index);
+            } else if matches!(operations[index], LogOperation::Append(_)) {
+                operations.remove(index);
+            }
+            cluster.restart_all();
+            cluster.wait_for_convergence();
+            assert_eq!(cluster.count_commands(0), Some(3));
+        }
     }
 }
 
@@ -132,8 +138,9 @@ fn old_disk_and_lagging_replica_do_not_recover_a_superseded_membership() {
     cluster.heal_and_check().unwrap();
 }
 
-#[test]
-fn tombstones_from_an_earlier_orbit_do_not_support_a_recovery() {
+/// Returns a group on nodes 3 to 5. Node 2 has been rolled back to a replica of its previous
+/// membership, and nodes 0 and 1 to their tombstones from the orbit before that.
+fn start_with_tombstones_from_an_earlier_orbit() -> Cluster {
     let mut cluster = Cluster::start();
     let mut operation_counts = Vec::new();
     for voters in [[3, 4, 5], [0, 1, 2], [3, 4, 5]] {
@@ -141,13 +148,28 @@ fn tombstones_from_an_earlier_orbit_do_not_support_a_recovery() {
         cluster.wait_for_convergence();
         operation_counts.push([0, 1, 2].map(|node| cluster.count_operations(node)));
     }
-    cluster.cut_links.extend((3..7).map(|node| (node, 2)));
     cluster.restart_with_old_disk(0, operation_counts[0][0]);
     cluster.restart_with_old_disk(1, operation_counts[0][1]);
     cluster.restart_with_old_disk(2, operation_counts[1][2]);
+    cluster
+}
+
+#[test]
+fn tombstones_from_an_earlier_orbit_do_not_support_a_recovery() {
+    // The witnesses would prevent the recovery too, and so hide a wrong count of the grants.
+    set_defect(Some(Defect::RecoverWithoutWitnesses));
+    let mut cluster = start_with_tombstones_from_an_earlier_orbit();
     cluster.run_for(from_ms(30_000));
+    set_defect(None);
     assert_eq!(cluster.statistics.election_count, 0);
     assert_eq!(cluster.get_status(2).unwrap().waiting_for, [0, 1].map(SatelliteId));
+}
+
+#[test]
+fn rolled_back_replica_among_tombstones_from_an_earlier_orbit_removes_itself() {
+    let mut cluster = start_with_tombstones_from_an_earlier_orbit();
+    cluster.run_for(from_ms(30_000));
+    assert_eq!((cluster.get_role(2), cluster.statistics.election_count), (None, 0));
     cluster.heal_and_check().unwrap();
 }
 

@@ -3,6 +3,7 @@
 use zimra_protocol::SatelliteId;
 
 use super::harness::{Checker, Cluster, GROUP, build_placement, from_ms};
+use crate::message::GroupMessage;
 use crate::{Config, Role};
 
 /// Returns a group that has moved from nodes 0 to 2 to nodes 3 to 5 while `stop_node` kept node 0
@@ -166,14 +167,102 @@ fn empty_disk_of_a_fixed_group_stays_bad_after_it_learns_the_term() {
 }
 
 #[test]
-#[should_panic(expected = "the voters wait for other hosts")]
-fn voters_that_share_a_host_recover_while_two_hosts_are_down() {
+fn emptied_voter_of_a_cell_stays_bad_after_it_learns_the_term() {
+    let mut cluster = Cluster::start();
+    cluster.crash(2);
+    cluster.write(0, 0);
+    cluster.crash(1);
+    cluster.wait_until(from_ms(1000), |cluster| !cluster.is_readable(0));
+    cluster.restart_with_old_disk(1, 0);
+    cluster.run_for(from_ms(5000));
+    let status = cluster.get_status(1).unwrap();
+    assert_eq!((status.role, status.lease_number), (Role::Staging, 1));
+    cluster.restart_with_old_disk(0, 0);
+    cluster.restart(2);
+    cluster.run_for(from_ms(30_000));
+    assert_eq!(cluster.get_status(2).unwrap().waiting_for, [0, 1].map(SatelliteId));
+}
+
+#[test]
+fn new_fixed_group_survives_a_restart_at_each_step_of_its_first_election() {
+    for (step_count, restarted_count) in (0..120).flat_map(|count| [(count, 1), (count, 3)]) {
+        let mut cluster = Cluster::new(4, Config::default(), 1);
+        cluster.is_fixed = true;
+        cluster.heal();
+        for _ in 0..step_count {
+            cluster.step(cluster.now + from_ms(1000));
+        }
+        (3 - restarted_count..3).for_each(|node| cluster.restart(node));
+        cluster.heal_and_check().unwrap();
+    }
+}
+
+#[test]
+fn fixed_group_whose_first_entry_is_only_on_its_holder_survives_a_restart() {
+    let mut cluster = Cluster::new(4, Config::default(), 1);
+    cluster.is_fixed = true;
+    cluster.heal();
+    cluster.intercept = |frame| frame.contains(|it| matches!(it, GroupMessage::Append(_)));
+    cluster.wait_until(from_ms(2000), |cluster| cluster.statistics.election_count == 1);
+    cluster.run_for(from_ms(10));
+    cluster.restart_all();
+    cluster.heal_and_check().unwrap();
+}
+
+#[test]
+fn voter_that_knows_no_commit_does_not_recover_beside_two_empty_disks() {
+    let mut cluster = Cluster::new(4, Config::default(), 1);
+    cluster.is_fixed = true;
+    cluster.heal();
+    cluster.wait_until(from_ms(2000), |cluster| cluster.statistics.election_count == 1);
+    let lagging_node = (0..3).find(|&node| cluster.get_role(node) != Some(Role::Holder)).unwrap();
+    cluster.crash(lagging_node);
+    cluster.wait_until(from_ms(2000), |cluster| cluster.find_readable().is_some());
+    cluster.write(cluster.find_readable().unwrap(), 0);
+    for node in (0..3).filter(|&node| node != lagging_node) {
+        cluster.restart_with_old_disk(node, 0);
+    }
+    cluster.restart(lagging_node);
+    cluster.run_for(from_ms(30_000));
+    assert_eq!(cluster.statistics.election_count, 1);
+}
+
+/// Returns a group with two voters on host 1, while hosts 2 and 3 are down.
+fn start_with_two_hosts_down() -> Cluster {
     let mut cluster = Cluster::new(5, Config::default(), 1);
     cluster.hosts = vec![0, 1, 1, 2, 3];
     cluster.create_group();
     cluster.wait_for_convergence();
-    (0..5).for_each(|node| cluster.crash(node));
+    (3..5).for_each(|node| cluster.crash(node));
+    cluster
+}
+
+#[test]
+fn voters_that_share_a_host_recover_while_two_hosts_are_down() {
+    let mut cluster = start_with_two_hosts_down();
+    (1..3).for_each(|node| cluster.restart(node));
+    cluster.run_for(from_ms(3000));
+    assert!(cluster.find_readable().is_some(), "the voters wait for other hosts");
+}
+
+/// The voters cannot tell this from the next test, in which a recovery would lose writes.
+#[test]
+#[should_panic(expected = "the voters wait for other hosts")]
+fn all_voters_restart_and_recover_while_two_hosts_are_down() {
+    let mut cluster = start_with_two_hosts_down();
     (0..3).for_each(|node| cluster.restart(node));
     cluster.run_for(from_ms(30_000));
     assert!(cluster.find_readable().is_some(), "the voters wait for other hosts");
+}
+
+#[test]
+fn host_restored_with_two_voters_waits_for_the_hosts_of_the_current_voters() {
+    let hosts = [0, 1, 1, 2, 3, 3, 0];
+    let (mut cluster, operation_counts) = start_with_missed_retirement(hosts, Cluster::crash);
+    (3..6).for_each(|node| cluster.crash(node));
+    (1..3).for_each(|node| cluster.restart_with_old_disk(node, operation_counts[node]));
+    cluster.restart(0);
+    cluster.run_for(from_ms(30_000));
+    assert_eq!(cluster.statistics.election_count, 0);
+    cluster.heal_and_check().unwrap();
 }

@@ -138,7 +138,11 @@ impl TestCluster {
         move || {
             let mut state = CellState::from_cell(cell);
             chunks.for_each(|chunk| state.load_chunk(&chunk).unwrap());
-            state.execute_command(Command::SkipLostNumbers);
+            // The replication engine learns the earlier recoveries from its arbiters.
+            let count_recoveries = |state: &CellState| state.streams.gaps.count_recoveries();
+            for _ in count_recoveries(&state)..=count_recoveries(&self.get_state(cell)) {
+                state.execute_command(Command::SkipLostNumbers);
+            }
             self.move_lease(cell);
             self.world.cells.borrow_mut().get_mut(&cell).unwrap().state = state;
             self.move_lease(cell);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use zimra_protocol::LeaseNumber;
 
 use super::CommandLog;
+use crate::LeaseHint;
 
 #[derive(Default)]
 pub(crate) struct Checker {
@@ -27,6 +28,15 @@ impl Checker {
         let previous = self.holders.insert(lease_number, node);
         self.require(previous.is_none(), || {
             format!("lease {lease_number} was acquired by node {node} after node {previous:?}")
+        });
+    }
+
+    /// A replica never follows a satellite in a lease that another one has acquired.
+    pub(super) fn check_hint(&mut self, node: usize, hint: LeaseHint) {
+        let holder = self.holders.get(&hint.lease_number).copied();
+        let named_holder = hint.holder.map(|satellite| usize::from(satellite.0));
+        self.require(holder.zip(named_holder).is_none_or(|(it, named)| it == named), || {
+            format!("node {node} follows {hint:?}, but node {holder:?} acquired that lease")
         });
     }
 

@@ -1,12 +1,14 @@
 //! The event loop of the simulated cluster, and its faults. Node `i` is satellite `i`.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use zimra_protocol::{MonotonicTime, Priority, SatelliteId};
+use zimra_protocol::{MonotonicTime, Priority, SatelliteId, Timestamp};
 
 use super::checker::Checker;
 use super::command_log::build_command;
@@ -81,6 +83,7 @@ pub(crate) struct Cluster {
     pub(crate) panics_on_violation: bool,
     pub(crate) statistics: Statistics,
     in_flight: BTreeMap<(MonotonicTime, u64), Frame>,
+    wall_time: Rc<Cell<Timestamp>>,
     frame_count: u64,
     command_count: u32,
     is_traced: bool,
@@ -113,6 +116,7 @@ impl Cluster {
             panics_on_violation: true,
             statistics: Statistics::default(),
             in_flight: BTreeMap::new(),
+            wall_time: Rc::default(),
             frame_count: 0,
             command_count: 0,
             is_traced: super::read_option("ZIMRA_TRACE", 0) != 0,
@@ -143,6 +147,8 @@ impl Cluster {
         let mut engine =
             Engine::new(self.config.clone(), satellite, seed, records, self.now).unwrap();
         engine.set_hosts(self.hosts.as_slice().into());
+        let wall_time = self.wall_time.clone();
+        engine.set_wall_clock(Box::new(move || wall_time.get()));
         if self.is_fixed && node < 3 {
             engine.ensure_fixed_group(self.now, GROUP, [0, 1, 2].map(SatelliteId));
         }
@@ -263,6 +269,7 @@ impl Cluster {
 
     fn run_turn(&mut self, node: usize) {
         let mut engine = self.nodes[node].engine.take().unwrap();
+        self.wall_time.set(Timestamp(self.now.0));
         engine.advance(self.now);
         while let Some(event) = engine.poll_event() {
             self.handle_event(node, &mut engine, event);
@@ -280,6 +287,9 @@ impl Cluster {
         }
         if let Some(state) = engine.get_state(GROUP) {
             self.checker.check_state(node, state);
+        }
+        if let Some(hint) = engine.get_lease(GROUP) {
+            self.checker.check_hint(node, hint);
         }
         self.nodes[node].engine = Some(engine);
         self.read_everywhere();

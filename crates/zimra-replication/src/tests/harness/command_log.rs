@@ -7,6 +7,9 @@ use zimra_protocol::{GroupId, StateMachine};
 /// Precedes a command's id, so that the command can be found in an encoded record.
 const MARKER: &[u8] = b"\xffCMD";
 
+/// The command of a forced recovery. It is counted apart from the others.
+const DATA_LOSS_COMMAND: &[u8] = MARKER;
+
 pub(super) fn build_command(id: u32, padding_bytes: usize) -> Bytes {
     [MARKER, &id.to_le_bytes(), &vec![0; padding_bytes]].concat().into()
 }
@@ -21,6 +24,7 @@ pub(crate) struct CommandLog {
     pub(crate) commands: Vec<Bytes>,
     /// For each command, a hash of the ids up to it.
     pub(super) prefix_hashes: Vec<u64>,
+    data_loss_count: usize,
 }
 
 impl StateMachine for CommandLog {
@@ -38,6 +42,10 @@ impl StateMachine for CommandLog {
 
     fn apply_command(&mut self, command: &Bytes) -> Self::Output {
         let id = find_command_ids(command).next().unwrap_or(0);
+        if command == DATA_LOSS_COMMAND {
+            self.data_loss_count += 1;
+            return (id, self.commands.len());
+        }
         let previous_hash = self.prefix_hashes.last().copied().unwrap_or(0);
         self.prefix_hashes.push((previous_hash ^ u64::from(id)).wrapping_mul(0x0100_0000_01b3));
         self.commands.push(command.clone());
@@ -45,7 +53,16 @@ impl StateMachine for CommandLog {
     }
 
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
-        Box::new(self.commands.clone().into_iter())
+        let data_losses = std::iter::repeat_n(DATA_LOSS_COMMAND.into(), self.data_loss_count);
+        Box::new(self.commands.clone().into_iter().chain(data_losses))
+    }
+
+    fn encode_data_loss(&self) -> Option<Bytes> {
+        Some(DATA_LOSS_COMMAND.into())
+    }
+
+    fn count_data_losses(&self) -> u64 {
+        self.data_loss_count as u64
     }
 
     fn load_chunk(&mut self, chunk: &Bytes) -> Result<(), DecodeError> {

@@ -240,7 +240,6 @@ fn recovered_cell_lists_the_conversations_that_other_cells_had_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "two accounts have the same id")]
 fn recovery_from_a_replica_that_lacks_the_previous_recovery_issues_no_id_again() {
     let cluster = create_cluster();
     let cell = TestUser::sign_up(&cluster, "amara", LAGOS).key.cell;
