@@ -5,7 +5,6 @@
 | Id | Symptom | Cause | Test |
 |---|---|---|---|
 | L9 | A blocked account's message reaches a shared group. | Only direct conversations check blocks. | `block_stops_messages_in_a_shared_group` |
-| L9 | With the cluster down, a 503 has `retry_after_ms` 0. | The client takes the delay from a satellite's refusal. | `retry_signal_has_a_delay_while_no_satellite_runs` |
 | L9 | Latitude 58.01 is accepted. | The limit applies to the centre of the cell. | `coverage_ends_at_the_configured_latitude` |
 | K17 | A password from 0.3.0 in a mixed Unicode form matches only as typed. | A sign-in does not hash it again. | `password_that_was_stored_in_a_mixed_form_works_in_every_form_after_a_sign_in` |
 | K17 | `after` takes numbers beyond `int64`. | It is parsed as `u64`. | `sequence_number_beyond_the_schema_is_refused` |

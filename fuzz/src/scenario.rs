@@ -17,7 +17,13 @@ pub fn run_scenario(cluster: &mut Cluster) -> Option<()> {
     use_posts(cluster, first, second)?;
     use_conversations(cluster, first, second)?;
     use_account(cluster, first)?;
-    cluster.exchange_frame(ClientFrame::Subscribe { id: 0, token: second.token, since: None })?;
+    let token = second.token;
+    cluster.exchange_frame(ClientFrame::Subscribe {
+        id: 0,
+        token,
+        since: None,
+        is_resumed: false,
+    })?;
     Some(())
 }
 

@@ -38,7 +38,8 @@ const MAX_FRAME_OVERHEAD_BYTES: usize = 1 + 10 + 3;
 #[derive(Clone, Debug)]
 pub struct Client {
     shared: Arc<Shared>,
-    timeout: Duration,
+    /// `None` selects the default of each request.
+    timeout: Option<Duration>,
 }
 
 pub(crate) struct Shared {
@@ -58,13 +59,19 @@ impl fmt::Debug for Shared {
 }
 
 impl Client {
-    /// The time for which a request is retried, unless [`Self::with_timeout`] sets another.
+    /// The time for which a read, or a request with a password, is retried, unless
+    /// [`Self::with_timeout`] sets another.
     pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+    /// The same for any other write, so that its caller has a result or a retry signal within 2 s.
+    pub const DEFAULT_WRITE_TIMEOUT: Duration = Duration::from_millis(1800);
 
     /// Starts a client on the current Tokio runtime. It connects in the background.
     ///
-    /// Fails with [`ErrorCode::OutsideCoverage`] if the constellation does not cover `location`.
+    /// Fails with [`ErrorCode::OutsideCoverage`] if the constellation does not cover `location`, and
+    /// with [`ErrorCode::InvalidRequest`] if a coordinate is out of range or not a number.
     pub fn new(cluster: &Cluster, location: Location) -> Result<Self, Error> {
+        Location::new(location.latitude, location.longitude)
+            .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
         let schedule = cluster.get_schedule();
         if !schedule.is_covered(location.to_cell()) {
             let limit_degrees = schedule.get_constellation().latitude_limit_degrees;
@@ -87,12 +94,12 @@ impl Client {
         tokio::spawn(
             Driver::new(cluster, location, Arc::downgrade(&shared), shared.status.clone()).run(),
         );
-        Ok(Self { shared, timeout: Self::DEFAULT_TIMEOUT })
+        Ok(Self { shared, timeout: None })
     }
 
     /// Sets the time after which the requests of this handle, and of sessions created from it, fail.
     pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self { timeout, ..self }
+        Self { timeout: Some(timeout), ..self }
     }
 
     /// Creates an account whose home is this client's location.
@@ -146,16 +153,27 @@ impl Client {
     /// Executes `request`, with retries until the timeout. A write without a key gets one.
     ///
     /// A write that fails with [`ErrorCode::OutcomeUnknown`] may have been saved; with any other
-    /// retryable code it was not. Dropping the future stops the retries.
+    /// retryable code it was not. Such an error has the [`Error::idempotency_key`] that makes a repeat
+    /// safe. Dropping the future stops the retries.
     pub async fn execute(&self, request: Request) -> Result<Response, Error> {
         self.execute_traced(request).await.0
     }
 
     /// Does what [`Self::execute`] does, and also reports the retries.
-    pub async fn execute_traced(&self, request: Request) -> (Result<Response, Error>, RetryTrace) {
-        self.submit_request(request)
-            .await
-            .unwrap_or_else(|error| (Err(error), RetryTrace::default()))
+    pub async fn execute_traced(
+        &self,
+        mut request: Request,
+    ) -> (Result<Response, Error>, RetryTrace) {
+        let key = (request.operation.is_write())
+            .then(|| request.idempotency_key.get_or_insert_with(generate_key).clone());
+        let reply = self.submit_request(request).await;
+        let (mut result, trace) = reply.unwrap_or_else(|error| (Err(error), RetryTrace::default()));
+        if let Err(error) = &mut result
+            && (error.code.is_retryable() || error.code == ErrorCode::Internal)
+        {
+            error.idempotency_key = key.map(Box::new);
+        }
+        (result, trace)
     }
 
     /// Returns the location that this client serves.
@@ -201,7 +219,7 @@ impl Client {
             key,
             token,
             since,
-            timeout: self.timeout,
+            timeout: self.timeout.unwrap_or(Self::DEFAULT_TIMEOUT),
             batches,
         });
         EventStream::open(self.clone(), key, receiver).await
@@ -211,15 +229,19 @@ impl Client {
         self.shared.commands.push_command(command);
     }
 
-    async fn submit_request(&self, mut request: Request) -> Result<Reply, Error> {
-        if request.operation.is_write() {
-            request.idempotency_key.get_or_insert_with(generate_key);
-        }
+    fn select_timeout(&self, operation: &Operation) -> Duration {
+        let is_prompt = operation.is_write() && !operation.hashes_password();
+        let default = if is_prompt { Self::DEFAULT_WRITE_TIMEOUT } else { Self::DEFAULT_TIMEOUT };
+        self.timeout.unwrap_or(default)
+    }
+
+    async fn submit_request(&self, request: Request) -> Result<Reply, Error> {
+        let timeout = self.select_timeout(&request.operation);
         let size_bytes = check_size(&request)?;
         let _permit = self.acquire_permit()?;
         let (_byte_permit, timeout) = match size_bytes {
-            ..=MAX_UNCOUNTED_BYTES => (None, self.timeout),
-            _ => Box::pin(self.acquire_bytes(size_bytes)).await?,
+            ..=MAX_UNCOUNTED_BYTES => (None, timeout),
+            _ => Box::pin(self.acquire_bytes(size_bytes, timeout)).await?,
         };
         let (reply, receiver) = oneshot::channel();
         self.send_command(Command::Execute { request, timeout, reply });
@@ -236,17 +258,18 @@ impl Client {
     async fn acquire_bytes(
         &self,
         size_bytes: usize,
+        timeout: Duration,
     ) -> Result<(Option<SemaphorePermit<'_>>, Duration), Error> {
         let (started_at, permits) = (Instant::now(), &self.shared.byte_permits);
         if let Ok(permit) = permits.try_acquire_many(size_bytes as u32) {
-            return Ok((Some(permit), self.timeout));
+            return Ok((Some(permit), timeout));
         }
-        let permit = time::timeout(self.timeout / 2, permits.acquire_many(size_bytes as u32)).await;
+        let permit = time::timeout(timeout / 2, permits.acquire_many(size_bytes as u32)).await;
         let permit = permit.map_err(|_| {
             let detail = format!("the client already has {MAX_PENDING_BYTES} bytes of requests");
             Error::new(ErrorCode::Overloaded, detail)
         })?;
-        Ok((permit.ok(), self.timeout.saturating_sub(started_at.elapsed())))
+        Ok((permit.ok(), timeout.saturating_sub(started_at.elapsed())))
     }
 
     fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, Error> {

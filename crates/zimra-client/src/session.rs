@@ -14,17 +14,24 @@ use crate::{Acknowledged, Client, EventStream, FromResponse, MessagePage};
 /// One signed-in device. Every method retries and fails as [`Client::execute`] does.
 ///
 /// A method that creates something takes a `key`. `None` generates one, which covers the retries of
-/// that call. To repeat a call after `outcome_unknown` or a restart, store a key from
-/// [`generate_key`](crate::generate_key) and pass it each time.
+/// that call. To repeat any write after a retry signal, call [`Self::with_key_of`]. To repeat one
+/// after a restart, store a key from [`generate_key`](crate::generate_key) and pass it each time.
 #[derive(Clone, Debug)]
 pub struct Session {
     client: Client,
     token: Token,
+    /// The key of a write that is given none.
+    default_key: Option<Box<IdempotencyKey>>,
 }
 
 impl Session {
     pub(crate) fn new(client: Client, token: Token) -> Self {
-        Self { client, token }
+        Self { client, token, default_key: None }
+    }
+
+    /// Returns a session for repeating the write that failed with `error`, and no other write.
+    pub fn with_key_of(&self, error: &Error) -> Self {
+        Self { default_key: error.idempotency_key.clone(), ..self.clone() }
     }
 
     /// Returns the session's token.
@@ -53,6 +60,7 @@ impl Session {
         idempotency_key: Option<IdempotencyKey>,
     ) -> Result<T, Error> {
         let operation = operation.into();
+        let idempotency_key = idempotency_key.or_else(|| self.default_key.as_deref().cloned());
         let request = Request { token: Some(self.token), idempotency_key, operation };
         T::from_response(self.client.execute(request).await?)
     }

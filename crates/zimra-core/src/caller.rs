@@ -121,6 +121,11 @@ impl CallSender {
         }
     }
 
+    /// Returns whether a call to `target` has timed out, and none has been answered since.
+    pub(crate) fn is_unreachable(&self, target: Target) -> bool {
+        self.unreachable_targets.borrow().contains(target)
+    }
+
     fn compute_deadline(&self, options: CallOptions) -> MonotonicTime {
         self.worker.get_task_deadline().min(self.worker.get_time().monotonic + options.timeout)
     }

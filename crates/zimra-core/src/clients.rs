@@ -6,13 +6,14 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
 use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
-use zimra_protocol::{CellId, Cursor, Error, ErrorCode, MonotonicTime, Token, WorkClass};
-use zimra_service::{CallOptions, Permit, REQUEST_TIMEOUT, ReplyWindow, Service};
+use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
+use zimra_service::{CallOptions, Permit, REQUEST_TIMEOUT, ReplyWindow, Service, StreamRequest};
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
-use crate::admission::{MAX_STANDING_DELAY, Ticket};
+use crate::admission::{BURST_DURATION, MAX_STANDING_DELAY, Ticket};
 use crate::caller::CallSender;
 use crate::groups::Groups;
 use crate::handlers::convert_to_retry_signal;
@@ -23,7 +24,7 @@ use crate::wire::{HolderCall, Reply, Target};
 use crate::worker::{TaskHandle, Worker};
 
 /// Password operations queue for a hashing thread, and a sign-up may create a cell.
-const PASSWORD_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const PASSWORD_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The open event streams of one connection, by the id that the client chose.
 type Streams = Rc<RefCell<BTreeMap<u64, TaskHandle>>>;
@@ -62,6 +63,16 @@ impl Clients {
         let window = ReplyWindow::new(move |frame| worker.send_to_client(connection, frame));
         self.connections
             .insert(connection, Connection { terminal, streams: Streams::default(), window });
+        if self.context.groups.slow_link_expiry.get().is_some() {
+            self.context.worker.send_to_client(connection, ServerFrame::SlowLink);
+        }
+    }
+
+    /// Asks every client to use another satellite, because forwarding would need the slow link too.
+    pub(crate) fn announce_slow_link(&self) {
+        for &connection in self.connections.keys() {
+            self.context.worker.send_to_client(connection, ServerFrame::SlowLink);
+        }
     }
 
     /// Cancels the connection's event streams. Its requests run to completion.
@@ -86,8 +97,8 @@ impl Clients {
                 let arrived_at = worker.get_time().monotonic - age;
                 let class = request.operation.get_work_class();
                 // The request has waited in queues that its age omits, and so will its answer.
-                let queue_delay = self.context.scheduler.admission.borrow().get_queue_delay();
-                let elapsed = Duration::from_millis(elapsed_ms.into()) + 2 * queue_delay;
+                let transit_time = self.context.estimate_transit_time();
+                let elapsed = Duration::from_millis(elapsed_ms.into()) + transit_time;
                 let deadline = match class {
                     WorkClass::Password => arrived_at + PASSWORD_REQUEST_TIMEOUT,
                     _ => arrived_at + REQUEST_TIMEOUT - elapsed,
@@ -99,11 +110,13 @@ impl Clients {
                     request,
                     terminal: *terminal,
                     deadline,
+                    transit_time,
                 };
                 self.admit_request(Ticket { class, arrived_at, deadline }, request);
             }
-            ClientFrame::Subscribe { id, token, since } => {
-                self.start_stream(connection, streams, window.clone(), id, token, since)
+            ClientFrame::Subscribe { id, token, since, is_resumed } => {
+                let request = StreamRequest { id, token, since, is_resumed };
+                self.start_stream(connection, streams, window.clone(), request)
             }
             ClientFrame::Unsubscribe { id } => _ = streams.borrow_mut().remove(&id),
             ClientFrame::Acknowledge => window.handle_acknowledgement(),
@@ -173,17 +186,16 @@ impl Clients {
         connection: ConnectionId,
         streams: &Streams,
         window: ReplyWindow,
-        id: u64,
-        token: Token,
-        since: Option<Cursor>,
+        request: StreamRequest,
     ) {
+        let StreamRequest { id, token, .. } = request;
         let (context, open_streams) = (self.context.clone(), Rc::downgrade(streams));
         let task = self.context.worker.spawn_cancellable_task(async move {
             let RequestContext { worker, scheduler, service, .. } = &*context;
             let deadline = worker.get_time().monotonic + REQUEST_TIMEOUT;
             let flow = service.find_token_cell(&token).map_or(0, |cell| cell.0.into());
             let error = match scheduler.admit_task(WorkClass::Stream, flow, deadline).await {
-                Ok(_permit) => service.stream_events(token, since, id, &window).await,
+                Ok(_permit) => service.stream_events(request, &window).await,
                 Err(error) => error,
             };
             let error = convert_to_retry_signal(error, false);
@@ -197,37 +209,68 @@ impl Clients {
 }
 
 impl RequestContext {
+    fn estimate_transit_time(&self) -> Duration {
+        2 * self.scheduler.admission.borrow().get_queue_delay()
+    }
+
+    /// Waits until an answer must leave to reach its client by `due_at`. The queues that it passes
+    /// may have grown since its request arrived.
+    async fn wait_until_answer_is_due(&self, due_at: MonotonicTime) {
+        let mut check_at = due_at - BURST_DURATION;
+        loop {
+            self.worker.timers.sleep_until(check_at).await;
+            let (now, send_at) =
+                (self.worker.get_time().monotonic, due_at - self.estimate_transit_time());
+            if now >= send_at {
+                return;
+            }
+            check_at = send_at.min(now + MAX_STANDING_DELAY / 2);
+        }
+    }
+
     fn find_cell(&self, request: &Request) -> Option<CellId> {
         self.service.find_home_cell(request).ok()?
     }
 
     /// `Overloaded` tells a client that this satellite works, so that it stays. A satellite that is
     /// cut off has full queues too, so it takes a read lease to say that, or a machine or network that
-    /// is slow rather than silent. The delay makes the client batch its requests.
+    /// is slow while the home cell still answers. The delay makes the client batch its requests.
     fn refuse_request(
         &self,
         ClientRequest { connection, id, request, .. }: ClientRequest,
         retry_delay: Duration,
     ) {
         self.worker.counters.overload_refusals.increment();
-        let is_serving = match self.find_cell(&request) {
-            Some(cell) => self.groups.read_cell(cell).is_some(),
-            None => !self.groups.replicas.borrow().served.is_empty(),
-        };
         let run_queue_delay = self.worker.slowdown.get().estimate_queue_delay();
         let is_congested =
             self.groups.measure_network_delay().max(run_queue_delay) > MAX_STANDING_DELAY;
-        let code =
-            if is_serving || is_congested { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
+        let is_serving = match self.find_cell(&request) {
+            Some(cell) => {
+                self.groups.read_cell(cell).is_some()
+                    || is_congested && !self.sender.is_unreachable(Target::Cell(cell))
+            }
+            None => self.groups.has_read_lease(),
+        };
+        let code = if is_serving { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
         let result = Err(Error::from(code).with_retry_after(retry_delay));
         self.worker.send_to_client(connection, ServerFrame::Response { id, result });
     }
 
     async fn answer_request(self: Rc<Self>, request: ClientRequest, permit: Permit) {
-        let ClientRequest { window, id, request, terminal, deadline, .. } = request;
+        let ClientRequest { window, id, request, terminal, deadline, transit_time, .. } = request;
         let is_write = request.operation.is_write();
         let handler = async |request| {
-            self.execute_request(request, terminal, deadline).await.map_err(|error| {
+            let execution = pin!(self.execute_request(request, terminal, deadline));
+            let result = if is_write {
+                let timeout = pin!(self.wait_until_answer_is_due(deadline + transit_time));
+                match select(execution, timeout).await {
+                    Either::Left((result, _)) => result,
+                    Either::Right(_) => Err(ErrorCode::OutcomeUnknown.into()),
+                }
+            } else {
+                execution.await
+            };
+            result.map_err(|error| {
                 if error.code == ErrorCode::OutcomeUnknown {
                     self.worker.counters.request_timeouts.increment();
                 }

@@ -44,6 +44,8 @@ pub(crate) struct Groups {
     pub(crate) failovers: RefCell<Failovers>,
     pub(crate) is_draining: Cell<bool>,
     pub(crate) is_disk_full: Cell<bool>,
+    /// When the last report that this satellite's link is too slow expires.
+    pub(crate) slow_link_expiry: Cell<Option<MonotonicTime>>,
     /// Notified when the holder, readability or membership of any local replica changes.
     pub(crate) replica_changed: Event,
     /// The last result of `measure_network_delay`, and the heartbeat time until which it is valid.
@@ -64,6 +66,7 @@ impl Groups {
             failovers: RefCell::default(),
             is_draining: Cell::new(false),
             is_disk_full: Cell::new(false),
+            slow_link_expiry: Cell::default(),
             replica_changed: Event::new(),
             network_delay: Cell::default(),
         }
@@ -111,7 +114,7 @@ impl Groups {
     }
 
     pub(crate) fn is_accepting_replicas(&self) -> bool {
-        !self.is_draining.get() && !self.is_disk_full.get()
+        !self.is_draining.get() && !self.is_disk_full.get() && self.slow_link_expiry.get().is_none()
     }
 
     /// Resolves `target`, ignoring every lease below `minimum_lease_number`.
@@ -163,6 +166,12 @@ impl Groups {
         let now = self.worker.get_time().monotonic;
         Ref::filter_map(self.engine.borrow(), |engine| engine.read_state(now, group)?.as_cell())
             .ok()
+    }
+
+    /// Returns whether any served group has a valid read lease.
+    pub(crate) fn has_read_lease(&self) -> bool {
+        let (now, engine) = (self.worker.get_time().monotonic, self.engine.borrow());
+        self.replicas.borrow().served.values().any(|it| engine.read_state(now, it.0).is_some())
     }
 
     /// Returns the state of any local replica of `cell`, which may be stale.

@@ -175,6 +175,6 @@ impl Host for WorkerHost {
 
     fn run_job(&self, pool: JobPool, work: JobFunction) -> HostFuture<JobResult> {
         let receiver = self.worker.jobs.borrow_mut().submit_job(pool, work);
-        Box::pin(async move { receiver?.await.map_err(|_| ErrorCode::Internal.into()) })
+        Box::pin(async move { receiver?.await.map_err(|_| ErrorCode::Internal)? })
     }
 }

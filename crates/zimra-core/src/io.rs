@@ -6,7 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use zimra_protocol::admin::{CoreRequest, LeaseEvent};
 use zimra_protocol::api::{ClientFrame, ServerFrame};
-use zimra_protocol::{Error, GroupId, JobPool, LogOperation, Priority, SatelliteId, WorkerAddress};
+use zimra_protocol::{
+    Error, ErrorCode, GroupId, JobPool, LogOperation, Priority, SatelliteId, WorkerAddress,
+};
+
+use crate::clients::PASSWORD_REQUEST_TIMEOUT;
+
+/// Leaves half of a request's time to the hash and the commit.
+const MAX_HASH_QUEUE_DELAY: Duration = PASSWORD_REQUEST_TIMEOUT.checked_div(2).unwrap();
 
 /// A client connection. The driver never reuses an id within one core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,9 +75,14 @@ pub struct Job {
 }
 
 impl Job {
-    /// Runs the job to completion.
-    pub fn run(self) -> FinishedJob {
-        FinishedJob { pool: self.pool, id: self.id, result: (self.function)() }
+    /// Runs the job to completion, after it has waited for a thread for `queue_delay`. A password
+    /// hash that has waited too long is refused instead. Otherwise a queue that is longer than the
+    /// timeout would spend all its threads on requests that have expired.
+    pub fn run_after_delay(self, queue_delay: Duration) -> FinishedJob {
+        let Self { pool, id, function } = self;
+        let is_overdue = pool == JobPool::PasswordHash && queue_delay > MAX_HASH_QUEUE_DELAY;
+        let result = if is_overdue { Err(ErrorCode::Overloaded.into()) } else { Ok(function()) };
+        FinishedJob { pool, id, result }
     }
 }
 
@@ -78,5 +90,5 @@ impl Job {
 pub struct FinishedJob {
     pub(crate) pool: JobPool,
     pub(crate) id: u64,
-    pub(crate) result: JobResult,
+    pub(crate) result: Result<JobResult, Error>,
 }

@@ -17,7 +17,7 @@ use zimra_protocol::{
 use zimra_service::MemoryStore;
 
 use crate::wire::{PeerMessage, Target};
-use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState};
+use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState, Slowdown};
 
 const ID_KEY: [u8; 16] = [0; 16];
 const CONNECTION: ConnectionId = ConnectionId(0);
@@ -136,6 +136,31 @@ fn sign_ins_that_wait_for_an_unreachable_target_leave_the_password_window_open()
     let mut harness = Harness::new();
     assert_eq!(harness.send_requests(build_sign_in, 1, 9000).errors.len(), 1);
     assert_eq!(harness.send_requests(build_sign_in, 200, 1300).errors, []);
+}
+
+#[test]
+fn cut_off_satellite_on_a_saturated_machine_refuses_requests_as_unavailable() {
+    let [cell, other_cell] = [Location::LAGOS, Location::default()].map(|it| it.to_cell());
+    let find_first_error = |build_request: &dyn Fn(u32) -> Request| {
+        let mut harness = Harness::new();
+        assert_eq!(harness.send_requests(create_requests(cell, WRITE), 1, 2000).errors.len(), 1);
+        harness.core.set_slowdown(Slowdown(20.0));
+        harness.send_requests(build_request, 200, 1200).errors[0]
+    };
+    assert_eq!(find_first_error(&create_requests(other_cell, WRITE)), ErrorCode::Overloaded);
+    assert_eq!(find_first_error(&create_requests(cell, WRITE)), ErrorCode::Unavailable);
+    assert_eq!(find_first_error(&build_sign_in), ErrorCode::Unavailable);
+}
+
+#[test]
+fn write_is_answered_earlier_if_the_queues_grow_after_it_has_arrived() {
+    let (mut harness, build_write) =
+        (Harness::new(), create_requests(Location::LAGOS.to_cell(), WRITE));
+    assert_eq!(harness.send_requests(&build_write, 1, 500).errors, []);
+    // That is a queue delay of 200 ms each way.
+    harness.core.set_slowdown(Slowdown(14.0));
+    assert_eq!(harness.send_requests(&build_write, 0, 850).errors, []);
+    assert_eq!(harness.send_requests(&build_write, 0, 100).errors, [ErrorCode::OutcomeUnknown]);
 }
 
 fn build_sign_in(_: u32) -> Request {

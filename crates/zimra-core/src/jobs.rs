@@ -13,16 +13,16 @@ const MAX_JOB_COUNT: usize = 4096;
 pub(crate) struct Jobs {
     next_id: u64,
     unsent: Vec<Job>,
-    unfinished: FxHashMap<JobPool, FxHashMap<u64, oneshot::Sender<JobResult>>>,
+    unfinished: FxHashMap<JobPool, FxHashMap<u64, oneshot::Sender<Result<JobResult, Error>>>>,
 }
 
 impl Jobs {
-    /// Queues `function`, which runs even if the returned receiver is dropped.
+    /// Queues `function`, which is not cancelled with the returned receiver.
     pub(crate) fn submit_job(
         &mut self,
         pool: JobPool,
         function: JobFunction,
-    ) -> Result<oneshot::Receiver<JobResult>, Error> {
+    ) -> Result<oneshot::Receiver<Result<JobResult, Error>>, Error> {
         let unfinished = self.unfinished.entry(pool).or_default();
         if unfinished.len() >= MAX_JOB_COUNT {
             return Err(ErrorCode::Overloaded.into());
@@ -42,5 +42,29 @@ impl Jobs {
 
     pub(crate) fn flush(&mut self, outputs: &mut impl Outputs) {
         self.unsent.drain(..).for_each(|job| outputs.run_job(job));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Hashes take 1 s on one thread, and arrive twice as fast.
+    #[test]
+    fn hashes_finish_within_their_timeout_although_they_arrive_too_fast() {
+        let (mut jobs, mut now, mut timely_count) = (Jobs::default(), Duration::ZERO, 0);
+        for arrived_at in (0..200).map(|index| index * Duration::from_millis(500)) {
+            let function = Box::new(|| Box::new(()) as JobResult);
+            let mut receiver = jobs.submit_job(JobPool::PasswordHash, function).unwrap();
+            let job = jobs.unsent.pop().unwrap().run_after_delay(now.saturating_sub(arrived_at));
+            jobs.finish_job(job);
+            if receiver.try_recv().unwrap().unwrap().is_ok() {
+                now += Duration::from_secs(1);
+                timely_count += u32::from(now - arrived_at < Duration::from_secs(8));
+            }
+        }
+        assert!(timely_count >= 100, "timely_count is {timely_count}");
     }
 }

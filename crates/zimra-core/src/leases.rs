@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use futures::future::join;
+use futures::future::join3;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::admin::LeaseEvent;
@@ -19,6 +19,7 @@ use crate::creation::Creation;
 use crate::group_state::{GroupOutput, GroupState};
 use crate::groups::Groups;
 use crate::io::{ConnectionId, Outputs};
+use crate::link_probes::LinkProbes;
 use crate::placement::Placer;
 use crate::proposals::ProposalResult;
 use crate::wire::{Holder, PeerMessage, Resolution, Target};
@@ -41,6 +42,7 @@ pub(crate) struct Leases {
     pub(crate) sender: Rc<CallSender>,
     pub(crate) creation: Rc<Creation>,
     pub(crate) placer: Placer,
+    pub(crate) link_probes: LinkProbes,
     pub(crate) service: Service,
     pub(crate) held: RefCell<FxHashMap<GroupId, Lease>>,
 }
@@ -221,7 +223,9 @@ impl Leases {
                             leases.remove_attempt(group);
                         }
                     });
-                    join(leases.placer.follow_schedule(group, cell, by_transfer), activation).await;
+                    let placement = leases.placer.follow_schedule(group, cell, by_transfer);
+                    join3(placement, activation, leases.link_probes.check_owners(group, cell))
+                        .await;
                 }
                 GroupId::Directory(shard) => leases.placer.place_directory_shard(shard).await,
             }

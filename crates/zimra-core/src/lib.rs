@@ -39,6 +39,7 @@ mod io;
 mod isolation_tests;
 mod jobs;
 mod leases;
+mod link_probes;
 mod metrics;
 mod node;
 mod outgoing;

@@ -27,6 +27,7 @@ use crate::handlers::Handlers;
 use crate::host::WorkerHost;
 use crate::io::{Input, Outputs};
 use crate::leases::Leases;
+use crate::link_probes::{LinkProbes, SLOW_LINK_DURATION};
 use crate::placement::Placer;
 use crate::proposals::Round;
 use crate::scheduler::Scheduler;
@@ -135,6 +136,7 @@ impl NodeCore {
             sender: sender.clone(),
             creation,
             placer,
+            link_probes: LinkProbes::new(worker.clone(), groups.clone(), sender.clone()),
             service: service.clone(),
             held: Default::default(),
         });
@@ -200,6 +202,10 @@ impl NodeCore {
         let lag = self.timeout.map_or(Duration::ZERO, |timeout| now.monotonic - timeout);
         let network_delay = self.groups.measure_network_delay();
         self.scheduler.admission.borrow_mut().begin_turn(now.monotonic, lag, network_delay);
+        if self.groups.slow_link_expiry.get().is_some_and(|expiry| expiry <= now.monotonic) {
+            self.groups.slow_link_expiry.set(None);
+            self.update_replica_acceptance();
+        }
         let mut inputs = std::mem::take(&mut self.inputs);
         inputs.drain(..).for_each(|input| self.apply_input(input));
         self.inputs = inputs;
@@ -294,6 +300,7 @@ impl NodeCore {
         let engine = self.groups.engine.borrow();
         let timeouts = [
             engine.poll_timeout(),
+            self.groups.slow_link_expiry.get(),
             self.groups.proposals.borrow().get_round_deadline(now, &engine),
             self.scheduler.admission.borrow().poll_timeout(),
             self.sender.calls.borrow().poll_timeout(),
@@ -380,6 +387,17 @@ impl NodeCore {
                     calls.handle_answer(now, from, call_id, answer)
                 }
                 PeerMessage::Elected(target, holder) => calls.handle_election(target, holder),
+                PeerMessage::LinkProbe(sent_at, size_bytes) => {
+                    self.leases.link_probes.answer_probe(from, sent_at, size_bytes)
+                }
+                PeerMessage::LinkBurst(sent_at, _) => {
+                    self.leases.link_probes.handle_burst(from, sent_at)
+                }
+                PeerMessage::SlowLink => {
+                    self.groups.slow_link_expiry.set(Some(now + SLOW_LINK_DURATION));
+                    self.update_replica_acceptance();
+                    self.clients.announce_slow_link();
+                }
                 PeerMessage::ExpectedPeers(satellites) => {
                     calls.router.expected_peers.extend(satellites)
                 }

@@ -35,6 +35,8 @@ pub(crate) struct Outgoing {
     deferred: FxHashMap<SatelliteId, Deferred>,
     /// Oldest first. Those that no longer match `deferred` are removed when they reach the front.
     deferral_order: VecDeque<(MonotonicTime, SatelliteId)>,
+    /// The total of the messages for peers that were neither deferred nor of bulk priority.
+    pub(crate) sent_bytes: u64,
     pub(crate) client_frames: Vec<(ConnectionId, ServerFrame)>,
     pub(crate) admin_replies: Vec<(u64, Result<(), Error>)>,
 }
@@ -48,7 +50,11 @@ impl Outgoing {
     ) {
         let key = (priority, to);
         let frame = self.open_frames.entry(key).or_insert_with(|| Vec::with_capacity(512));
+        let initial_bytes = frame.len();
         codec::encode_into(message, frame);
+        if priority < Priority::Bulk {
+            self.sent_bytes += (frame.len() - initial_bytes) as u64;
+        }
         if frame.len() >= FRAME_TARGET_BYTES {
             self.full_frames.extend(self.open_frames.remove_entry(&key));
         }

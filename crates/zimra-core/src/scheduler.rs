@@ -21,6 +21,8 @@ pub(crate) struct ClientRequest {
     pub(crate) request: Request,
     pub(crate) terminal: u64,
     pub(crate) deadline: MonotonicTime,
+    /// The time in queues to and from the client for which `deadline` allows.
+    pub(crate) transit_time: Duration,
 }
 
 pub(crate) enum Waiter {
@@ -52,7 +54,9 @@ impl Scheduler {
         }
         let (sender, receiver) = oneshot::channel();
         _ = self.admission.borrow_mut().enqueue(ticket, flow, Waiter::Task(sender));
-        receiver.await.map_err(|_| {
+        // A queue is not in the order of deadlines, so it can yield an expired task.
+        let permit = receiver.await.ok().filter(|_| self.worker.get_time().monotonic < deadline);
+        permit.ok_or_else(|| {
             if class != WorkClass::Prefetch {
                 self.worker.counters.overload_refusals.increment();
             }
@@ -75,5 +79,38 @@ impl Scheduler {
             Waiter::Request(request) => admitted.push((request, permit)),
             Waiter::Task(sender) => _ = sender.send(permit),
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures::FutureExt;
+    use futures::executor::LocalPool;
+    use rand::SeedableRng;
+    use zimra_config::ClusterConfig;
+    use zimra_protocol::{Now, SatelliteId, WorkerAddress};
+
+    use super::*;
+
+    #[test]
+    fn task_that_expires_behind_one_with_a_later_deadline_is_refused() {
+        let cluster = Arc::new(ClusterConfig::load_dev());
+        let schedule = cluster.build_schedule().unwrap().into();
+        let address = WorkerAddress { satellite: SatelliteId(0), worker: 0 };
+        let (random, spawner) = (SeedableRng::seed_from_u64(0), LocalPool::new().spawner());
+        let worker = Rc::new(Worker::new(address, cluster, schedule, random, spawner));
+        let scheduler = Scheduler::new(worker.clone(), 1);
+        let mut tasks = [2000, 1000]
+            .map(|it| scheduler.admit_task(WorkClass::Write, 0, MonotonicTime(it)).boxed_local());
+        assert!(tasks.iter_mut().all(|task| task.now_or_never().is_none()));
+
+        let monotonic = MonotonicTime(1000);
+        worker.timers.set_time(Now { monotonic, ..Now::default() });
+        scheduler.admission.borrow_mut().begin_turn(monotonic, Duration::ZERO, Duration::ZERO);
+        scheduler.refuse_overdue(|_, _| {});
+        scheduler.start_queued(&mut Vec::new());
+        assert_eq!(tasks.map(|task| task.now_or_never().unwrap().is_ok()), [true, false]);
     }
 }

@@ -33,6 +33,10 @@ impl UnreachableTargets {
         self.permits.remove(&target);
     }
 
+    pub(crate) fn contains(&self, target: Target) -> bool {
+        self.permits.contains_key(&target)
+    }
+
     /// If `target` is unreachable and `take_permit` returns a permit, returns one of `target` instead.
     pub(crate) fn exchange_permit(
         &self,

@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{ConversationRequest, Operation, PostRequest, Request, Response};
 use zimra_protocol::{
-    CellId, Error, ErrorCode, GroupId, LeaseNumber, Priority, SatelliteId, WorkClass, WorkerAddress,
+    CellId, Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, Priority, SatelliteId,
+    WorkClass, WorkerAddress,
 };
 use zimra_service::{CellCall, CellReply, WorkerReply};
 
@@ -21,13 +22,21 @@ pub(crate) enum PeerMessage<'a> {
     /// milliseconds.
     WorkerCall(Caller, u32, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The answer to a call, sent straight to the caller by the worker that executed it.
-    Reply { call_id: u64, answer: Answer },
+    Reply {
+        call_id: u64,
+        answer: Answer,
+    },
     /// The satellites that the sender calls, which its successor will therefore call too.
     ExpectedPeers(Vec<SatelliteId>),
     /// A copy of the [`Self::HolderCall`] that was sent to the given satellite.
     BackupCall(SatelliteId, Caller, Route, #[serde(with = "serde_bytes")] &'a [u8]),
     /// A failover has ended, in which the sender may have lost calls of the receiver.
     Elected(Target, Holder),
+    /// Asks for a [`Self::LinkBurst`] with the sender's time and the given number of bytes.
+    LinkProbe(MonotonicTime, usize),
+    LinkBurst(MonotonicTime, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// The receiver's bursts have shown that its link cannot carry the sender's cells.
+    SlowLink,
 }
 
 /// A satellite, and the lease that it is believed to hold. The greater one is newer.

@@ -11,8 +11,6 @@ use zimra_protocol::JobPool;
 
 use crate::threads::Threads;
 
-/// A thread with this niceness gets about a tenth of a core that a worker also wants.
-const BACKGROUND_NICENESS: i32 = 10;
 const MAX_PASSWORD_HASH_THREAD_COUNT: usize = 4;
 /// More than one, so that reads do not wait for a write's sync.
 const ARCHIVE_THREAD_COUNT: usize = 4;
@@ -34,9 +32,9 @@ impl JobPools {
         let core_count = thread::available_parallelism().map_or(1, NonZero::get);
         let hash_thread_count = core_count.min(MAX_PASSWORD_HASH_THREAD_COUNT);
         Self {
-            password_hash: Pool::new("password-hash", hash_thread_count, BACKGROUND_NICENESS),
-            archive: Pool::new("archive", ARCHIVE_THREAD_COUNT, 0),
-            cleanup: Pool::new("cleanup", 1, 0),
+            password_hash: Pool::new("password-hash", hash_thread_count),
+            archive: Pool::new("archive", ARCHIVE_THREAD_COUNT),
+            cleanup: Pool::new("cleanup", 1),
             threads,
         }
     }
@@ -65,20 +63,13 @@ struct PoolState {
 struct Pool {
     name: &'static str,
     max_thread_count: usize,
-    niceness: i32,
     state: Mutex<PoolState>,
     has_task: Condvar,
 }
 
 impl Pool {
-    fn new(name: &'static str, max_thread_count: usize, niceness: i32) -> Arc<Self> {
-        Arc::new(Self {
-            name,
-            max_thread_count,
-            niceness,
-            state: Mutex::default(),
-            has_task: Condvar::new(),
-        })
+    fn new(name: &'static str, max_thread_count: usize) -> Arc<Self> {
+        Arc::new(Self { name, max_thread_count, state: Mutex::default(), has_task: Condvar::new() })
     }
 
     /// Returns whether the caller must start one more thread.
@@ -94,8 +85,6 @@ impl Pool {
     }
 
     fn run_tasks(&self) -> Result<()> {
-        // On Linux, niceness belongs to the calling thread.
-        rustix::process::nice(self.niceness)?;
         let mut state = self.state.lock().expect(NOT_POISONED);
         loop {
             (state, _) = self
@@ -139,13 +128,11 @@ mod tests {
 
     /// On a starved machine, a thread of lower priority computes no hash within a request's timeout.
     #[test]
-    #[should_panic(expected = "password hashes have a lower priority than workers")]
     fn password_hashes_get_the_same_share_of_a_core_as_workers() {
         let (pools, (sender, receiver)) = (JobPools::new(Threads::new().0), mpsc::channel());
         let get_niceness = || rustix::process::nice(0).unwrap();
         pools.run_task(JobPool::PasswordHash, move || sender.send(get_niceness()).unwrap());
-        // The kernel's limit of 19 would hide an increase.
-        let is_equal = receiver.recv().unwrap() == get_niceness().min(18);
+        let is_equal = receiver.recv().unwrap() == get_niceness();
         assert!(is_equal, "password hashes have a lower priority than workers");
     }
 }

@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use zimra_core::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, Round};
@@ -230,9 +231,10 @@ impl Outputs for WorkerIo<'_> {
     }
 
     fn run_job(&mut self, job: Job) {
-        let mailbox = self.mailbox.clone();
+        let (mailbox, queued_at) = (self.mailbox.clone(), Instant::now());
         self.satellite.jobs.run_task(job.pool, move || {
-            mailbox.send_message(Message::Input(Input::JobFinished(job.run())));
+            let job = job.run_after_delay(queued_at.elapsed());
+            mailbox.send_message(Message::Input(Input::JobFinished(job)));
         });
     }
 

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::IdempotencyKey;
+
 macro_rules! define_error_codes {
     ($(#[doc = $description:literal] $variant:ident = $status:literal $name:literal,)*) => {
         /// The stable cause of an error. New codes go last, because the encoding is positional.
@@ -98,12 +100,15 @@ pub struct Error {
     pub field: Option<Cow<'static, str>>,
     /// The least delay before a retry; 0 leaves it to the client.
     pub retry_after_ms: u32,
+    /// The key with which a write must be repeated after a retry signal. Only the Rust client sets it.
+    #[serde(skip)]
+    pub idempotency_key: Option<Box<IdempotencyKey>>,
 }
 
 impl Error {
     /// Creates an error without a field or retry delay.
     pub fn new(code: ErrorCode, detail: impl Into<Cow<'static, str>>) -> Self {
-        Self { code, detail: detail.into(), field: None, retry_after_ms: 0 }
+        Self { code, detail: detail.into(), field: None, retry_after_ms: 0, idempotency_key: None }
     }
 
     /// Names the field that caused the error.

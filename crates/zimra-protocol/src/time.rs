@@ -17,7 +17,7 @@ macro_rules! define_clock_reading {
             type Output = Self;
 
             fn add(self, duration: Duration) -> Self {
-                Self(self.0.saturating_add(duration.as_micros() as u64))
+                Self(self.0.saturating_add(duration.as_micros().try_into().unwrap_or(u64::MAX)))
             }
         }
 
@@ -26,7 +26,7 @@ macro_rules! define_clock_reading {
             type Output = Self;
 
             fn sub(self, duration: Duration) -> Self {
-                Self(self.0.saturating_sub(duration.as_micros() as u64))
+                Self(self.0.saturating_sub(duration.as_micros().try_into().unwrap_or(u64::MAX)))
             }
         }
 

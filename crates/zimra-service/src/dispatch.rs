@@ -5,11 +5,13 @@ use std::time::Duration;
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{Operation, PostRequest, Request, Response, SyncPosition};
 use zimra_protocol::import::ImportBatch;
-use zimra_protocol::{CellId, Cursor, Error, MonotonicTime, Priority, SatelliteId, Token};
+use zimra_protocol::{CellId, Error, MonotonicTime, Priority, SatelliteId, Token};
 use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
 use crate::validation::create_field_error;
-use crate::{CallOptions, CellCall, CellReply, ReplyWindow, Service, WorkerCall, WorkerReply};
+use crate::{
+    CallOptions, CellCall, CellReply, ReplyWindow, Service, StreamRequest, WorkerCall, WorkerReply,
+};
 use crate::{accounts, archive, clock, handoff_flush, messaging, outbox, publishing};
 
 const IMPORT_OPTIONS: CallOptions = CallOptions {
@@ -98,15 +100,9 @@ impl Service {
         }
     }
 
-    /// Sends the events after `since` as the stream `id`, on the access satellite, until an error occurs.
-    pub async fn stream_events(
-        &self,
-        token: Token,
-        since: Option<Cursor>,
-        id: u64,
-        window: &ReplyWindow,
-    ) -> Error {
-        messaging::stream_events(self, token, since, id, window).await
+    /// Sends the events of `request`, on the access satellite, until an error occurs.
+    pub async fn stream_events(&self, request: StreamRequest, window: &ReplyWindow) -> Error {
+        messaging::stream_events(self, request, window).await
     }
 
     /// Answers a call on the holder of `cell`.

@@ -36,6 +36,7 @@ mod validation;
 pub use archive::{MemoryStore, is_archive_monitor, select_first_archive_shard};
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput, Permit, REQUEST_TIMEOUT, RETRY_DELAY};
+pub use messaging::StreamRequest;
 pub use page_position::PagePosition;
 pub use reply_window::ReplyWindow;
 pub use service::{Service, SharedState};

@@ -73,7 +73,7 @@ struct City {
 
 impl City {
     async fn create_accounts(cluster: &Cluster, site: Site) -> Result<Self> {
-        let client = Client::new(cluster, site.location)?;
+        let client = Client::new(cluster, site.location)?.with_timeout(Client::DEFAULT_TIMEOUT);
         let create_account = async |number: u8| -> Result<Account> {
             let handle = format!("demo_{}_{number}", site.name.to_lowercase());
             let credentials = client.sign_up(&handle, PASSWORD).await;

@@ -48,6 +48,7 @@ impl Terminal {
         let connect = || {
             Client::new(&self.generator.cluster, population::get_centre(self.cell))
                 .expect("the population lives in covered cells")
+                .with_timeout(Client::DEFAULT_TIMEOUT)
         };
         self.client.borrow_mut().get_or_insert_with(connect).clone()
     }

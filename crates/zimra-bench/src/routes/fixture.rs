@@ -70,7 +70,8 @@ pub(super) struct Fixture {
 impl Fixture {
     pub(super) async fn create(cluster: LocalCluster, size: InputSize) -> Result<Self> {
         let directory = cluster.admin.get_cluster().directory.get_root();
-        let client = Client::new(&zimra_client::Cluster::open(directory)?, Location::LAGOS)?;
+        let client = Client::new(&zimra_client::Cluster::open(directory)?, Location::LAGOS)?
+            .with_timeout(Client::DEFAULT_TIMEOUT);
         let fixture = Self { cluster, size, client, layout: AccountLayout::new(CELL_COUNT)? };
         futures::future::try_join_all((0..CELL_COUNT).map(|it| fixture.import_cell(it))).await?;
         stream::iter(fixture.list_followers())

@@ -245,7 +245,8 @@ impl<N: Network> Dispatcher<N> {
     pub fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
         let context = &mut self.context;
         context.pool.record_frame(satellite, &frame, context.now.monotonic);
-        if pool::is_proof_of_requests(&frame) {
+        let is_link_slow = context.pool.update_slow_link(satellite, &frame, context.now.monotonic);
+        if pool::is_proof_of_requests(&frame) && !is_link_slow {
             context.router.remove_suspect(satellite);
         }
         match frame {
@@ -265,6 +266,7 @@ impl<N: Network> Dispatcher<N> {
                 context.try_send(satellite, &ClientFrame::Acknowledge);
             }
             ServerFrame::Pong | ServerFrame::Serving => {}
+            ServerFrame::SlowLink => context.suspect_satellite(satellite),
             ServerFrame::LeaseHeld => context.router.handle_lease_held(satellite),
             ServerFrame::LeaseReleased => {
                 context.router.handle_lease_released(satellite, context.now);

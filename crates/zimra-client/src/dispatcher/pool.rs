@@ -10,11 +10,17 @@ use super::{NEVER, Network};
 use crate::status::SharedStatus;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// The time without a frame after which a connection with streams or requests is pinged.
+/// The time without a frame after which a connection with requests is pinged.
 const ACTIVE_PING_INTERVAL: Duration = Duration::from_secs(2);
+/// The same for one with only streams, whose failure no hedge detects. With `MIN_PING_TIMEOUT`, it
+/// lets them leave a silent satellite within 2 s.
+const STREAM_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// The same for a connection on which nothing waits.
 const IDLE_PING_INTERVAL: Duration = Duration::from_secs(15);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The timeout of a connection with only streams. Twice its last round trip is added, so a satellite
+/// that is far or slow has as much time as on any other connection.
+const MIN_PING_TIMEOUT: Duration = Duration::from_millis(750);
 /// Keeps an unused connection for the next hedge or probe, which saves a handshake.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A satellite that has completed no work for this long is stalled, if work waits for it.
@@ -40,6 +46,7 @@ enum State {
         received_at: MonotonicTime,
     },
     AwaitingPong {
+        sent_at: MonotonicTime,
         deadline: MonotonicTime,
     },
 }
@@ -49,6 +56,11 @@ struct Connection {
     state: State,
     /// Unanswered requests and open subscriptions.
     outstanding_count: usize,
+    /// The requests among them.
+    request_count: usize,
+    /// That of the last ping or the handshake.
+    round_trip: Duration,
+    is_link_slow: bool,
     used_at: MonotonicTime,
     /// The last proof of service in a response.
     responded_at: Option<MonotonicTime>,
@@ -73,12 +85,28 @@ impl Connection {
     fn get_timeout(&self, connect_at: MonotonicTime) -> MonotonicTime {
         match self.state {
             State::Requested => connect_at,
-            State::Connecting { deadline } | State::AwaitingPong { deadline } => deadline,
+            State::Connecting { deadline } | State::AwaitingPong { deadline, .. } => deadline,
             State::Established { received_at } if self.outstanding_count == 0 => {
                 received_at + IDLE_PING_INTERVAL
             }
+            State::Established { received_at } if self.has_only_streams() => {
+                received_at + STREAM_PING_INTERVAL
+            }
             State::Established { received_at } => received_at + ACTIVE_PING_INTERVAL,
         }
+    }
+
+    fn has_only_streams(&self) -> bool {
+        self.outstanding_count > 0 && self.request_count == 0
+    }
+
+    fn compute_ping_timeout(&self, now: MonotonicTime) -> Duration {
+        if !self.has_only_streams() {
+            return PING_TIMEOUT;
+        }
+        let announced_overload = self.succeeded_at.map_or(Duration::ZERO, |time| time - now);
+        (MIN_PING_TIMEOUT + 2 * self.round_trip + announced_overload)
+            .min(ACTIVE_PING_INTERVAL + PING_TIMEOUT - STREAM_PING_INTERVAL)
     }
 
     fn add_outstanding(&mut self, now: MonotonicTime) {
@@ -151,6 +179,8 @@ impl<N: Network> Pool<N> {
         match frame {
             ClientFrame::Request { .. } | ClientFrame::Subscribe { .. } => {
                 connection.add_outstanding(now);
+                connection.request_count +=
+                    usize::from(matches!(frame, ClientFrame::Request { .. }));
             }
             ClientFrame::Unsubscribe { .. } => connection.remove_outstanding(),
             ClientFrame::Ping
@@ -166,6 +196,7 @@ impl<N: Network> Pool<N> {
         let connection = self.request_connection(satellite, now);
         if let State::Connecting { deadline } = connection.state {
             let duration = CONNECT_TIMEOUT.saturating_sub(deadline - now);
+            connection.round_trip = duration;
             connection.settled_at = now + duration.saturating_sub(STALL_THRESHOLD);
         }
         connection.state = State::Established { received_at: now };
@@ -181,16 +212,36 @@ impl<N: Network> Pool<N> {
         now: MonotonicTime,
     ) {
         let connection = self.request_connection(satellite, now);
+        if let State::AwaitingPong { sent_at, .. } = connection.state {
+            connection.round_trip = now - sent_at;
+        }
         connection.state = State::Established { received_at: now };
         let proof_end = now + get_announced_overload(frame);
         let succeeded_at = is_proof_of_service(frame).then_some(proof_end);
         connection.succeeded_at = succeeded_at.max(connection.succeeded_at);
         if let ServerFrame::Response { .. } = frame {
             connection.remove_outstanding();
+            connection.request_count = connection.request_count.saturating_sub(1);
         }
         if is_proof_of_requests(frame) {
             connection.responded_at = connection.responded_at.max(Some(proof_end));
         }
+    }
+
+    /// Returns whether `satellite` has reported a slow link since it last answered a probe.
+    pub(super) fn update_slow_link(
+        &mut self,
+        satellite: SatelliteId,
+        frame: &ServerFrame,
+        now: MonotonicTime,
+    ) -> bool {
+        let connection = self.request_connection(satellite, now);
+        match frame {
+            ServerFrame::SlowLink => connection.is_link_slow = true,
+            ServerFrame::Serving => connection.is_link_slow = false,
+            _ => {}
+        }
+        connection.is_link_slow
     }
 
     /// Only a successful reply is large, so each part proves service as the answer to a probe does.
@@ -207,7 +258,7 @@ impl<N: Network> Pool<N> {
     /// Returns a satellite whose handshake or ping has timed out.
     pub(super) fn find_unresponsive(&self, now: MonotonicTime) -> Option<SatelliteId> {
         self.connections.iter().find_map(|connection| match connection.state {
-            State::Connecting { deadline } | State::AwaitingPong { deadline } => {
+            State::Connecting { deadline } | State::AwaitingPong { deadline, .. } => {
                 (now >= deadline).then_some(connection.satellite)
             }
             State::Requested | State::Established { .. } => None,
@@ -239,7 +290,8 @@ impl<N: Network> Pool<N> {
                 }
                 State::Established { .. } if is_due => {
                     self.network.send_frame(connection.satellite, &ClientFrame::Ping);
-                    connection.state = State::AwaitingPong { deadline: now + PING_TIMEOUT };
+                    let deadline = now + connection.compute_ping_timeout(now);
+                    connection.state = State::AwaitingPong { sent_at: now, deadline };
                 }
                 _ => {}
             }
@@ -263,6 +315,9 @@ impl<N: Network> Pool<N> {
                 satellite,
                 state: State::Requested,
                 outstanding_count: 0,
+                request_count: 0,
+                round_trip: Duration::ZERO,
+                is_link_slow: false,
                 used_at: now,
                 responded_at: None,
                 succeeded_at: None,
@@ -303,6 +358,7 @@ fn is_proof_of_service(frame: &ServerFrame) -> bool {
         ServerFrame::Pong
         | ServerFrame::LeaseHeld
         | ServerFrame::LeaseReleased
+        | ServerFrame::SlowLink
         | ServerFrame::AcknowledgementRequest => false,
     }
 }

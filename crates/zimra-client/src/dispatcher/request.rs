@@ -10,7 +10,7 @@ use zimra_protocol::api::{ClientFrame, Request, Response};
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
 use super::pool::{STALL_THRESHOLD, Work};
-use super::{Context, Network, ReplySender, backoff};
+use super::{Context, Network, RECONNECT_DELAY, ReplySender, backoff};
 use crate::RetryTrace;
 
 /// Longer than a round trip over the longest route. With `PROBE_TIMEOUT`, shorter than an election.
@@ -284,7 +284,7 @@ impl PendingRequest {
         } else {
             let detail =
                 format!("no satellite answered within {timeout_ms} ms; nothing was written");
-            Error::new(ErrorCode::Unavailable, detail)
+            Error::new(ErrorCode::Unavailable, detail).with_retry_after(RECONNECT_DELAY)
         };
         self.reply.send((Err(error), self.trace)).ok();
     }

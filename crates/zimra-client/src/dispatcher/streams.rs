@@ -117,10 +117,11 @@ impl Stream {
     }
 
     fn transmit_subscription<N: Network>(&mut self, context: &mut Context<N>) {
-        let (token, since) = (self.token, self.cursor);
+        let (token, since, is_resumed) = (self.token, self.cursor, !self.is_opening());
         if let Some(Subscription { id, satellite, state }) = &mut self.subscription
             && *state == SubscriptionState::AwaitingConnection
-            && context.try_send(*satellite, &ClientFrame::Subscribe { id: *id, token, since })
+            && context
+                .try_send(*satellite, &ClientFrame::Subscribe { id: *id, token, since, is_resumed })
         {
             *state = SubscriptionState::Sent;
         }

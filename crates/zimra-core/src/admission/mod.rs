@@ -192,7 +192,11 @@ impl<T> Admission<T> {
                 max_quota = self.min_batch_size.max(batch_size * work_share);
                 class.run_queue_wait = self.slowdown.estimate_queue_delay() / 2;
             }
-            class.quota = class.quota.fract() + max_quota.min(batch_size * share);
+            // Refused clients send in batches, between which the queue of feed loads is empty. The
+            // quota of those turns would go to retried writes, which cost ten times as much.
+            let keeps_quota = name == WorkClass::CachedRead && class.congestion.is_some();
+            let rest = if keeps_quota { class.quota.min(batch_size) } else { class.quota.fract() };
+            class.quota = rest + max_quota.min(batch_size * share);
         }
     }
 

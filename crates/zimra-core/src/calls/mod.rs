@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use zimra_orbit::Schedule;
 use zimra_protocol::{
     Error, ErrorCode, LeaseNumber, MonotonicTime, Now, Priority, SatelliteId, WorkClass,
@@ -81,6 +82,8 @@ struct Call<T> {
     /// Until this time, a callee that answers other calls gets no further attempt.
     repeat_at: MonotonicTime,
     attempt_count: u8,
+    /// When each attempt was sent.
+    attempt_times: SmallVec<[MonotonicTime; 2]>,
     /// The attempts that got neither a refusal nor `NotHolder`.
     open_attempt_count: u8,
     highest_lease_number: LeaseNumber,
@@ -154,6 +157,7 @@ impl<T> Calls<T> {
             attempt: None,
             repeat_at: MonotonicTime::default(),
             attempt_count: 0,
+            attempt_times: SmallVec::new(),
             open_attempt_count: 0,
             highest_lease_number: 0,
             failure_count: 0,
@@ -226,6 +230,11 @@ impl<T> Calls<T> {
         let final_error = match (error.code, call.request.destination) {
             (_, Destination::Worker(_)) => Some(error),
             (ErrorCode::NotHolder, _) => {
+                if let Some(&sent_at) =
+                    call.attempt_times.iter().take(attempts.newest.into()).next_back()
+                {
+                    self.router.peers.record_receipt(from, sent_at);
+                }
                 if attempts.newest == call.attempt_count && call.attempt.take().is_some() {
                     let backoff = (MISROUTE_BACKOFF_STEP * call.failure_count).min(ATTEMPT_MARGIN);
                     call.failure_count += 1;
@@ -417,6 +426,7 @@ impl<T> Calls<T> {
         let round_trip = 2 * self.schedule.estimate_delay(self.address.satellite, holder.satellite);
         call.attempt = Some((holder, now));
         call.attempt_count = call.attempt_count.saturating_add(1);
+        call.attempt_times.push(now);
         call.open_attempt_count = call.open_attempt_count.saturating_add(1);
         call.highest_lease_number = call.highest_lease_number.max(holder.lease_number);
         call.wake_at = now + round_trip + handler_time + compute_margin(context);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{MonotonicTime, SatelliteId};
 
-/// How long a satellite that did not answer is tried last, unless it sends a reply. Other frames
-/// also come from one that receives nothing.
+/// How long a satellite that did not answer is tried last, unless it replies or returns a later
+/// attempt. Other frames also come from one that receives nothing.
 const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
@@ -54,6 +54,14 @@ impl Peers {
         let peer = self.by_satellite.entry(from).or_default();
         peer.last_reply_at = Some(now);
         peer.unresponsive_until = MonotonicTime::default();
+    }
+
+    /// Records that `satellite` has received an attempt that was sent at `sent_at`.
+    pub(crate) fn record_receipt(&mut self, satellite: SatelliteId, sent_at: MonotonicTime) {
+        let peer = self.by_satellite.entry(satellite).or_default();
+        if sent_at + UNRESPONSIVE_DURATION >= peer.unresponsive_until {
+            peer.unresponsive_until = MonotonicTime::default();
+        }
     }
 
     /// Records that a call sent to `satellite` at `sent_at` was not answered in time.

@@ -345,10 +345,10 @@ fn write_that_is_refused_after_an_interrupted_execution_has_an_unknown_outcome()
 }
 
 #[test]
-#[should_panic(expected = "the owner is still tried last")]
 fn not_holder_for_an_attempt_after_a_timeout_shows_that_the_owner_is_responsive() {
     let mut fixture = Fixture::with_resent_call(true);
     let (now, owner) = (fixture.context.now.get().monotonic, fixture.voters[0]);
+    fixture.answer_attempts(&[0], Err(ErrorCode::NotHolder));
     assert!(!fixture.calls.router.peers.is_responsive(now, owner));
     fixture.answer_attempts(&[1], Err(ErrorCode::NotHolder));
     assert!(fixture.calls.router.peers.is_responsive(now, owner), "the owner is still tried last");

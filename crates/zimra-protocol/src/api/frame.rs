@@ -16,8 +16,9 @@ pub enum ClientFrame {
     /// Asks for one [`ServerFrame::Response`]. The satellite subtracts `elapsed_ms`, the time for
     /// which earlier attempts of a write have gone without any answer, from its timeout.
     Request { id: u64, request: Request, elapsed_ms: u16 },
-    /// Opens the event stream of the token's account after `since`, or at its current end.
-    Subscribe { id: u64, token: Token, since: Option<Cursor> },
+    /// Opens the event stream of the token's account after `since`, or at its current end. With
+    /// `is_resumed`, it continues a stream that already counts toward the account's limit.
+    Subscribe { id: u64, token: Token, since: Option<Cursor>, is_resumed: bool },
     /// Closes an event stream.
     Unsubscribe { id: u64 },
     /// Asks for a [`ServerFrame::Pong`].
@@ -55,6 +56,9 @@ pub enum ServerFrame {
     AcknowledgementRequest,
     /// The satellite holds the read lease that a probe asked about.
     Serving,
+    /// The satellite's link to the others is too slow. It still answers, but the client should use
+    /// another until a probe is answered.
+    SlowLink,
 }
 
 /// An operation with its credential and idempotency key.

@@ -36,6 +36,16 @@ const LIVE_BATCH_LENGTH: usize = 16;
 /// Covers the cells that a stream can leave behind, and one event.
 const MIN_BATCH_LENGTH: usize = MAX_DEFERRED_CELLS + 1;
 
+/// The fields of a [`zimra_protocol::api::ClientFrame::Subscribe`].
+#[derive(Clone, Copy)]
+#[expect(missing_docs, reason = "the frame describes them")]
+pub struct StreamRequest {
+    pub id: u64,
+    pub token: Token,
+    pub since: Option<Cursor>,
+    pub is_resumed: bool,
+}
+
 /// Asks an account's home cell for the next events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollEvents {
@@ -43,7 +53,8 @@ pub struct PollEvents {
     /// How long the reply may wait for an event. It is zero in a stream's first poll, and while the
     /// stream is catching up.
     duration: Duration,
-    is_first: bool,
+    /// Whether this is the first poll of a stream that does not yet count toward the account's limit.
+    is_new_stream: bool,
 }
 
 impl PollEvents {
@@ -81,12 +92,10 @@ impl PollSchedule {
 
 pub(crate) async fn stream_events(
     service: &Service,
-    token: Token,
-    since: Option<Cursor>,
-    id: u64,
+    request: StreamRequest,
     window: &ReplyWindow,
 ) -> Error {
-    let Err(error) = run_stream(service, &token, since, id, window).await;
+    let Err(error) = run_stream(service, request, window).await;
     match error.code {
         ErrorCode::OutcomeUnknown | ErrorCode::NotHolder => ErrorCode::Unavailable.into(),
         _ => error,
@@ -95,19 +104,19 @@ pub(crate) async fn stream_events(
 
 async fn run_stream(
     service: &Service,
-    token: &Token,
-    since: Option<Cursor>,
-    id: u64,
+    StreamRequest { id, token, since, is_resumed }: StreamRequest,
     window: &ReplyWindow,
 ) -> Result<Infallible, Error> {
-    let session = decrypt_session(service, token)?;
+    let session = decrypt_session(service, &token)?;
     let account = session.account;
     let position = since
         .map(|cursor| decrypt_cursor(service, CursorKind::Inbox, account, cursor, "since"))
         .transpose()?;
     let (token_hash, batch_length) = (token.hash_secret(), LIVE_BATCH_LENGTH);
     let subscription = Subscription { session, token_hash, position, batch_length };
-    let mut poll = PollEvents { subscription, duration: Duration::ZERO, is_first: true };
+    let mut poll =
+        PollEvents { subscription, duration: Duration::ZERO, is_new_stream: !is_resumed };
+    let mut is_first = true;
     loop {
         let batch_length = poll.subscription.batch_length;
         let reservation = if batch_length > LIVE_BATCH_LENGTH {
@@ -129,14 +138,14 @@ async fn run_stream(
             };
         drop(reservation);
         let (event_count, size_bytes) = (events.len(), codec::measure_size(&events));
-        if event_count > 0 || poll.is_first {
+        if event_count > 0 || is_first {
             service.messaging.event_count.update(|count| count + event_count as u64);
             let cursor = encrypt_cursor(service, account, position);
-            let account_id = poll.is_first.then(|| service.shared.cipher.encrypt_account(account));
+            let account_id = is_first.then(|| service.shared.cipher.encrypt_account(account));
             let frame = ServerFrame::Events { id, events, cursor, account_id };
             window.send_frame(account, frame, size_bytes).await;
         }
-        (poll.subscription.position, poll.is_first) = (Some(position), false);
+        (poll.subscription.position, poll.is_new_stream, is_first) = (Some(position), false, false);
         (poll.subscription.batch_length, poll.duration) = (LIVE_BATCH_LENGTH, MIN_POLL_DURATION);
         if is_full && event_count > 0 {
             // The next records probably have the size of these.
@@ -152,7 +161,7 @@ async fn run_stream(
 /// Reads the batch of `poll`. A stream beyond its account's limit fails before its first frame.
 async fn read_polled_batch(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
     let batch = read_batch(service, &poll.subscription).await?;
-    if poll.is_first {
+    if poll.is_new_stream {
         service.messaging.waiters.check_capacity(poll.subscription.session.account)?;
     }
     Ok(batch)

@@ -36,6 +36,7 @@ use zimra_social::messaging::{
 };
 use zimra_social::publishing::CloseDirect;
 
+pub use events::StreamRequest;
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
 pub(crate) use notices::{Attachment, accept_attachment, build_envelopes, complete_notice};

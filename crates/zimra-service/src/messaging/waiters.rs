@@ -13,6 +13,10 @@ use zimra_protocol::{AccountKey, CellId, Error};
 use crate::Service;
 use crate::steps::{Pacer, STEP_ITEM_COUNT};
 
+/// The last polls of a stream that has moved stay registered until they expire. So the limit on
+/// streams refuses only new ones, and this factor bounds the waiters.
+const MAX_WAITERS_PER_STREAM: usize = 4;
+
 /// By account index. Dropping a sender wakes its stream.
 type CellWaiters = FxHashMap<u32, SmallVec<[oneshot::Sender<()>; 2]>>;
 
@@ -40,7 +44,7 @@ impl Waiters {
     fn register_waiter(&self, account: AccountKey) -> Result<Registration<'_>, Error> {
         let mut cells = self.cells.borrow_mut();
         let senders = cells.entry(account.cell).or_default().entry(account.index).or_default();
-        check_stream_count(senders.len())?;
+        check_stream_count(senders.len() / MAX_WAITERS_PER_STREAM)?;
         let (sender, receiver) = oneshot::channel();
         senders.push(sender);
         Ok(Registration { waiters: self, account, receiver })

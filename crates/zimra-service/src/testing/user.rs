@@ -15,7 +15,7 @@ use super::TestCluster;
 use zimra_protocol::api::ServerFrame;
 
 use crate::ReplyWindow;
-use crate::Service;
+use crate::{Service, StreamRequest};
 
 /// A latitude and a longitude.
 pub(crate) type Coordinates = (f64, f64);
@@ -113,16 +113,30 @@ impl<'a> TestUser<'a> {
         access_service: Service,
         since: Option<Cursor>,
     ) -> TestStream {
+        self.open_stream(access_service, since, false)
+    }
+
+    /// Continues a stream on the current holder, as a client does after a handoff.
+    pub(crate) fn resume_stream(&self, since: Option<Cursor>) -> TestStream {
+        self.open_stream(self.cluster.get_holder(self.key.cell), since, true)
+    }
+
+    fn open_stream(
+        &self,
+        access_service: Service,
+        since: Option<Cursor>,
+        is_resumed: bool,
+    ) -> TestStream {
+        let request = StreamRequest { id: 0, token: self.token, since, is_resumed };
         let events = Rc::<RefCell<Vec<Event>>>::default();
-        let (host, token, sink) = (access_service.host.clone(), self.token, events.clone());
+        let (host, sink) = (access_service.host.clone(), events.clone());
         let window = ReplyWindow::new(move |frame| {
             if let ServerFrame::Events { events, .. } = frame {
                 sink.borrow_mut().extend(events);
             }
         });
         let (task, result) =
-            async move { access_service.stream_events(token, since, 0, &window).await }
-                .remote_handle();
+            async move { access_service.stream_events(request, &window).await }.remote_handle();
         host.spawn_task(task.boxed_local());
         self.cluster.advance_time(Duration::from_millis(100));
         TestStream { events, result }

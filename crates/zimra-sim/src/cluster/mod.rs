@@ -233,7 +233,9 @@ impl Cluster {
                 self.ground.deliver_frame(connection, *frame);
             }
             Event::SyncFinished(satellite) => self.finish_sync(satellite),
-            Event::Job(address, job) => self.push_input(address, Input::JobFinished(job.run())),
+            Event::Job(address, job) => {
+                self.push_input(address, Input::JobFinished(job.run_after_delay(Duration::ZERO)))
+            }
             Event::ConditionEnded(satellite) => self.apply_conditions(satellite),
             Event::Timer(sender) => _ = sender.send(()),
             Event::Work(thread, cost, event) => self.submit_work(thread, cost, *event),

@@ -23,7 +23,7 @@ use super::timeline::{Sample, Timeline};
 use crate::checks::format_write_tag;
 use crate::simulation::Simulation;
 
-/// The Rust client's default.
+/// As in the load generator.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const RESUBSCRIBE_DELAY: Duration = Duration::from_secs(1);
 

@@ -3,13 +3,23 @@
 use std::time::Duration;
 
 use zimra_protocol::api::{ClientFrame, PostRequest, Request, Response, ServerFrame};
-use zimra_protocol::{IdempotencyKey, WorkerAddress};
+use zimra_protocol::{CellId, GroupId, IdempotencyKey, SatelliteId, WorkerAddress};
+use zimra_replication::Role;
 
 use super::failover::{build_sign_up, run_for, start_cluster};
-use crate::cluster::Condition;
+use crate::cluster::{Cluster, Condition};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(25);
 const TEXT_BYTES: usize = 2000;
+
+fn find_holder(cluster: &Cluster, cell: CellId) -> Option<SatelliteId> {
+    cluster.list_cores().find_map(|(address, core)| {
+        let is_cell =
+            |group: &_| matches!(group, GroupId::Cell { cell: other, .. } if *other == cell);
+        let status = core.get_group_status(core.list_groups().into_iter().find(is_cell)?)?;
+        (status.role == Role::Holder).then_some(address.satellite)
+    })
+}
 
 /// Limits the successor's link, and writes from 6 s before its handoff until 8 s after it.
 fn count_failed_writes(bytes_per_second: u64) -> usize {
@@ -29,7 +39,7 @@ fn count_failed_writes(bytes_per_second: u64) -> usize {
     let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
     let throttle = Condition::LinkThrottle { bytes_per_second };
     cluster.add_condition(successor, throttle, Duration::from_secs(60));
-    let mut replies = Vec::new();
+    let (mut replies, mut satellite) = (Vec::new(), tenure.owner);
     while cluster.get_time() < tenure.end + Duration::from_secs(8) {
         let key_bits = u128::from(cluster.get_time().0 / 1000) << 80;
         let request = Request {
@@ -38,7 +48,8 @@ fn count_failed_writes(bytes_per_second: u64) -> usize {
             operation: PostRequest::CreatePost { text: "x".repeat(TEXT_BYTES), reply_to: None }
                 .into(),
         };
-        let satellite = cluster.schedule.get_tenure(cell, cluster.get_time()).owner;
+        // Like a client that watches the lease, it stays with the holder.
+        satellite = find_holder(cluster, cell).unwrap_or(satellite);
         let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
         replies.push(cluster.open_connection(WorkerAddress { satellite, worker: 0 }, frame).1);
         run_for(cluster, WRITE_INTERVAL);
@@ -49,8 +60,8 @@ fn count_failed_writes(bytes_per_second: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the throttled successor failed writes")]
 fn throttled_successor_fails_no_write() {
     assert_eq!(count_failed_writes(125_000_000), 0);
-    assert_eq!(count_failed_writes(125_000), 0, "the throttled successor failed writes");
+    let counts = [125_000, 175_000, 200_000, 250_000, 300_000].map(count_failed_writes);
+    assert_eq!(counts, [0; 5], "the throttled successor failed writes");
 }

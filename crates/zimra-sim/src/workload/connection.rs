@@ -1,5 +1,6 @@
 //! [`Connection`]: the client's end of a ground link, which carries one request or event stream.
 
+use std::future::ready;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,7 +41,9 @@ impl Connection {
         &mut self,
         timeout: Duration,
     ) -> Result<ServerFrame, ReceiveError> {
-        let frame = self.simulation.run_with_timeout(timeout, self.frames.next()).await;
+        // A device picks its satellites at random, so it takes no advice.
+        let mut frames = (&mut self.frames).filter(|frame| ready(*frame != ServerFrame::SlowLink));
+        let frame = self.simulation.run_with_timeout(timeout, frames.next()).await;
         frame.ok_or(ReceiveError::Timeout)?.ok_or(ReceiveError::Closed)
     }
 }

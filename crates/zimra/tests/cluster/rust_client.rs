@@ -11,7 +11,7 @@ const FIRST_PAGE: PageQuery = PageQuery { cursor: None, limit: 10 };
 
 fn create_client(environment: &Environment, location: &str) -> Client {
     let cluster = Cluster::open(environment.get_path("zimra-data")).unwrap();
-    Client::new(&cluster, location.parse().unwrap()).unwrap()
+    Client::new(&cluster, location.parse().unwrap()).unwrap().with_timeout(Client::DEFAULT_TIMEOUT)
 }
 
 async fn sign_up(environment: &Environment, handle: &str, location: &str) -> (AccountId, Session) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use zimra_protocol::ErrorCode;
+use zimra_protocol::api::ServerFrame;
 
 use super::harness::Harness;
 use super::network::{Behaviour, ROUND_TRIP_MS};
@@ -248,4 +249,19 @@ fn large_reply_on_a_slow_link_causes_no_hedge_and_no_failover() {
     harness.wait_for_reply(receiver).0.unwrap();
     assert_eq!(harness.get_network().requests.len(), 1);
     assert_eq!(harness.get_statistics().failover_count, 0);
+}
+
+#[test]
+fn client_leaves_a_satellite_with_a_slow_link_until_it_answers_a_probe() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    let receiver = harness.submit_write();
+    harness.receive_frame(owner, ServerFrame::SlowLink);
+    harness.run_for(ROUND_TRIP_MS);
+    harness.wait_for_reply(receiver).0.unwrap();
+    let satellites = [(); 2].map(|()| {
+        harness.execute_write().0.unwrap();
+        harness.get_network().requests.last().unwrap().satellite
+    });
+    assert_eq!(satellites.map(|satellite| satellite == owner), [false, true]);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use zimra_orbit::{Location, Schedule, ScheduleParameters, Tenure};
-use zimra_protocol::api::{Operation, PostRequest, Request};
+use zimra_protocol::api::{Operation, PostRequest, Request, ServerFrame};
 use zimra_protocol::{MonotonicTime, Now, SatelliteId, SessionId, Token};
 
 use super::network::{Input, MockNetwork};
@@ -88,6 +88,10 @@ impl Harness {
 
     pub(super) fn receive_partial_reply(&mut self, satellite: SatelliteId) {
         self.run_turn(|dispatcher| dispatcher.handle_partial_reply(satellite));
+    }
+
+    pub(super) fn receive_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
+        self.run_turn(|dispatcher| dispatcher.handle_frame(satellite, frame));
     }
 
     pub(super) fn submit_write(&mut self) -> oneshot::Receiver<Reply> {

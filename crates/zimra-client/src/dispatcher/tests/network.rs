@@ -56,6 +56,8 @@ pub(super) struct MockNetwork {
     pub(super) connections: BTreeSet<SatelliteId>,
     pub(super) connect_times_ms: Vec<u64>,
     pub(super) subscribe_times_ms: Vec<u64>,
+    /// The subscriptions with `is_resumed`.
+    pub(super) resumed_count: u64,
     /// The `elapsed_ms` of each of `requests`.
     pub(super) elapsed_times_ms: Vec<u64>,
     /// The writes.
@@ -172,7 +174,8 @@ impl Network for MockNetwork {
                     });
                 }
             }
-            ClientFrame::Subscribe { id, since, .. } => {
+            ClientFrame::Subscribe { id, since, is_resumed, .. } => {
+                self.resumed_count += u64::from(is_resumed);
                 self.subscribe_times_ms.push(self.now_ms);
                 let sent_count =
                     since.map_or(self.event_count, |cursor| u128::from_le_bytes(cursor.0) as u64);
@@ -203,7 +206,8 @@ impl Network for MockNetwork {
                 }
             }
             ClientFrame::Ping => {
-                self.queue_input(ROUND_TRIP_MS, satellite, Input::Frame(ServerFrame::Pong));
+                let delay_ms = ROUND_TRIP_MS + self.processing_ms;
+                self.queue_input(delay_ms, satellite, Input::Frame(ServerFrame::Pong));
             }
         }
     }

@@ -71,7 +71,7 @@ fn r15_streams_move_gradually_without_gap_or_duplicate() {
     let network = harness.get_network();
     assert!(network.subscriptions.keys().all(|(satellite, _)| *satellite == next_owner));
     let move_times_ms = &network.subscribe_times_ms[50..];
-    assert_eq!(move_times_ms.len(), 50);
+    assert_eq!((move_times_ms.len(), network.resumed_count), (50, 50));
     assert!(move_times_ms[0] >= handoff_ms && move_times_ms[49] - move_times_ms[0] > 2000);
 }
 
@@ -161,7 +161,6 @@ fn closing_stream_unsubscribes() {
 }
 
 #[test]
-#[should_panic(expected = "the stream is still on the paused satellite")]
 fn idle_stream_leaves_a_paused_satellite_within_two_seconds() {
     let mut harness = Harness::start(0);
     let (owner, mut reader) = (harness.tenure.owner, Reader::open(&mut harness, 0));
@@ -169,4 +168,15 @@ fn idle_stream_leaves_a_paused_satellite_within_two_seconds() {
     harness.get_network().event_count += 1;
     harness.run_for(2000);
     assert_eq!(reader.read_events(), Ok(1), "the stream is still on the paused satellite");
+}
+
+#[test]
+fn idle_stream_stays_on_a_satellite_that_becomes_slow() {
+    let mut harness = Harness::start(0);
+    let _reader = Reader::open(&mut harness, 0);
+    for processing_ms in [500, 1400, 2400] {
+        harness.get_network().processing_ms = processing_ms;
+        harness.run_for(5000);
+    }
+    assert_eq!(harness.get_network().subscribe_times_ms.len(), 1);
 }

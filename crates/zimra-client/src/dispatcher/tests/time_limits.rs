@@ -7,17 +7,15 @@ use super::network::Behaviour;
 use crate::Client;
 
 #[test]
-#[should_panic(expected = "the caller is still waiting")]
 fn write_with_the_default_timeout_is_answered_within_two_seconds() {
     let mut harness = Harness::start(0);
     harness.get_network().default_behaviour = Behaviour::CutOff;
-    let mut receiver = harness.submit_write_with_timeout(Client::DEFAULT_TIMEOUT);
+    let mut receiver = harness.submit_write_with_timeout(Client::DEFAULT_WRITE_TIMEOUT);
     harness.run_for(2000);
     assert!(receiver.try_recv().is_ok(), "the caller is still waiting");
 }
 
 #[test]
-#[should_panic(expected = "retry_after_ms is 0")]
 fn retry_signal_has_a_delay_while_no_satellite_runs() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;

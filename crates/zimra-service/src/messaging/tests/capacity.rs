@@ -21,7 +21,6 @@ fn stranger_evicts_no_conversation_that_the_account_has_written_to() {
 }
 
 #[test]
-#[should_panic(expected = "the next holder refused a stream that moved")]
 fn all_permitted_streams_can_move_to_the_next_holder() {
     let cluster = create_cluster();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -31,10 +30,11 @@ fn all_permitted_streams_can_move_to_the_next_holder() {
     cluster.advance_time(DELIVERY_TIME);
     for _ in 0..MAX_EVENT_STREAMS {
         drop(streams.remove(0));
-        let mut stream = user.subscribe(None);
+        let mut stream = user.resume_stream(None);
         assert_eq!(stream.take_error(), None, "the next holder refused a stream that moved");
         streams.push(stream);
     }
+    assert_eq!(user.subscribe(None).take_error(), Some(ErrorCode::RateLimited));
 }
 
 #[test]

@@ -1,0 +1,146 @@
+//! [`LinkProbes`]: keeps a lease from a satellite whose link cannot carry a holder's traffic.
+//!
+//! A follower only receives the log, so being caught up says nothing about what it can send. The
+//! holder therefore has the next owner send a burst at a multiple of the holder's own rate. If that
+//! is late twice, while another voter's burst is in time, the cause is neither the holder nor a
+//! resource that all share. The next owner is told so, and accepts no replicas while that is repeated.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use event_listener::Event;
+use rustc_hash::FxHashMap;
+use zimra_protocol::{CellId, GroupId, MonotonicTime, Priority, SatelliteId};
+
+use crate::caller::CallSender;
+use crate::calls::ATTEMPT_MARGIN;
+use crate::groups::Groups;
+use crate::wire::PeerMessage;
+use crate::worker::Worker;
+
+/// Covers a check, and the heartbeat that returns its result, before the handoff.
+const CHECK_LEAD: Duration = Duration::from_secs(2);
+/// The least time between a worker's checks of one satellite.
+const CHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// How long a report of a slow link is valid. It outlasts one check that is lost or cancelled.
+pub(crate) const SLOW_LINK_DURATION: Duration = CHECK_INTERVAL.saturating_mul(3);
+/// The time for which the holder measures its own rate.
+const SAMPLE_DURATION: Duration = Duration::from_millis(400);
+/// How long a burst may take beyond its round trip.
+const BURST_TIMEOUT: Duration = Duration::from_millis(100);
+/// The multiple of the holder's rate that a link must have, for checkpoints and rising load.
+const HEADROOM_FACTOR: f64 = 2.0;
+/// A holder that would ask for less has too little traffic to need a check.
+const MIN_BURST_BYTES: usize = 8 * 1024;
+const MAX_BURST_BYTES: usize = 1024 * 1024;
+
+pub(crate) struct LinkProbes {
+    worker: Rc<Worker>,
+    groups: Rc<Groups>,
+    sender: Rc<CallSender>,
+    next_check_times: RefCell<FxHashMap<SatelliteId, MonotonicTime>>,
+    /// When the newest probe that each satellite has answered was sent.
+    answered_times: RefCell<FxHashMap<SatelliteId, MonotonicTime>>,
+    burst_received: Event,
+}
+
+impl LinkProbes {
+    pub(crate) fn new(worker: Rc<Worker>, groups: Rc<Groups>, sender: Rc<CallSender>) -> Self {
+        let (next_check_times, answered_times, burst_received) = Default::default();
+        Self { worker, groups, sender, next_check_times, answered_times, burst_received }
+    }
+
+    /// Checks each other satellite that is due to own the held `cell`. It runs until it is cancelled.
+    pub(crate) async fn check_owners(&self, group: GroupId, cell: CellId) {
+        loop {
+            let now = self.worker.get_time();
+            let tenure = self.worker.schedule.get_tenure(cell, now.wall + CHECK_LEAD);
+            let mut delay = tenure.end - CHECK_LEAD - now.wall;
+            if tenure.owner != self.worker.address.satellite {
+                delay = delay.min(CHECK_INTERVAL);
+                if self.reserve_check(tenure.owner) && self.is_link_slow(group, tenure.owner).await
+                {
+                    self.send_message(tenure.owner, &PeerMessage::SlowLink);
+                }
+            }
+            self.worker.timers.sleep_until(now.monotonic + delay.max(SAMPLE_DURATION)).await;
+        }
+    }
+
+    pub(crate) fn answer_probe(
+        &self,
+        from: SatelliteId,
+        sent_at: MonotonicTime,
+        size_bytes: usize,
+    ) {
+        let padding = vec![0; size_bytes.min(MAX_BURST_BYTES)];
+        self.send_message(from, &PeerMessage::LinkBurst(sent_at, &padding));
+    }
+
+    pub(crate) fn handle_burst(&self, from: SatelliteId, sent_at: MonotonicTime) {
+        let mut times = self.answered_times.borrow_mut();
+        let time = times.entry(from).or_default();
+        *time = sent_at.max(*time);
+        self.burst_received.notify(usize::MAX);
+    }
+
+    fn reserve_check(&self, satellite: SatelliteId) -> bool {
+        let (now, mut times) =
+            (self.worker.get_time().monotonic, self.next_check_times.borrow_mut());
+        times.retain(|_, time| now < *time);
+        !times.contains_key(&satellite) && times.insert(satellite, now + CHECK_INTERVAL).is_none()
+    }
+
+    async fn is_link_slow(&self, group: GroupId, owner: SatelliteId) -> bool {
+        let size_bytes = self.measure_burst_bytes().await;
+        let voters = self.groups.get_status(group).map(|status| status.voters).unwrap_or_default();
+        let is_other = |voter: &_| ![owner, self.worker.address.satellite].contains(voter);
+        let Some(reference) = voters.into_iter().find(is_other) else { return false };
+        size_bytes >= MIN_BURST_BYTES
+            && self.is_burst_late(owner, size_bytes).await
+            && self.is_burst_timely(reference, size_bytes).await
+            && self.is_burst_late(owner, size_bytes).await
+    }
+
+    /// All workers share the link, and each is assumed to send as much as this one.
+    async fn measure_burst_bytes(&self) -> usize {
+        let get_sent_bytes = || self.worker.outgoing.borrow().sent_bytes;
+        let (start, initial_bytes) = (self.worker.get_time().monotonic, get_sent_bytes());
+        self.worker.timers.sleep_until(start + SAMPLE_DURATION).await;
+        let share = BURST_TIMEOUT.div_duration_f64(self.worker.get_time().monotonic - start);
+        let factor = HEADROOM_FACTOR * f64::from(self.worker.cluster.worker_count) * share;
+        (((get_sent_bytes() - initial_bytes) as f64 * factor) as usize).min(MAX_BURST_BYTES)
+    }
+
+    /// A satellite that sends nothing at all has failed or is paused, which the engine detects.
+    async fn is_burst_late(&self, satellite: SatelliteId, size_bytes: usize) -> bool {
+        let start = self.worker.get_time().monotonic;
+        if self.is_burst_timely(satellite, size_bytes).await {
+            return false;
+        }
+        self.worker.timers.sleep_until(start + 2 * ATTEMPT_MARGIN).await;
+        let now = self.worker.get_time().monotonic;
+        !self.sender.calls.borrow().router.peers.is_silent(now, satellite, now - start)
+    }
+
+    async fn is_burst_timely(&self, satellite: SatelliteId, size_bytes: usize) -> bool {
+        let Worker { address, schedule, timers, .. } = &*self.worker;
+        let sent_at = self.worker.get_time().monotonic;
+        let round_trip = 2 * schedule.estimate_delay(address.satellite, satellite);
+        self.send_message(satellite, &PeerMessage::LinkProbe(sent_at, size_bytes));
+        let burst = Box::pin(async {
+            while self.answered_times.borrow().get(&satellite) < Some(&sent_at) {
+                self.burst_received.listen().await;
+            }
+        });
+        timers.run_until(sent_at + round_trip + BURST_TIMEOUT, burst).await.is_some()
+    }
+
+    /// A burst has the lowest priority, so it measures the spare capacity and delays no other frame.
+    fn send_message(&self, to: SatelliteId, message: &PeerMessage) {
+        let is_burst = matches!(message, PeerMessage::LinkBurst(..));
+        let priority = if is_burst { Priority::Bulk } else { Priority::Control };
+        self.worker.send_message(self.worker.get_peer_address(to), priority, message);
+    }
+}
