@@ -168,7 +168,9 @@ impl Outputs for SatelliteOutputs<'_> {
     }
 
     fn run_job(&mut self, job: Job) {
-        self.cluster.inputs.push_back((self.satellite, Input::JobFinished(job.run())));
+        self.cluster
+            .inputs
+            .push_back((self.satellite, Input::JobFinished(job.run_after_delay(Duration::ZERO))));
     }
 
     fn reply_to_admin(&mut self, _: u64, _: Result<(), Error>) {}
