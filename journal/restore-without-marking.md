@@ -1,10 +1,22 @@
-# A restore without `mark-restored` reuses ids and sequence numbers (K15, open)
+# A restore without `mark-restored` reuses ids and sequence numbers (K15; open for snapshots)
 
 **Found by** reading the code, when the restore procedure was written ([restore.md](restore.md)).
 
 **Symptom.** The cluster is healthy, a new account gets the id of a lost one, and an old position skips new messages.
 
-## No fix exists inside the cluster
+## Fix for copies
+
+Every start replaces `satellites/last-start.json` with a file that names its own birth time (its inode, where the file system has none). `cp`, `tar` and
+`rsync` cannot preserve that, even when they overwrite the file. A copy starts only if `restore_generation` was raised after the copying, or if two other hosts run and accept it.
+One is not enough, because it may be a new machine. A generation from before the copying belongs to an earlier restore of the same backup.
+
+Raising the generation automatically was rejected: a directory that was only moved would lose every id, and the hosts would have to agree on a value.
+
+**Cost.** After moving a directory to another file system, the operator deletes the file, unless the other hosts run. A backup from 0.4.0 has no such file.
+
+**Tests.** `copy_of_the_only_host_starts_only_if_it_is_marked_or_moved` and `copy_of_one_of_three_hosts_starts_only_beside_both_others` failed without the fix.
+
+## No fix exists for snapshots
 
 Stop a cluster whose conversation ends at message 5, and take a snapshot. Compare two histories:
 
@@ -16,15 +28,14 @@ In the first, it must keep the conversation's id valid and give the next message
 leaves no gap. So it does that in the second too, and answers `after=7` with message 8 in both. The request is the same bytes, but in the second
 history its sender has missed two messages. Telling them apart needs a fact from outside the backup, which is what `mark-restored` supplies.
 
-## Partial remedies (reasoned, none built)
+## Other remedies (reasoned, none built)
 
 | Remedy | Why not |
 |---|---|
-| Record a file's inode and birth time, to recognize `cp -a` and `tar` | It misses snapshots. A directory that was moved to a new disk looks the same, and would lose every id or not start. |
 | Raise the generation at each start of the whole cluster | A power cut would break every saved id and cursor. |
 | Skip counters at each such start, as a forced recovery does | It leaves gaps in sequence numbers, and the counters last for 250 skips. A backup that is restored twice skips to the same numbers. |
 | A random value in each new account's id | Every record that names an account would have to store it, and `after=` stays wrong. |
 
 A step 3 that is missed on only some hosts, or undone later, is refused ([values-that-survived-a-restore.md](values-that-survived-a-restore.md)).
 
-**Test.** `id_of_a_lost_account_names_nobody_after_a_restore_that_was_not_marked` is expected to fail.
+**Test.** `id_of_a_lost_account_names_nobody_after_an_unmarked_restore_of_a_snapshot` is expected to fail.

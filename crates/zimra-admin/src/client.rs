@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time;
 use zimra_config::SharedSettings;
@@ -19,6 +20,7 @@ use crate::Cluster;
 const MAX_PENDING_CALLS: usize = 1024;
 /// Bounds the concurrent TLS handshakes of a broadcast, so that each fits in its timeout.
 const MAX_CONCURRENT_SATELLITES: usize = 256;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 type CallResult = Result<AdminResponse, Error>;
 type Call = (AdminRequest, oneshot::Sender<CallResult>);
@@ -55,7 +57,12 @@ impl AdminClient {
     ) -> CallResult {
         let exchange = async {
             let (reply_sender, reply) = oneshot::channel();
-            self.get_connection(satellite).send((request, reply_sender)).await.ok()?;
+            let (connection, new_task) = self.get_connection(satellite);
+            connection.send((request, reply_sender)).await.ok()?;
+            // Started earlier, it could fail before it has a call to report the cause to.
+            if let Some(task) = new_task {
+                tokio::spawn(task.run(self.connector.clone()));
+            }
             reply.await.ok()
         };
         match time::timeout(timeout, exchange).await {
@@ -81,21 +88,36 @@ impl AdminClient {
             .await
     }
 
+    /// Returns the lowest of `satellites` whose port accepts connections. Unlike a request, this finds
+    /// a process that is paused, overloaded, or of another version.
+    pub(crate) async fn find_listening(&self, satellites: Vec<SatelliteId>) -> Option<SatelliteId> {
+        let probes = stream::iter(satellites).map(|satellite| async move {
+            let address = self.cluster.config.get_address(&self.cluster.schedule, satellite);
+            let result = time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+            matches!(result, Ok(Ok(_))).then_some(satellite)
+        });
+        let results: Vec<_> = probes.buffer_unordered(MAX_CONCURRENT_SATELLITES).collect().await;
+        results.into_iter().flatten().min()
+    }
+
     /// Returns every satellite of the cluster.
     pub fn list_satellites(&self) -> Vec<SatelliteId> {
         self.cluster.config.constellation.list_satellites().collect()
     }
 
-    fn get_connection(&self, satellite: SatelliteId) -> mpsc::Sender<Call> {
+    /// The caller must start the task of a new connection.
+    fn get_connection(
+        &self,
+        satellite: SatelliteId,
+    ) -> (mpsc::Sender<Call>, Option<ConnectionTask>) {
         let mut connections = self.connections.lock().expect("no holder of the lock panics");
         if let Some(connection) = connections.get(&satellite).filter(|sender| !sender.is_closed()) {
-            return connection.clone();
+            return (connection.clone(), None);
         }
         let (connection, calls) = mpsc::channel(MAX_PENDING_CALLS);
         let task = ConnectionTask { satellite, calls, pending: HashMap::new() };
-        tokio::spawn(task.run(self.connector.clone()));
         connections.insert(satellite, connection.clone());
-        connection
+        (connection, Some(task))
     }
 }
 

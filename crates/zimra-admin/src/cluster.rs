@@ -3,7 +3,7 @@
 //! `cluster.toml` is written last and atomically, so a directory that has it is complete.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{self, Path};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -181,10 +181,18 @@ impl Cluster {
 
 /// Replaces the file at `path` durably. Only its owner can read the new file.
 pub(crate) fn write_atomically(path: &Path, content: &[u8]) -> Result<()> {
+    replace_file(path, |file| file.write_all(content))
+}
+
+/// Is [`write_atomically`] for content that `write_content` derives from the new file.
+pub(crate) fn replace_file(
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<()> {
     let directory = path.parent().expect("the path is inside a data directory");
     let write_file = || {
         let mut file = NamedTempFile::new_in(directory)?;
-        file.write_all(content)?;
+        write_content(file.as_file_mut())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         File::open(directory)?.sync_all()

@@ -31,7 +31,7 @@ impl AdminClient {
         );
         loop {
             // This is repeated because a satellite that restarts is no longer draining.
-            self.set_draining(host, true).await?;
+            let unresponsive = self.send_draining(host, true).await?;
             let status = self.get_cluster_status().await;
             let drain = Drain::new(&self.cluster.schedule, host, &status);
             // Of two concurrent drains, at least the later one sees the other here.
@@ -42,13 +42,17 @@ impl AdminClient {
                      shard and archive shard needs {required_count} hosts that are not"
                 );
             }
-            let dependents = drain.list_dependents();
-            let Some(first) = dependents.first() else { return Ok(()) };
+            let obstacle = match (drain.list_dependents().as_slice(), unresponsive) {
+                ([first, others @ ..], _) => format!(
+                    "{first} and {} other groups or shards lack current copies on other hosts",
+                    others.len()
+                ),
+                ([], Some(id)) => format!("satellite {id} runs, but has not accepted the request"),
+                ([], None) => return Ok(()),
+            };
             ensure!(
                 start.elapsed() < timeout,
-                "the host is still draining after {timeout:?}: {first} and {} other groups or \
-                 shards lack current copies on other hosts",
-                dependents.len() - 1
+                "the host is still draining after {timeout:?}: {obstacle}"
             );
             time::sleep(POLL_INTERVAL).await;
         }
@@ -56,17 +60,27 @@ impl AdminClient {
 
     /// Starts or ends the draining of the host with index `host`, without waiting for its effect.
     pub async fn set_draining(&self, host: usize, is_draining: bool) -> Result<()> {
+        match self.send_draining(host, is_draining).await? {
+            Some(id) => {
+                bail!("satellite {id} runs, but has not accepted the request: repeat the command")
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns a satellite that runs but has not accepted the request. A stopped one needs none.
+    async fn send_draining(&self, host: usize, is_draining: bool) -> Result<Option<SatelliteId>> {
         let satellites = self.cluster.list_host_satellites(host);
         let request =
             AdminRequest::SetDraining { is_draining, issued_at: SystemTime::now().into() };
         let results = self.broadcast_request(satellites, &request, REQUEST_TIMEOUT).await;
-        let name = &self.cluster.config.hosts[host];
-        match results.into_iter().map(|(_, result)| result).reduce(Result::or) {
-            Some(Err(error)) => {
-                bail!("no satellite of {name} accepted the request: {}", error.detail)
-            }
-            _ => Ok(()),
+        let failed =
+            results.iter().filter(|(_, result)| result.is_err()).map(|(id, _)| *id).collect();
+        if let Some(Err(error)) = results.into_iter().map(|(_, result)| result).reduce(Result::or) {
+            let name = &self.cluster.config.hosts[host];
+            bail!("no satellite of {name} accepted the request: {}", error.detail);
         }
+        Ok(self.find_listening(failed).await)
     }
 }
 

@@ -25,7 +25,7 @@ impl FixedKeys {
             if let Some(expected) = self.0.get(key) {
                 ensure!(
                     expected == value,
-                    "`{key}` is {value}, but the cluster was created with {expected}"
+                    "`{key}` is {value}, but this directory was created with {expected}"
                 );
             }
         }

@@ -13,6 +13,7 @@ mod fixed_keys;
 mod launcher;
 mod maintenance;
 mod recovery;
+mod restore_detection;
 mod satellite_data;
 mod status;
 

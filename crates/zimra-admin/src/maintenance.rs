@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, bail, ensure};
 use tokio::time::{self, Instant};
 use zimra_protocol::STRICT_GENERATION_FLAG;
-use zimra_protocol::admin::{AccountSelector, AdminRequest, CoreRequest, ReplicaFilter};
+use zimra_protocol::admin::{AccountSelector, AdminRequest, CoreRequest};
 
 use crate::{AdminClient, Cluster, ClusterStatus};
 
@@ -37,11 +37,9 @@ impl AdminClient {
     /// Gives the satellites of the stopped host with index `host` to the machine `new_name`, in
     /// this machine's `cluster.toml`. Hosts that start with that file refuse the old machine.
     pub async fn replace_host(&self, host: usize, new_name: &str) -> Result<Cluster> {
-        let reports =
-            self.fetch_reports(self.cluster.list_host_satellites(host), ReplicaFilter::None).await;
         let mut config = (*self.cluster.config).clone();
         ensure!(
-            reports.values().all(Result::is_err),
+            self.find_listening(self.cluster.list_host_satellites(host)).await.is_none(),
             "host {} still runs satellites: drain and stop it first",
             config.hosts[host]
         );
@@ -53,9 +51,8 @@ impl AdminClient {
 
     /// Raises `restore_generation` in this machine's `cluster.toml`. The cluster must be stopped.
     pub async fn mark_restored(&self) -> Result<Cluster> {
-        let reports = self.fetch_reports(self.list_satellites(), ReplicaFilter::None).await;
-        if let Some(report) = reports.values().flatten().next() {
-            bail!("satellite {} is running: stop every host first", report.satellite);
+        if let Some(satellite) = self.find_listening(self.list_satellites()).await {
+            bail!("satellite {satellite} is running: stop every host first");
         }
         let mut config = (*self.cluster.config).clone();
         let previous = config.restore_generation & !STRICT_GENERATION_FLAG;

@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use rustix::io::Errno;
 use zimra_config::{ABSENT_VALUE, ClusterConfig, ID_KEY_NAME, get_mismatch_advice};
 use zimra_protocol::hash::hash_value;
@@ -83,13 +83,16 @@ impl SettingsRecord {
         let path = path.display();
         self.fixed_keys.check_unchanged(&new.fixed_keys).with_context(|| {
             // A record without `id_key_hash` has no checksum either.
-            let damage_advice = match self.id_key_hash {
-                Some(_) => "",
+            let advice = match self.id_key_hash {
+                Some(_) => {
+                    "; if the cluster has the new value and this host has never served, delete \
+                    that file's directory"
+                }
                 None => "; if cluster.toml has not changed, delete that damaged file",
             };
             format!(
                 "cluster.toml does not match {path} (restore the key's value, which cannot change \
-                 on any host{damage_advice})"
+                 on any host{advice})"
             )
         })?;
         ensure!(
@@ -129,31 +132,46 @@ impl Cluster {
         write_atomically(&path, &current.to_json())
     }
 
-    /// Before the first start of the host with index `host`, when no record can reveal a wrong id key,
-    /// fails if a running host has another one. Satellites would refuse valid tokens with it.
+    /// Before the first start of the host with index `host`, when no record can reveal a wrong value,
+    /// fails if a running host has another id key, or if all running hosts have another fixed key.
     pub async fn check_new_host(&self, host: usize) -> Result<()> {
         if self.has_host_data(host) {
             return Ok(());
         }
+        let results = self.probe_other_hosts(host).await?;
+        let is_accepted = results.iter().any(|(_, result)| result.is_ok());
+        for (other, result) in results {
+            let Err(TransportError::Refused(Refusal::OtherSetting(name))) = result else {
+                continue;
+            };
+            let file_name = match &*name {
+                ID_KEY_NAME => "host.pem",
+                key if !is_accepted && FixedKeys::new(&self.config).0.contains_key(key) => {
+                    "cluster.toml"
+                }
+                _ => continue,
+            };
+            let (other, advice) = (&self.config.hosts[other], get_mismatch_advice(&name));
+            bail!("{file_name} has another `{name}` than host {other}: {advice}");
+        }
+        Ok(())
+    }
+
+    /// Returns the index of each host other than `host`, and whether it accepts that one as a peer.
+    pub(crate) async fn probe_other_hosts(
+        &self,
+        host: usize,
+    ) -> Result<Vec<(usize, Result<(), TransportError>)>> {
         let connector = &self.create_connector(Role::Host)?;
         let get_first_satellite = |host| self.list_host_satellites(host)[0];
         let others = (0..self.config.hosts.len()).filter(|other| *other != host);
         let probes = others.map(|other| async move {
-            let probe = connector.probe_peer(get_first_satellite(host), get_first_satellite(other));
-            match probe.await {
-                Err(TransportError::Refused(Refusal::OtherSetting(name)))
-                    if name == ID_KEY_NAME =>
-                {
-                    bail!(
-                        "host.pem has another `{ID_KEY_NAME}` than host {}: {}",
-                        self.config.hosts[other],
-                        get_mismatch_advice(ID_KEY_NAME)
-                    )
-                }
-                _ => Ok(()),
-            }
+            (
+                other,
+                connector.probe_peer(get_first_satellite(host), get_first_satellite(other)).await,
+            )
         });
-        try_join_all(probes).await.map(drop)
+        Ok(join_all(probes).await)
     }
 
     /// Returns whether the data directory has a satellite of the host with index `host`.

@@ -81,6 +81,22 @@ impl Creation {
         true
     }
 
+    /// A forced recovery activates an attempt, so the directory must name an inactive one first.
+    pub(crate) async fn claim_before_recovery(&self, group: GroupId) -> Result<(), Error> {
+        let GroupId::Cell { cell, attempt } = group else { return Ok(()) };
+        if self.groups.engine.borrow().get_state(group).is_none_or(|state| state.is_active()) {
+            return Ok(());
+        }
+        let claim = Some(DirectoryEntry::Attempt(attempt));
+        let (code, detail) = match self.sender.call_directory(DirectoryKey::Cell(cell), claim).await
+        {
+            Ok(entry) if entry == claim => return Ok(()),
+            Ok(_) => (ErrorCode::NotFound, "its newest reachable replica is of a failed creation"),
+            Err(_) => (ErrorCode::Unavailable, "its directory shard must be recovered first"),
+        };
+        Err(Error::new(code, format!("cannot recover cell {cell}: {detail}")))
+    }
+
     /// Restores those entries of `cells` that belong in the held directory shard `shard`. If
     /// `is_complete`, the shard then permits the creation of cells again.
     pub(crate) async fn register_cells(

@@ -476,6 +476,7 @@ async fn execute_admin_request(
             service.suspend_account(account, is_suspended, key).await
         }
         CoreRequest::ForceRecovery { group } => {
+            creation.claim_before_recovery(group).await?;
             groups.engine.borrow_mut().force_recovery(worker.get_time().monotonic, group);
             Ok(())
         }

@@ -220,14 +220,19 @@ impl Placer {
         let voters = self.worker.schedule.get_directory_satellites(shard);
         loop {
             let usable: Vec<_> = voters.into_iter().filter(|it| self.is_usable(*it)).collect();
-            let leader = usable.first().filter(|_| !usable.contains(&holder)).unwrap_or(&holder);
-            let mut placement = Placement { leader: *leader, voters, learners: SmallVec::new() };
+            let members = self.groups.get_status(group).map(|it| it.voters).unwrap_or_default();
+            let leaders = usable.iter().chain(&members).copied().filter(|it| self.is_usable(*it));
+            let leader = leaders.min_by_key(|it| (!voters.contains(it), *it != holder));
+            let leader = leader.unwrap_or(holder);
+            let mut placement = Placement { leader, voters, learners: SmallVec::new() };
             // Only a forced recovery leaves a single voter.
-            let is_alone = self.groups.get_status(group).is_some_and(|it| it.voters.len() == 1);
-            if is_alone && usable.iter().all(|satellite| *satellite == holder) {
+            let is_alone = members.len() == 1;
+            if is_alone && (usable.iter().all(|it| *it == holder) || !voters.contains(&holder)) {
                 let is_usable = |satellite| satellite == holder || self.is_usable(satellite);
                 let substitutes = self.worker.schedule.select_directory_voters(shard, is_usable);
                 placement.learners.extend(substitutes.into_iter().filter(|it| *it != holder));
+                // The engine of a substitute does not know that the group is fixed.
+                placement.voters = [holder, placement.learners[0], placement.learners[1]];
             }
             let now = self.worker.get_time().monotonic;
             self.groups.engine.borrow_mut().set_placement(now, group, placement);

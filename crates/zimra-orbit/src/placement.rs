@@ -8,6 +8,9 @@ use zimra_protocol::hash::{GOLDEN_RATIO_MULTIPLIER, hash_value, select_bucket};
 
 use crate::Schedule;
 
+/// A substitute is further down its host's satellites only if this many of them have failed.
+const SUBSTITUTES_PER_HOST: usize = 8;
+
 /// The SplitMix64 output function. Library hashers do not promise a result that never changes.
 pub(crate) fn mix_bits(value: u64) -> u64 {
     let value = value.wrapping_add(GOLDEN_RATIO_MULTIPLIER);
@@ -52,6 +55,22 @@ impl Schedule {
         is_usable: impl Fn(SatelliteId) -> bool,
     ) -> [SatelliteId; 3] {
         self.select_replicas(self.get_directory_satellites(shard).into_iter(), is_usable)
+    }
+
+    /// Returns the satellites that [`Self::select_directory_voters`] is likely to have selected as
+    /// substitutes, the likeliest first: the lowest ids of each host.
+    pub fn list_directory_substitutes(&self, shard: u16) -> Vec<SatelliteId> {
+        let own = self.get_directory_satellites(shard);
+        let mut counts = vec![0; self.parameters.host_count];
+        let others = self.get_constellation().list_satellites().filter(|it| !own.contains(it));
+        let mut ranked = Vec::from_iter(others.filter_map(|satellite| {
+            let count = &mut counts[self.get_host(satellite)];
+            *count += 1;
+            (*count <= SUBSTITUTES_PER_HOST)
+                .then(|| (*count, self.shares_host(satellite, &own), satellite))
+        }));
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(.., satellite)| satellite).collect()
     }
 
     /// Returns the number of archive shards.

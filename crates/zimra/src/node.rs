@@ -33,7 +33,13 @@ impl Arguments {
             ensure!(parent_id() == parent_pid, "--parent-pid {parent_pid} is no longer the parent");
         }
         let (cluster, satellite) = (self.cluster.open_cluster()?, self.get_satellite());
-        cluster.check_satellite_data(cluster.schedule.get_host(satellite))?;
+        let host = cluster.schedule.get_host(satellite);
+        cluster.check_satellite_data(host)?;
+        // `zimra up` makes this check once for all of its satellites.
+        if self.parent_pid.is_none() {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(cluster.check_restore(host))?;
+        }
         crate::huge_pages::start_thread()?;
         zimra_node::run(&cluster.directory, satellite, || println!("ready"))
             .with_context(|| format!("satellite {satellite}"))

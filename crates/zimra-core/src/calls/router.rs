@@ -41,6 +41,8 @@ struct Entry {
     /// The newest holder that has answered a call, or was reported as elected.
     last_holder: Option<Holder>,
     is_successor_expected: bool,
+    /// The number of a directory shard's possible substitutes that were tried since it last answered.
+    substitute_guess_count: usize,
 }
 
 impl Entry {
@@ -57,7 +59,13 @@ impl Entry {
                 Timestamp(0)..Timestamp(u64::MAX),
             ),
         };
-        Self { candidates, validity, last_holder: None, is_successor_expected: false }
+        Self {
+            candidates,
+            validity,
+            last_holder: None,
+            is_successor_expected: false,
+            substitute_guess_count: 0,
+        }
     }
 }
 
@@ -118,13 +126,23 @@ impl Router {
         if guess_count > 0 {
             // A forced recovery can lower the lease number, so a failed guess also forgets it.
             entry.last_holder = None;
-            let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
-            return entry.candidates[index % entry.candidates.len()];
         }
         let last_holder = entry.last_holder.map(|holder| holder.satellite);
         let is_responsive = |it: &SatelliteId| self.peers.is_responsive(now.monotonic, *it);
-        let mut guesses = last_holder.into_iter().chain(entry.candidates.iter().copied());
-        guesses.find(is_responsive).unwrap_or(entry.candidates[0])
+        let responsive = last_holder.iter().chain(&entry.candidates).copied().find(is_responsive);
+        // After a forced recovery, a shard can be served without its own satellites. Those still get
+        // every third guess.
+        if let (Target::Directory(shard), None, 0 | 1) = (target, responsive, guess_count % 3) {
+            let mut substitutes = self.schedule.list_directory_substitutes(shard);
+            let start = entry.substitute_guess_count % substitutes.len();
+            substitutes.rotate_left(start);
+            let index = substitutes.iter().position(is_responsive).unwrap_or(0);
+            entry.substitute_guess_count = start + index + 1;
+            return substitutes[index];
+        }
+        let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
+        let scheduled = entry.candidates[index % entry.candidates.len()];
+        responsive.filter(|_| guess_count == 0).unwrap_or(scheduled)
     }
 
     /// Returns another candidate for `target` if `destination` is silent.
@@ -149,6 +167,7 @@ impl Router {
     pub(crate) fn record_holder(&mut self, target: Target, holder: Holder) {
         if let Some(entry) = self.entries.get_mut(&target) {
             entry.last_holder = entry.last_holder.max(Some(holder));
+            entry.substitute_guess_count = 0;
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use zimra_config::ClusterConfig;
+use zimra_protocol::admin::{CoreRequest, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{GroupId, SatelliteId, WorkerAddress};
 
@@ -41,15 +42,14 @@ fn cell_is_created_while_the_disk_of_its_creator_hangs() {
     assert_sign_up_succeeds(cluster, successor, Duration::from_secs(5));
 }
 
-#[test]
-fn cell_is_created_after_its_creator_stops_with_a_joint_membership() {
-    let cluster =
-        &mut start_cluster_with(ClusterConfig { time_scale: 0.12, ..ClusterConfig::load_dev() });
+/// Pauses the creator of a cell while its membership is joint, and returns the cell's next owner.
+fn interrupt_creation() -> (Cluster, SatelliteId) {
+    let mut cluster =
+        start_cluster_with(ClusterConfig { time_scale: 0.12, ..ClusterConfig::load_dev() });
     let (cell, frame) = build_sign_up();
-    run_for(
-        cluster,
-        cluster.schedule.get_tenure(cell, cluster.get_time()).end - cluster.get_time(),
-    );
+    let tenure_end = cluster.schedule.get_tenure(cell, cluster.get_time()).end;
+    let delay = tenure_end - cluster.get_time();
+    run_for(&mut cluster, delay);
     let [owner, successor, _] = cluster.schedule.select_voters(cell, cluster.get_time(), |_| true);
     let _connection = cluster.open_connection(WorkerAddress { satellite: owner, worker: 0 }, frame);
     let count_joint_replicas = |cluster: &Cluster| {
@@ -60,11 +60,38 @@ fn cell_is_created_after_its_creator_stops_with_a_joint_membership() {
         });
         statuses.filter(|status| status.is_joint).count()
     };
-    while count_joint_replicas(cluster) < 2 {
+    while count_joint_replicas(&cluster) < 2 {
         cluster.handle_next_event();
     }
     cluster.add_condition(owner, Condition::Paused, FAULT_DURATION);
-    assert_sign_up_succeeds(cluster, successor, Duration::from_millis(2500));
+    (cluster, successor)
+}
+
+#[test]
+fn cell_is_created_after_its_creator_stops_with_a_joint_membership() {
+    let (mut cluster, successor) = interrupt_creation();
+    assert_sign_up_succeeds(&mut cluster, successor, Duration::from_millis(2500));
+}
+
+#[test]
+fn recovered_creation_attempt_is_named_by_the_directory() {
+    let (mut cluster, successor) = interrupt_creation();
+    run_for(&mut cluster, Duration::from_secs(10));
+    let list_replicas = |cluster: &Cluster| {
+        Vec::from_iter(
+            cluster.list_cores().flat_map(|(_, it)| it.list_replicas(ReplicaFilter::All)),
+        )
+    };
+    let mut groups = list_replicas(&cluster).into_iter().map(|replica| replica.group);
+    let group = groups.find(|group| matches!(group, GroupId::Cell { .. })).unwrap();
+    let worker = group.select_worker(cluster.config.get_worker_layout());
+    let address = WorkerAddress { satellite: successor, worker };
+    let mut reply = cluster.send_admin_request(address, CoreRequest::ForceRecovery { group });
+    run_for(&mut cluster, Duration::from_secs(10));
+    assert_eq!(reply.try_recv(), Ok(Some(Ok(()))));
+    let replicas = list_replicas(&cluster);
+    assert!(replicas.iter().any(|replica| replica.group == group && replica.is_serving));
+    assert_eq!(Vec::from_iter(replicas.into_iter().flat_map(|it| it.registered_cells)), [group]);
 }
 
 #[test]

@@ -39,6 +39,7 @@ impl Arguments {
     async fn run_host(&self) -> Result<()> {
         let (cluster, host) = self.host.prepare_cluster()?;
         cluster.check_new_host(host).await?;
+        cluster.check_restore(host).await?;
         if self.no_terminal {
             let launcher = Launcher::start(&cluster, host, &env::current_exe()?)?;
             wait_until_ready(&cluster, &launcher).await?;

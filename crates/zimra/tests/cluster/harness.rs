@@ -1,7 +1,7 @@
 //! Starts `zimra` processes in a temporary directory and on free ports, and ends them on drop.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
@@ -129,6 +129,19 @@ impl Environment {
         let message = String::from_utf8(output.stderr).unwrap();
         assert!(message.contains(expected), "`zimra {arguments}` printed {message:?}");
         assert_eq!(output.status.code(), Some(1));
+    }
+
+    /// Is [`Self::expect_error`] for an `up` that would otherwise run until it is stopped.
+    pub(crate) fn expect_refused_start(&self, arguments: &str, expected: &str) {
+        let mut command = self.build_command(&format!("{arguments} --no-terminal"));
+        let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut server = Server { child, url: String::new(), output: String::new() };
+        BufReader::new(server.child.stdout.as_mut().unwrap())
+            .read_line(&mut server.output)
+            .unwrap();
+        assert_eq!(server.output, "", "`zimra {arguments}` has started");
+        let message = io::read_to_string(server.child.stderr.as_mut().unwrap()).unwrap();
+        assert!(message.contains(expected), "`zimra {arguments}` printed {message:?}");
     }
 
     pub(crate) fn get_status(&self, arguments: &str) -> Value {

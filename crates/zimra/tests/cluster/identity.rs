@@ -53,15 +53,20 @@ fn copy_id_key(environment: &Environment, source: &str, target: &str) {
 #[test]
 fn host_with_a_new_directory_and_another_setting_is_refused_and_listed() {
     let environment = create_three_host_cluster();
-    let _hosts = [2, 3].map(|number| start_host(&environment, number));
-    for (key, old, new) in [
+    let changes = [
         ("archive_shard_count", "8", "16"),
         ("directory_shard_count", "2", "1"),
         ("time_scale", "1.0", "2.0"),
-    ] {
+    ];
+    for (key, old, new) in changes {
         copy_directory(&environment.get_path("zimra-data"), &environment.get_path(key));
         let [old, new] = [old, new].map(|value| format!("{key} = {value}"));
         environment.edit_file(&format!("{key}/cluster.toml"), &old, &new);
+        // Beside running hosts, a first start with another fixed key would fail.
+        resume_host(&environment, 1, key).stop(Signal::TERM);
+    }
+    let _hosts = [2, 3].map(|number| start_host(&environment, number));
+    for (key, ..) in changes {
         let host = resume_host(&environment, 1, key);
         wait_for_mismatch(&environment, &["127.0.0.1"], key);
         wait_for_log_line(&environment, key, &format!("it has another `{key}`"));

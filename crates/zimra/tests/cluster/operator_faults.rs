@@ -147,7 +147,6 @@ fn cell_that_returns_after_the_registration_claims_its_entry_again() {
 }
 
 #[test]
-#[should_panic(expected = "timed out waiting until a sign-up")]
 fn recovered_directory_shard_serves_without_its_own_satellites() {
     let LaggingDirectory { environment, terminal, survivor, .. } = &LaggingDirectory::new();
     environment.expect_success(RECOVER_SHARD);
@@ -157,6 +156,30 @@ fn recovered_directory_shard_serves_without_its_own_satellites() {
     User::sign_up(terminal, "rafi");
     kill_satellite(environment, survivor, UNLIMITED_MS);
     User::sign_up_with_retries(terminal, "chidi");
+}
+
+#[test]
+fn directory_shard_that_is_recovered_from_a_substitute_commits_again() {
+    let LaggingDirectory { environment, terminal, survivor, .. } = &LaggingDirectory::new();
+    environment.expect_success(RECOVER_SHARD);
+    let find_shard = |list: &str| {
+        let groups = environment.get_status("")[list].as_array().unwrap().clone();
+        groups.into_iter().find(|group| group["directory_shard"] == 0)
+    };
+    wait_until("the shard has three voters", || find_shard("under_replicated").is_none());
+    kill_satellite(environment, survivor, UNLIMITED_MS);
+    let mut holder = Value::Null;
+    wait_until("a substitute holds the lease", || {
+        holder = find_shard("under_replicated").unwrap_or_default()["holder"].take();
+        holder.is_u64() && holder != json!(survivor)
+    });
+    kill_satellite(environment, holder, UNLIMITED_MS);
+    wait_until("the shard is unavailable", || find_shard("unavailable").is_some());
+    wait_until("the shard is recovered", || {
+        let output = environment.run_command(&format!("{RECOVER_SHARD} --timeout 5"));
+        String::from_utf8(output.stderr).unwrap().contains("shard 0 is recovered")
+    });
+    User::sign_up_with_retries(terminal, "rafi");
 }
 
 #[test]
@@ -176,7 +199,6 @@ fn concurrent_drains_leave_at_most_one_of_three_hosts_draining() {
 }
 
 #[test]
-#[should_panic(expected = "a satellite is still draining")]
 fn successful_undo_ends_the_drain_of_a_paused_satellite() {
     let environment = &create_three_host_cluster();
     let _hosts = start_healthy_hosts::<3>(environment);
@@ -192,17 +214,33 @@ fn successful_undo_ends_the_drain_of_a_paused_satellite() {
 }
 
 #[test]
-#[should_panic(expected = "\"corrected\" \"--receipts\"")]
+fn paused_satellite_prevents_a_drain_a_replacement_and_a_restore() {
+    let environment = &create_three_host_cluster();
+    let _hosts = start_healthy_hosts::<3>(environment);
+    let satellites = list_satellites(environment);
+    let list_pids = |hosts: &[&str]| {
+        let selected = satellites.iter().filter(|it| hosts.iter().any(|host| it["host"] == *host));
+        Vec::from_iter(selected.map(|it| it["pid"].as_u64().unwrap()))
+    };
+    send_signal(list_pids(&["127.0.0.3"])[0], Signal::STOP);
+    environment.expect_error("drain --host 127.0.0.3 --timeout 1", "still draining");
+    let pids = list_pids(&["127.0.0.1", "127.0.0.2", "127.0.0.3"]);
+    pids.into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
+    environment.expect_error("replace --host 127.0.0.3 --with 127.0.0.4", "still runs satellites");
+    environment.expect_error("mark-restored", "stop every host");
+}
+
+#[test]
 fn new_host_starts_after_its_fixed_key_is_corrected() {
     let environment = create_three_host_cluster();
     let _hosts = [2, 3].map(|number| start_host(&environment, number));
     let [correct, wrong] = ["archive_shard_count = 8", "archive_shard_count = 9"];
     copy_directory(&environment.get_path("zimra-data"), &environment.get_path("new"));
     environment.edit_file("new/cluster.toml", correct, wrong);
-    environment.start_server("up --host 127.0.0.1 --data-dir new").stop(Signal::TERM);
+    let command = "up --host 127.0.0.1 --data-dir new";
+    environment.expect_refused_start(command, "another `archive_shard_count` than host");
     environment.edit_file("new/cluster.toml", wrong, correct);
-    fs::rename(environment.get_path("new"), environment.get_path("corrected")).unwrap();
-    let _host = environment.start_server("up --host 127.0.0.1 --data-dir corrected");
+    let _host = environment.start_server(command);
     environment.expect_success("status --wait-healthy");
 }
 

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::faults::Fixture;
 use crate::harness::{Environment, Server, copy_directory};
 use crate::http::{Conversation, PASSWORD, User, get_text, list_texts, resume_cluster};
+use crate::maintenance::{create_three_host_cluster, start_healthy_hosts, start_host};
 
 /// Makes the writes that a restore will lose. Returns paths with their cursors and ids, each with
 /// the error code that it must give after the restore.
@@ -92,7 +93,6 @@ fn restore_keeps_the_backup_and_refuses_every_earlier_cursor_and_id() {
 /// and what `remember` returned between the backup and the restore.
 fn restore_backup<T>(
     environment: &Environment,
-    is_marked: bool,
     remember: impl FnOnce(&Server, &User) -> T,
 ) -> (Server, User, T) {
     let [data, backup] = ["zimra-data", "backup"].map(|name| environment.get_path(name));
@@ -108,9 +108,7 @@ fn restore_backup<T>(
     server.stop(Signal::TERM);
     fs::remove_dir_all(&data).unwrap();
     copy_directory(&backup, &data);
-    if is_marked {
-        environment.expect_success("mark-restored");
-    }
+    environment.expect_success("mark-restored");
     (resume_cluster(environment, &mut user), user, remembered)
 }
 
@@ -132,8 +130,7 @@ fn get_message_cursor(user: &User) -> String {
 #[test]
 fn message_cursor_from_before_a_restore_has_expired() {
     let environment = Environment::new();
-    let (_server, user, cursor) =
-        restore_backup(&environment, true, |_, user| get_message_cursor(user));
+    let (_server, user, cursor) = restore_backup(&environment, |_, user| get_message_cursor(user));
     let format_path = |cursor: &str| format!("{}?cursor={cursor}", get_messages_path(&user));
     // The second is a cursor of version 0.4.0.
     expect_errors(
@@ -161,7 +158,7 @@ fn message_cursor_of_another_conversation_is_invalid() {
 #[test]
 fn session_id_from_before_a_restore_revokes_no_new_session() {
     let environment = Environment::new();
-    let (_server, user, old_id) = restore_backup(&environment, true, |_, user| user.add_device().1);
+    let (_server, user, old_id) = restore_backup(&environment, |_, user| user.add_device().1);
     let (device, new_id) = user.add_device();
     let revoke_session =
         |id| user.send_request("DELETE", &format!("/v1/sessions/{id}"), "", Value::Null).0;
@@ -174,14 +171,14 @@ fn session_id_from_before_a_restore_revokes_no_new_session() {
 #[test]
 fn password_change_in_the_backup_can_be_repeated_after_a_restore() {
     let environment = Environment::new();
-    let (_server, user, ()) = restore_backup(&environment, true, |_, _| ());
+    let (_server, user, ()) = restore_backup(&environment, |_, _| ());
     change_password(&user);
 }
 
 #[test]
 fn device_in_the_backup_signs_out_after_a_restore() {
     let environment = Environment::new();
-    let (_server, user, session_id) = restore_backup(&environment, true, |_, user| {
+    let (_server, user, session_id) = restore_backup(&environment, |_, user| {
         get_text(&user.get("/v1/sessions")["items"][0], "session_id")
     });
     user.expect_success("DELETE", &format!("/v1/sessions/{session_id}"), "", Value::Null);
@@ -212,16 +209,57 @@ fn generation_of_version_0_4_0_keeps_its_session_ids_and_message_cursors() {
     assert_eq!(device.send_request("GET", "/v1/accounts/me", "", Value::Null).0, 401);
 }
 
-/// journal/restore-without-marking.md shows why the cluster cannot recognize every such restore.
+#[test]
+fn copy_of_the_only_host_starts_only_if_it_is_marked_or_moved() {
+    let environment = Environment::new();
+    let [data, backup] = ["zimra-data", "backup"].map(|name| environment.get_path(name));
+    let server = environment.start_cluster("");
+    let mut user = User::sign_up(&server, "ada");
+    server.stop(Signal::TERM);
+    copy_directory(&data, &backup);
+    resume_cluster(&environment, &mut user).stop(Signal::TERM);
+    // This overwrites the files, which keep their inodes.
+    copy_directory(&backup.join("."), &data);
+    environment.expect_refused_start("up", "run `zimra mark-restored`");
+    fs::remove_dir_all(&data).unwrap();
+    copy_directory(&backup, &data);
+    environment.expect_refused_start("up", "run `zimra mark-restored`");
+    environment.expect_error("node --satellite 0", "run `zimra mark-restored`");
+
+    fs::remove_file(data.join("satellites/last-start.json")).unwrap();
+    let _server = resume_cluster(&environment, &mut user);
+    assert_eq!(user.get("/v1/accounts/me")["account_id"], user.account_id);
+}
+
+#[test]
+fn copy_of_one_of_three_hosts_starts_only_beside_both_others() {
+    let environment = create_three_host_cluster();
+    let [first, second, _third] = start_healthy_hosts(&environment);
+    [first, second].into_iter().for_each(|host| _ = host.stop(Signal::TERM));
+    copy_directory(&environment.get_path("host-1"), &environment.get_path("copy"));
+    let command = "up --host 127.0.0.1 --data-dir copy";
+    environment.expect_refused_start(command, "start the others first");
+    let _hosts = [start_host(&environment, 2), environment.start_server(command)];
+    environment.expect_success("status --wait-healthy");
+}
+
+/// journal/restore-without-marking.md shows why the cluster cannot recognize such a restore.
 #[test]
 #[should_panic(expected = "the id of a lost account names another person")]
-fn id_of_a_lost_account_names_nobody_after_a_restore_that_was_not_marked() {
+fn id_of_a_lost_account_names_nobody_after_an_unmarked_restore_of_a_snapshot() {
     let environment = Environment::new();
-    let (server, _, lost) =
-        restore_backup(&environment, false, |server, _| User::sign_up(server, "lost"));
-    let newcomer = User::sign_up(&server, "newcomer");
-    assert_ne!(
-        newcomer.account_id, lost.account_id,
-        "the id of a lost account names another person"
-    );
+    let [data, copy] = ["zimra-data", "copy"].map(|name| environment.get_path(name));
+    let server = environment.start_cluster("");
+    User::sign_up(&server, "ada");
+    server.stop(Signal::TERM);
+    // The original files stay as they are, like a snapshot, while a copy runs.
+    copy_directory(&data, &copy);
+    fs::remove_file(copy.join("satellites/last-start.json")).unwrap();
+    let [lost, newcomer] = [("copy", "lost"), ("zimra-data", "newcomer")].map(|(name, handle)| {
+        let server = environment.start_server(&format!("up --data-dir {name}"));
+        let account_id = User::sign_up_with_retries(&server, handle).account_id;
+        server.stop(Signal::TERM);
+        account_id
+    });
+    assert_ne!(newcomer, lost, "the id of a lost account names another person");
 }
