@@ -1,12 +1,15 @@
-# Deletions hold back a stream that catches up (open)
+# Deletions held back a stream that was catching up
 
-K20. Found by a model by reading, and now shown by a test.
+K20. Found by a model by reading.
 
-**Symptom.** While one member keeps deleting, another's stream does not deliver the older messages. They all arrive once the deletions end.
+**Symptom.** While one member kept deleting, another's stream did not deliver the older messages.
 
-**Cause.** A fetched page is discarded if the inbox counted any deletion in that conversation during the fetch.
+**Cause.** A fetched page was discarded if the inbox counted any deletion in that conversation during the fetch.
 
-**Attempts.** No fix was built, for lack of time. Using the outdated page could show a text that the reader has seen deleted. A fix must know which
-sequence numbers the later deletions concern, and the inbox can learn a count without them.
+**Fix.** The page is used. It reflects every deletion from before the fetch, and a later one is concurrent, like one during the frame's delivery. Its own event follows.
 
-**Tests.** `stream_catches_up_while_another_member_keeps_deleting` is expected to fail.
+That alone delivered 9 of the test's 20 long messages in time, because a fetch of 16 filled a batch with 3. A fetched page now also ends at the size of a batch.
+
+**Cost.** A stream can deliver a text up to one fetch after its deletion, ahead of the deletion's event.
+
+**Tests.** `stream_catches_up_while_another_member_keeps_deleting` fails without either part.

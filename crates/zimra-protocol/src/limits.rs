@@ -25,12 +25,10 @@ pub const MAX_BIO_BYTES: usize = 2048;
 pub const MAX_SESSIONS: usize = 128;
 /// The open event streams of one account.
 pub const MAX_EVENT_STREAMS: usize = 1024;
-/// The conversations in one account's list. A further one replaces the least recently changed, which
-/// keeps its messages and returns, as unread, with its next change.
+/// The conversations in one account's list. A further one replaces the least recently changed of those
+/// that the account has never used, or else of all. That keeps its messages and returns, as unread,
+/// with its next change.
 pub const MAX_LISTED_CONVERSATIONS: usize = 50_000;
-/// The newest runs of unread messages of a conversation, between deleted messages or changes to the
-/// group, whose numbers an inbox keeps. It keeps only the count of older ones.
-pub const MAX_UNREAD_RUNS: usize = 256;
 /// The members of a group.
 pub const MAX_GROUP_MEMBERS: usize = 1024;
 /// The times that one account joins one group. Each adds a period whose records it may read.

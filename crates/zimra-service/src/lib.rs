@@ -10,6 +10,7 @@
 //! The core runs a request again on the next holder after a lease change, so every handler is
 //! idempotent.
 
+mod account_versions;
 mod accounts;
 mod archive;
 mod batching;

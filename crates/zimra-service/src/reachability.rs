@@ -93,7 +93,7 @@ fn is_timeout<T>(result: &Result<T, Error>) -> bool {
 async fn probe_cell(service: &Service, cell: CellId) {
     let get_expiry_time = || service.unreachable_cells.0.borrow()[&cell] + EXPIRY_INTERVAL;
     while service.host.get_time().monotonic < get_expiry_time() {
-        if !is_timeout(&service.call_cell(cell, GetSummaries(Vec::new())).await) {
+        if !is_timeout(&service.call_cell(cell, GetSummaries(Vec::new(), cell)).await) {
             break;
         }
     }

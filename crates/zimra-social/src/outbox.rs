@@ -9,7 +9,7 @@
 //! across any change of holder, and an unreachable cell holds back no other. Notices may be
 //! duplicated and reordered: applying them must be idempotent and commutative.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, Timestamp};
@@ -54,7 +54,10 @@ pub enum Notice {
     Publishing(publishing::Notice),
     DeletionV2(Box<messaging::DeletionNoticeV2>),
     Conversation(messaging::ConversationNotice),
+    /// Only in logs of version 0.4.0.
     Names(AccountKey, messaging::VersionedNames),
+    Overtaking(Box<messaging::OvertakingNotice>),
+    PeerNames(Box<messaging::NamesNotice>),
 }
 
 impl Notice {
@@ -64,6 +67,8 @@ impl Notice {
             Self::Records(notice) => notice.count_recipients(),
             Self::DeletionV2(it) => it.get_notice().count_recipients(),
             Self::Conversation(it) => it.notice.count_recipients(),
+            Self::Overtaking(it) => it.notice.count_recipients(),
+            Self::PeerNames(it) => it.recipients.len(),
             Self::Publishing(_) | Self::Names(..) => 0,
         }
     }
@@ -274,6 +279,16 @@ impl Queue {
             .filter_map(|(&(_, topic), &entry)| Some((topic?, entry)))
     }
 
+    /// Lists the part of the backlog of `destination` that is within `topics`.
+    pub(crate) fn list_backlog_range(
+        &self,
+        destination: CellId,
+        topics: RangeInclusive<Topic>,
+    ) -> impl Iterator<Item = (Topic, BacklogEntry)> {
+        let [first, last] = [topics.start(), topics.end()].map(|&it| (destination, Some(it)));
+        self.backlog.range(first..=last).filter_map(|(&(_, topic), &entry)| Some((topic?, entry)))
+    }
+
     /// Returns the backlog entry of `topic` for `destination`.
     pub fn get_backlog_entry(&self, destination: CellId, topic: Topic) -> Option<BacklogEntry> {
         self.backlog.get(&(destination, Some(topic))).copied()
@@ -335,6 +350,7 @@ pub(crate) fn apply_command(
             let messaging_notices = notices.iter().filter_map(|notice| match notice {
                 Notice::Conversation(notice) => Some(&notice.notice),
                 Notice::Records(notice) => Some(notice),
+                Notice::Overtaking(notice) => Some(&notice.notice),
                 _ => None,
             });
             messaging::prefetch_notices(state, messaging_notices);
@@ -344,7 +360,9 @@ pub(crate) fn apply_command(
                     Notice::Conversation(it) => {
                         messaging::apply_conversation_notice(state, it, effects)
                     }
+                    Notice::Overtaking(it) => messaging::apply_overtaking(state, *it, effects),
                     Notice::Names(account, names) => messaging::merge_names(state, account, names),
+                    Notice::PeerNames(it) => messaging::apply_names_notice(state, *it, effects),
                     Notice::Records(it) => messaging::apply_notice(state, &it, &[], effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
                     Notice::DeletionV2(it) => messaging::apply_deletion_v2(state, *it, effects),
@@ -355,6 +373,8 @@ pub(crate) fn apply_command(
         }
         Command::Settle(mut command) => {
             command.now = state.clock.resolve_time(command.now);
+            let queue = state.outbox.get_queue(command.class);
+            messaging::settle_records(&mut state.messaging.unsettled_records, queue, &command);
             state.outbox.settle_entries(command);
             Outcome::Settle(())
         }

@@ -48,5 +48,6 @@ pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules, effect
     if rules > state.clock.get_rules() {
         state.clock.rules = Some(rules);
         accounts::restart_erasures(state, effects);
+        state.messaging.inboxes.require_recounts();
     }
 }

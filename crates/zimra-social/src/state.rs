@@ -56,7 +56,7 @@ checkpoint_fields!(CellState {
     send_intents,
     messaging.applied_deletions_v2,
     messaging.applied_deletions,
-    messaging.inboxes.exclusions,
+    messaging.inboxes.exclusions.ranges,
     clock.time_us,
     sign_in_limits,
     messaging.previews,
@@ -67,6 +67,11 @@ checkpoint_fields!(CellState {
     erasures.rejoined_conversations,
     streams.audits,
     outbox.entry_times,
+    messaging.inboxes.exclusions.blocks,
+    messaging.inboxes.exclusions.recounts,
+    messaging.inboxes.unused_rows,
+    messaging.unsettled_records,
+    messaging.peer_revisions,
 });
 
 impl CellState {

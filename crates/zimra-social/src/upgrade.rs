@@ -89,7 +89,7 @@ mod tests {
         log.into_iter().for_each(|command| drop(state.execute_command(command)));
         let inboxes = &state.messaging.inboxes;
         let row = inboxes.get_row(reader, conversation).unwrap();
-        assert!(inboxes.get_read_state(reader, row).is_unread(1));
+        assert!(inboxes.is_unread(reader, row, 1));
         assert_eq!(state.outbox.count_entries(), 2);
         state.execute_command(AdvanceClock(Timestamp(1)).into());
         assert_eq!(state.outbox.count_entries(), 3);

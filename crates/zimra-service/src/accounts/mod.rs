@@ -29,6 +29,7 @@ pub(crate) use rate_limiter::RateLimiter;
 use sessions::SignInSource;
 use sign_up_limit::{CountSignUp, SignUpBuckets};
 
+use crate::account_versions::AccountVersion;
 use crate::{Service, messaging};
 
 #[derive(Default)]
@@ -42,13 +43,13 @@ pub(crate) struct WorkerState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetPasswordHash(u32, SourceHash);
 
-/// Asks for the profile of the account with this index.
+/// Asks for the profile of the account with this index, for a reader in this cell. A hidden account has none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetProfile(u32);
+pub struct GetProfile(u32, CellId);
 
-/// Asks for the summaries of the accounts with these indexes.
+/// Asks for the summaries of the accounts with these indexes, for a reader in this cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetSummaries(pub(crate) Vec<u32>);
+pub struct GetSummaries(pub(crate) Vec<u32>, pub(crate) CellId);
 
 /// Asks whether the account with this index is deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,8 +61,8 @@ define_requests! {
         OpenSession -> u32,
         SetSuspended -> (),
         GetPasswordHash -> PasswordHash,
-        GetProfile -> Box<Profile>,
-        GetSummaries -> Vec<AccountSummary>,
+        GetProfile -> Box<(Option<Profile>, AccountVersion)>,
+        GetSummaries -> Vec<(AccountSummary, AccountVersion)>,
         IsDeleted -> bool,
     }
 }
@@ -87,13 +88,22 @@ pub(crate) async fn handle_cell_call(
             let hash = passwords::get_sign_in_hash(service, &*read_cell()?, *index, *source)?;
             CellReply::GetPasswordHash(hash)
         }
-        CellCall::GetProfile(GetProfile(index)) => {
-            let profile = profiles::get_local_profile(service, &*read_cell()?, *index)?;
-            CellReply::GetProfile(Box::new(profile))
-        }
-        CellCall::GetSummaries(GetSummaries(indexes)) => {
+        CellCall::GetProfile(GetProfile(index, reader_cell)) => {
             let state = read_cell()?;
-            let summaries = indexes.iter().map(|&index| service.get_local_summary(&state, index));
+            let profile = profiles::get_local_profile(service, &state, *index).ok();
+            CellReply::GetProfile(Box::new((
+                profile,
+                AccountVersion::from_state(&state, *index, *reader_cell),
+            )))
+        }
+        CellCall::GetSummaries(GetSummaries(indexes, reader_cell)) => {
+            let state = read_cell()?;
+            let summaries = indexes.iter().map(|&index| {
+                (
+                    service.get_local_summary(&state, index),
+                    AccountVersion::from_state(&state, index, *reader_cell),
+                )
+            });
             CellReply::GetSummaries(summaries.collect())
         }
         CellCall::IsDeleted(IsDeleted(index)) => CellReply::IsDeleted(

@@ -6,7 +6,7 @@ use zimra_protocol::{AccountId, AccountKey, Error, IdempotencyKey};
 use zimra_social::CellState;
 use zimra_social::accounts::{Account, UpdateProfile, WriteFingerprint, create_not_found_error};
 
-use super::{GetProfile, GetSummaries};
+use super::GetProfile;
 use crate::Service;
 use crate::names::normalize_name;
 use crate::validation::{check_size, normalize_handle};
@@ -26,15 +26,13 @@ impl Service {
         )
     }
 
-    /// Returns the summaries of `accounts` in the same order, with one call to each home cell. The
-    /// names of an account whose cell is unreachable are empty.
+    /// Like [`Self::read_summaries`], with empty names for an account whose cell is unreachable.
     pub(crate) async fn get_summaries(
         &self,
+        reader: AccountKey,
         accounts: &[AccountKey],
     ) -> Result<Vec<AccountSummary>, Error> {
-        let indexes = accounts.iter().map(|account| (account.cell, account.index));
-        let replies = self.call_reachable_cells(indexes, GetSummaries).await?.into_iter();
-        let replies = replies.zip(accounts);
+        let replies = self.read_summaries(reader, accounts).await?.into_iter().zip(accounts);
         Ok(replies.map(|(it, &key)| it.unwrap_or_else(|| self.build_summary(key, None))).collect())
     }
 
@@ -77,12 +75,15 @@ pub(super) async fn get_profile(
     caller: AccountKey,
     account: AccountKey,
 ) -> Result<Profile, Error> {
-    let profile = service.call_cell(account.cell, GetProfile(account.index)).await?;
+    let (profile, version) =
+        *service.call_cell(account.cell, GetProfile(account.index, caller.cell)).await?;
+    service.commit_versions(caller, vec![version]).await?;
+    let profile = profile.ok_or_else(create_not_found_error)?;
     let state = service.host.read_cell(caller.cell)?;
     Ok(Profile {
         following: state.publishing.is_following(caller, account),
         blocked: state.publishing.is_blocking(caller.index, account),
-        ..*profile
+        ..profile
     })
 }
 

@@ -19,6 +19,7 @@ use super::groups::normalize_title;
 use super::intents::resolve_own_sends;
 use super::messages::build_message;
 use super::pages::{PageQuery, read_page};
+use super::recounts::recount_rows;
 use crate::Service;
 use crate::accounts::GetSummaries;
 use crate::outbox::{check_backlog, check_wait};
@@ -102,6 +103,7 @@ fn normalize_members(
 pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
     resolve_own_sends(service, caller, Some(conversation)).await?;
+    Box::pin(recount_rows(service, caller, vec![conversation])).await?;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
     let (accounts, roles): (Vec<_>, Vec<_>) = page.members.take().into_iter().flatten().unzip();
@@ -109,9 +111,13 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
     let summaries = match peer {
         // The peer's name is the title, so it is required.
         Some(_) => {
-            service.call_cells(accounts.iter().map(|it| (it.cell, it.index)), GetSummaries).await?
+            let indexes = accounts.iter().map(|account| (account.cell, account.index));
+            let replies = service.call_cells(indexes, |it| GetSummaries(it, caller.cell)).await?;
+            let (summaries, versions) = replies.into_iter().unzip();
+            service.commit_versions(caller, versions).await?;
+            summaries
         }
-        None => service.get_summaries(&accounts).await?,
+        None => service.get_summaries(caller, &accounts).await?,
     };
     let peer = accounts.iter().zip(&summaries).find(|(account, _)| Some(**account) == peer);
     let peer = peer.map(|(_, summary)| summary.clone());

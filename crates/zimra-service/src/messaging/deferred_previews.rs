@@ -2,7 +2,7 @@
 //!
 //! The first few previews of a conversation are committed with their notices. The following ones
 //! replace each other in the holder's memory, where lists find them, and only the last is committed,
-//! once the conversation has been idle for an expiry tick or the lease has moved. A failover loses
+//! once the conversation has been idle for an expiry tick or at a handoff. A failover loses
 //! them, which costs a fetch. A deferred preview is valid for the same rows as a committed one.
 
 use std::cell::RefCell;
@@ -70,6 +70,25 @@ pub(super) fn add_or_defer_preview(
     outbox::Notice::Records(notice)
 }
 
+/// Commits the deferred previews of `cell`, which its next holder cannot fetch from an unreachable cell.
+pub(crate) fn flush_previews(service: &Service, cell: CellId) {
+    let activities = service.messaging.deferred_previews.0.borrow();
+    let state = service.host.peek_cell(cell);
+    let previews =
+        activities.iter().filter(|(key, _)| key.0 == cell).filter_map(|(key, activity)| {
+            let ((index, preview), conversation) = (activity.deferred.clone()?, key.1);
+            let is_new = state
+                .as_ref()
+                .is_none_or(|it| it.messaging.previews.is_newer(conversation, &preview));
+            is_new.then_some(LatePreview { index, conversation, preview })
+        });
+    let previews = Vec::from_iter(previews);
+    if !previews.is_empty() {
+        let previews = BTreeMap::from([(cell, previews)]);
+        service.spawn_task(async |service| drop(send_previews(&service, previews).await));
+    }
+}
+
 /// Runs while any conversation is active.
 async fn commit_idle_previews(service: &Service) {
     let activities = &service.messaging.deferred_previews.0;
@@ -111,7 +130,7 @@ async fn send_previews(
     Ok(())
 }
 
-/// Runs on the holder of `cell`, and logs only the previews that are still current.
+/// Runs on the holder of `cell`, and logs only the previews that are new and still current.
 pub(super) async fn store_previews(
     service: &Service,
     cell: CellId,
@@ -119,7 +138,9 @@ pub(super) async fn store_previews(
 ) -> Result<(), Error> {
     let previews = {
         let state = service.host.read_cell(cell)?;
-        let current = previews.iter().filter(|it| it.is_current(&state));
+        let current = previews.iter().filter(|it| {
+            it.is_current(&state) && state.messaging.previews.is_newer(it.conversation, &it.preview)
+        });
         Vec::from_iter(
             current.map(|it| LatePreview { preview: it.preview.omit_foreign_key(cell), ..*it }),
         )

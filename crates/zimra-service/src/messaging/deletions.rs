@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Response;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::messaging::{
-    Content, EraseMessage, RequireMessage, View, decode_content, get_view, require_message,
+    Content, EraseMessage, RequireMessage, decode_content, require_message,
 };
 
-use super::{Membership, commit_view};
+use super::{Membership, ReportedView, commit_view};
 use crate::Service;
 use crate::outbox::check_capacity;
 
@@ -33,7 +33,10 @@ pub(super) async fn delete_message(
 }
 
 /// Runs on the holder of the conversation's home cell.
-pub(super) async fn erase_message(service: &Service, call: &DeleteMessage) -> Result<View, Error> {
+pub(super) async fn erase_message(
+    service: &Service,
+    call: &DeleteMessage,
+) -> Result<ReportedView, Error> {
     let DeleteMessage { conversation, caller, ref key, sequence } = *call;
     let (cell, identity) = (conversation.get_home_cell(), key.is_some().then_some(call));
     let requirement = RequireMessage { conversation, reader: caller, sequence };
@@ -56,5 +59,5 @@ pub(super) async fn erase_message(service: &Service, call: &DeleteMessage) -> Re
         }
         _ => return Err(Error::new(ErrorCode::Forbidden, "a change to a group cannot be deleted")),
     }
-    get_view(&*service.host.read_cell(cell)?, conversation, caller)
+    ReportedView::from_state(&*service.host.read_cell(cell)?, conversation, caller)
 }

@@ -45,7 +45,7 @@ pub struct EventBatch {
     pub(super) position: u64,
     /// Whether events wait for an unreachable cell, whose return wakes no stream.
     pub(super) has_deferred_events: bool,
-    /// Whether the batch ended at its length or size, so that more events follow.
+    /// Whether the batch ended early, such as at its length or size, so that more events follow.
     pub(super) is_full: bool,
 }
 
@@ -77,9 +77,12 @@ enum Lookup {
 
 /// Returns the next events, fetching their records if necessary. The position stays the same only if
 /// no event can be delivered, and then no await has followed the last read of the cell.
+///
+/// A batch that `is_first` only confirms its subscription, so it ends instead of fetching a record.
 pub(super) async fn read_batch(
     service: &Service,
     subscription: &Subscription,
+    is_first: bool,
 ) -> Result<EventBatch, Error> {
     if subscription.position.is_none() {
         // The stream starts after the account's acknowledged sends. One that stays unresolved is
@@ -96,6 +99,10 @@ pub(super) async fn read_batch(
                 fetched.changes = Some(Box::pin(changes).await?);
             }
             Err(Missing::Records(missing)) => {
+                if let Some(position) = subscription.position.filter(|_| is_first) {
+                    let (events, has_deferred_events) = (Vec::new(), false);
+                    return Ok(EventBatch { events, position, has_deferred_events, is_full: true });
+                }
                 Box::pin(fetch_pages(service, reader, missing, &mut fetched)).await?;
             }
         }
@@ -109,30 +116,20 @@ async fn fetch_pages(
     fetched: &mut Fetched,
 ) -> Result<(), Error> {
     let queries = Vec::from_iter(missing.iter().map(|(&conversation, sequences)| {
-        PageQuery::new(conversation, MessageRange::After(sequences[0] - 1), sequences.len())
+        let query =
+            PageQuery::new(conversation, MessageRange::After(sequences[0] - 1), sequences.len());
+        PageQuery { max_bytes: Some(MAX_BATCH_BYTES), ..query }
     }));
     service.messaging.event_fetch_count.update(|count| count + 1);
-    let known_counts =
-        list_deletion_counts(&*service.host.read_cell(reader.cell)?, reader, &missing);
-    let pages = read_pages(service, reader, &queries).await?.into_iter().zip(known_counts);
-    for ((conversation, sequences), (mut page, known_count)) in missing.into_iter().zip(pages) {
-        // A page reflects every deletion that the inbox counted before the read, unless a forced
-        // recovery lost that deletion. Reading again would then never reach the inbox's count.
-        if let ListedPage::Found(page) = &mut page {
-            page.min_deletion_count = page.min_deletion_count.max(known_count);
-        }
-        fetched.pages.insert(conversation, (page, sequences[0]..=sequences[sequences.len() - 1]));
+    let pages = read_pages(service, reader, &queries).await?;
+    for ((conversation, sequences), page) in missing.into_iter().zip(pages) {
+        let last_sequence = match &page {
+            ListedPage::Found(page) if page.is_truncated => page.records.last().map(|it| it.0),
+            _ => sequences.last().copied(),
+        };
+        fetched.pages.insert(conversation, (page, sequences[0]..=last_sequence.unwrap_or(0)));
     }
     Ok(())
-}
-
-fn list_deletion_counts(
-    state: &CellState,
-    reader: AccountKey,
-    missing: &MissingRecords,
-) -> Vec<u64> {
-    let rows = missing.keys().map(|&key| state.messaging.inboxes.get_row(reader, key));
-    rows.map(|row| row.map_or(0, |row| row.progress.deletion_count)).collect()
 }
 
 /// Returns the events before the first missing record or, if there are none, all that is missing.
@@ -210,7 +207,8 @@ fn build_events(
     Ok((EventBatch { events, position: position.0, has_deferred_events, is_full }, missing))
 }
 
-/// Looks for a copy of the record that reflects every deletion that `reader` may have seen.
+/// Looks for a copy of the record that reflects every deletion that `reader` may have seen before this
+/// batch began. One during its fetch is concurrent, like one during its delivery, and has a later event.
 fn find_record(
     state: &CellState,
     cache: &RecordCache,
@@ -221,16 +219,19 @@ fn find_record(
     if kind != ChangeKind::Message {
         return Lookup::Ready(None);
     }
-    let row = state.messaging.inboxes.get_row(reader, conversation);
+    let inboxes = &state.messaging.inboxes;
+    let row = inboxes.get_row(reader, conversation);
     let deletion_count = row.map_or(0, |row| row.progress.deletion_count);
     let progress = Progress { last_sequence: sequence, deletion_count };
     if let Some(record) = (cache.get_record(conversation, sequence, deletion_count))
         .or_else(|| messaging::find_record(state, conversation, progress))
+        // A fetch excludes a tombstone from the unread count.
+        && (record.get_payload().is_some() || row.is_none_or(|row| !inboxes.is_unread(reader, row, sequence)))
     {
         return Lookup::Ready(Some(record.into_owned()));
     }
     match fetched.pages.get(&conversation).filter(|(_, sequences)| sequences.contains(&sequence)) {
-        Some((ListedPage::Found(page), _)) if page.min_deletion_count >= deletion_count => {
+        Some((ListedPage::Found(page), _)) => {
             let index = page.records.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
             Lookup::Ready(index.ok().map(|index| page.records[index].1.clone()))
         }

@@ -53,8 +53,9 @@ pub struct PollEvents {
     /// How long the reply may wait for an event. It is zero in a stream's first poll, and while the
     /// stream is catching up.
     duration: Duration,
-    /// Whether this is the first poll of a stream that does not yet count toward the account's limit.
-    is_new_stream: bool,
+    is_first: bool,
+    /// Whether the stream already counts toward the limit of its account.
+    is_resumed: bool,
 }
 
 impl PollEvents {
@@ -115,8 +116,7 @@ async fn run_stream(
     let (token_hash, batch_length) = (token.hash_secret(), LIVE_BATCH_LENGTH);
     let subscription = Subscription { session, token_hash, position, batch_length };
     let mut poll =
-        PollEvents { subscription, duration: Duration::ZERO, is_new_stream: !is_resumed };
-    let mut is_first = true;
+        PollEvents { subscription, duration: Duration::ZERO, is_first: true, is_resumed };
     loop {
         let batch_length = poll.subscription.batch_length;
         let reservation = if batch_length > LIVE_BATCH_LENGTH {
@@ -138,20 +138,20 @@ async fn run_stream(
             };
         drop(reservation);
         let (event_count, size_bytes) = (events.len(), codec::measure_size(&events));
-        if event_count > 0 || is_first {
+        if event_count > 0 || poll.is_first {
             service.messaging.event_count.update(|count| count + event_count as u64);
             let cursor = encrypt_cursor(service, account, position);
-            let account_id = is_first.then(|| service.shared.cipher.encrypt_account(account));
+            let account_id = poll.is_first.then(|| service.shared.cipher.encrypt_account(account));
             let frame = ServerFrame::Events { id, events, cursor, account_id };
             window.send_frame(account, frame, size_bytes).await;
         }
-        (poll.subscription.position, poll.is_new_stream, is_first) = (Some(position), false, false);
-        (poll.subscription.batch_length, poll.duration) = (LIVE_BATCH_LENGTH, MIN_POLL_DURATION);
+        (poll.subscription.position, poll.is_first) = (Some(position), false);
+        poll.subscription.batch_length = LIVE_BATCH_LENGTH;
+        poll.duration = if is_full { Duration::ZERO } else { MIN_POLL_DURATION };
         if is_full && event_count > 0 {
             // The next records probably have the size of these.
             let length = MAX_BATCH_BYTES * event_count / size_bytes;
             poll.subscription.batch_length = length.clamp(MIN_BATCH_LENGTH, MAX_BATCH_POSITIONS);
-            poll.duration = Duration::ZERO;
             // It has the rate of a background job, so little is in flight when its reader pauses it.
             service.sleep_for(STEP_INTERVAL * size_bytes as u32 / STEP_BYTES as u32).await;
         }
@@ -160,8 +160,8 @@ async fn run_stream(
 
 /// Reads the batch of `poll`. A stream beyond its account's limit fails before its first frame.
 async fn read_polled_batch(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
-    let batch = read_batch(service, &poll.subscription).await?;
-    if poll.is_new_stream {
+    let batch = read_batch(service, &poll.subscription, poll.is_first).await?;
+    if poll.is_first && !poll.is_resumed {
         service.messaging.waiters.check_capacity(poll.subscription.session.account)?;
     }
     Ok(batch)
@@ -204,7 +204,7 @@ pub(super) async fn answer_poll(service: &Service, poll: &PollEvents) -> Result<
         Either::Left((result, _)) => result?,
         Either::Right(_) => return Ok(batch),
     }
-    read_batch(service, &poll.subscription).await
+    read_batch(service, &poll.subscription, poll.is_first).await
 }
 
 #[cfg(test)]

@@ -1,13 +1,12 @@
 //! Changes to a group's members, roles and title.
 
-use zimra_protocol::api::{MessageRange, Response};
-use zimra_protocol::limits::DEFAULT_MESSAGE_PAGE_ITEMS;
+use zimra_protocol::api::Response;
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::WriteFingerprint;
-use zimra_social::messaging::{ChangeGroup, GroupChange, View, get_view, is_live_message};
+use zimra_social::messaging::{ChangeGroup, GroupChange};
 
 use super::conversations::get_conversation;
-use super::{Membership, commit_view};
+use super::{Membership, ReportedView, commit_view};
 use crate::Service;
 use crate::names::normalize_name;
 use crate::outbox::check_capacity;
@@ -46,26 +45,20 @@ pub(super) async fn change_group(
     let write = key.map(|key| WriteFingerprint::new(key, &caller, &change));
     let now = service.host.get_time().wall;
     let command = ChangeGroup { conversation, actor: caller, change, is_blocked, write, now };
-    let (view, change_sequences) = service.call_cell(conversation.get_home_cell(), command).await?;
-    commit_view(membership, &view, change_sequences).await?;
+    let view = service.call_cell(conversation.get_home_cell(), command).await?;
+    commit_view(membership, &view, Vec::new()).await?;
     Ok(Response::Done)
 }
 
-/// Runs on the holder of the group's home cell. It also returns the numbers of the newest changes.
+/// Runs on the holder of the group's home cell.
 pub(super) async fn commit_change(
     service: &Service,
     command: &ChangeGroup,
-) -> Result<(View, Vec<u64>), Error> {
+) -> Result<ReportedView, Error> {
     let ChangeGroup { conversation, actor, write, .. } = *command;
     let (cell, now) = (conversation.get_home_cell(), service.host.get_time().wall);
     check_capacity(service, conversation)?;
     let identity = write.map(|write| (write, conversation));
     service.propose_write(cell, actor, identity, ChangeGroup { now, ..command.clone() }).await?;
-    let state = service.host.read_cell(cell)?;
-    let view = get_view(&state, conversation, actor)?;
-    let (ranges, _) = view.select_page(MessageRange::Newest, DEFAULT_MESSAGE_PAGE_ITEMS.into());
-    let records =
-        ranges.into_iter().flat_map(|it| state.streams.list_tail_records(conversation.into(), it));
-    let changes = records.filter(|(_, it)| it.get_payload().is_some() && !is_live_message(it));
-    Ok((view, changes.map(|(sequence, _)| sequence).collect()))
+    ReportedView::from_state(&*service.host.read_cell(cell)?, conversation, actor)
 }

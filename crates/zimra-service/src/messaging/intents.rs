@@ -114,7 +114,8 @@ fn build_close_command(
     CloseIntent { id, merge }
 }
 
-/// If `command` is lost, a read or the collector resolves its intent.
+/// If `command` is lost, a read or the collector resolves its intent. A list waits for a command that
+/// its own holder has queued, so only the call must also change the row.
 fn close_in_background(service: &Service, cell: CellId, command: CloseIntent) {
     if service.host.read_cell(cell).is_ok() {
         drop(service.propose_in_background(cell, command));
@@ -135,19 +136,18 @@ pub(super) async fn resolve_own_sends(
     try_join_all(intents.map(resolve)).await.map(drop)
 }
 
-/// Like [`resolve_own_sends`], but returns the conversations whose cells or archives do not answer.
+/// Like [`resolve_own_sends`], but returns the intents whose cells or archives do not answer.
 pub(super) async fn resolve_reachable_sends(
     service: &Service,
     reader: AccountKey,
-) -> Result<Vec<ConversationKey>, Error> {
+) -> Result<Vec<IntentId>, Error> {
     let intents = list_answered_intents(service, reader, None).await?;
     let resolutions = intents.into_iter().map(async |(id, conversation)| {
         let resolution = resolve_intent(service, reader.cell, id, false);
         let result = service.skip_if_unreachable(conversation.get_home_cell(), resolution).await?;
-        Ok::<_, Error>(result.is_none().then_some(conversation))
+        Ok::<_, Error>(result.is_none().then_some(id))
     });
-    let unresolved = BTreeSet::from_iter(try_join_all(resolutions).await?.into_iter().flatten());
-    Ok(unresolved.into_iter().collect())
+    Ok(try_join_all(resolutions).await?.into_iter().flatten().collect())
 }
 
 /// Lists the open intents of `reader` whose sends may have been acknowledged before this call. It

@@ -6,25 +6,27 @@
 //! The numbers of a page are those of one inbox position, so that an event stream from its
 //! `since_cursor` continues it exactly. Later pages have the `since_cursor` of the first, because a
 //! row that has become active since then has moved above them. A row with an unresolved send may be behind what its sender
-//! was told, so it has no numbers. It is listed at the position after the inbox's last one.
+//! was told, so it has no numbers. It is listed at the position after the inbox's last one, and changes
+//! when it is resolved.
+
+use std::collections::BTreeSet;
 
 use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, MessageRange, Response, SyncPage, SyncPosition,
 };
 use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode};
-use zimra_social::CellState;
 use zimra_social::messaging::{
-    LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview, StorePreviews, Summary,
-    find_peer_names, find_summary,
+    IntentId, LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview, StorePreviews,
+    Summary, find_summary,
 };
 
 use super::Membership;
 use super::conversations::build_conversation;
 use super::intents::{resolve_own_sends, resolve_reachable_sends};
 use super::pages::{ListedPage, Page, PageQuery, read_pages};
+use super::recounts::recount_rows;
 use super::stream_position::StreamPosition;
 use crate::Service;
-use crate::accounts::GetSummaries;
 use crate::page_position::PagePosition;
 use crate::validation::{check_limit, decrypt_cursor};
 
@@ -33,6 +35,8 @@ struct ListedRow {
     conversation: ConversationKey,
     row: Row,
     read_state: ReadState,
+    is_unresolved: bool,
+    needs_recount: bool,
     /// `None` if it must be fetched.
     summary: Option<Summary>,
     /// `None` for a group, or if it must be fetched.
@@ -47,17 +51,13 @@ pub(super) async fn list_conversations(
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
     let limit = check_limit(limit)?;
-    let unresolved = if allow_unresolved {
+    let intents = if allow_unresolved {
         resolve_reachable_sends(service, caller).await?
     } else {
         resolve_own_sends(service, caller, None).await?;
         Vec::new()
     };
-    if unresolved.len() > limit {
-        // They share one position, so no cursor lies between them.
-        return Err(ErrorCode::Unavailable.into());
-    }
-    read_list(service, caller, position, limit, &unresolved).await
+    read_list(service, caller, position, limit, &intents).await
 }
 
 async fn read_list(
@@ -65,21 +65,27 @@ async fn read_list(
     caller: AccountKey,
     position: SyncPosition,
     limit: usize,
-    unresolved: &[ConversationKey],
+    intents: &[IntentId],
 ) -> Result<Response, Error> {
-    let SyncPage { items: rows, next_cursor, since_cursor, has_more } =
-        select_rows(service, caller, position, limit, unresolved)?;
+    let mut page = select_rows(service, caller, position, limit, intents)?;
+    let outdated_rows = page.items.iter().filter(|row| row.needs_recount);
+    let outdated_rows = Vec::from_iter(outdated_rows.map(|row| row.conversation));
+    if !outdated_rows.is_empty() {
+        Box::pin(recount_rows(service, caller, outdated_rows)).await?;
+        page = select_rows(service, caller, position, limit, intents)?;
+    }
+    let SyncPage { items: rows, next_cursor, since_cursor, has_more } = page;
     let queries = rows.iter().filter(|row| row.summary.is_none()).map(|it| {
         PageQuery::new(it.conversation, MessageRange::Before(it.row.progress.last_sequence + 1), 1)
     });
     let queries = Vec::from_iter(queries);
     let peers = rows.iter().filter(|row| row.peer.is_none());
-    let peers = peers.filter_map(|row| row.conversation.find_peer(caller));
-    let peers = service.call_reachable_cells(peers.map(|it| (it.cell, it.index)), GetSummaries);
+    let peers = Vec::from_iter(peers.filter_map(|row| row.conversation.find_peer(caller)));
+    let peers = service.read_summaries(caller, &peers);
     let (pages, peers) = futures::try_join!(read_pages(service, caller, &queries), peers)?;
     let (mut pages, mut peers) = (pages.into_iter(), peers.into_iter());
     let mut items = Vec::with_capacity(rows.len());
-    for ListedRow { conversation, row, read_state, summary, peer } in rows {
+    for ListedRow { conversation, row, read_state, is_unresolved, summary, peer, .. } in rows {
         let membership = Membership { service, caller, conversation };
         let peer = conversation.find_peer(caller).map(|_| peer.or_else(|| peers.next()?));
         let summary = match summary.ok_or_else(|| pages.next()) {
@@ -88,11 +94,11 @@ async fn read_list(
                 store_preview(membership, &page);
                 Some(page.into_summary())
             }
-            Err(Some(ListedPage::Lost)) if !unresolved.contains(&conversation) => continue,
+            Err(Some(ListedPage::Lost)) if !is_unresolved => continue,
             Err(_) => None,
         };
         items.push(match (summary, peer) {
-            _ if unresolved.contains(&conversation) => {
+            _ if is_unresolved => {
                 convert_row(membership, row, &read_state, ConversationKind::Unresolved)
             }
             (None, _) | (_, Some(None)) => {
@@ -112,12 +118,15 @@ fn store_preview(Membership { service, caller, conversation }: Membership<'_>, p
         page.records.last().map_or((0, None), |(it, record)| (*it, Some(record)));
     let deletion_count = match record.and_then(|record| record.get_payload()) {
         Some(_) => page.min_deletion_count,
-        None => page.view.progress.deletion_count,
+        None => page.get_progress().deletion_count,
     };
     let Ok(state) = service.host.read_cell(caller.cell) else { return };
     let preview =
         Preview::new(Progress { last_sequence, deletion_count }, page.title.as_deref(), record);
+    // A former member whose row ends at the record must not read a later title.
+    let has_later_title = page.title.is_some() && page.get_progress().last_sequence > last_sequence;
     if preview.get_record().is_some() == record.is_some()
+        && !has_later_title
         && state.messaging.previews.is_newer(conversation, &preview)
     {
         if conversation.get_home_cell() == caller.cell {
@@ -128,22 +137,6 @@ fn store_preview(Membership { service, caller, conversation }: Membership<'_>, p
             drop(service.propose_in_background(caller.cell, StorePreviews(vec![preview])));
         }
     }
-}
-
-fn find_peer_summary(
-    service: &Service,
-    state: &CellState,
-    peer: AccountKey,
-) -> Option<AccountSummary> {
-    if peer.cell == state.cell {
-        return Some(service.get_local_summary(state, peer.index));
-    }
-    let names = find_peer_names(state, peer)?;
-    Some(AccountSummary {
-        account_id: service.shared.cipher.encrypt_account(peer),
-        handle: names.handle.to_string(),
-        display_name: names.display_name.to_owned(),
-    })
 }
 
 /// Returns only what the caller's own cell knows of a conversation.
@@ -171,9 +164,16 @@ fn select_rows(
     caller: AccountKey,
     position: SyncPosition,
     limit: usize,
-    unresolved: &[ConversationKey],
+    intents: &[IntentId],
 ) -> Result<SyncPage<ListedRow>, Error> {
     let state = service.host.read_cell(caller.cell)?;
+    // Only an intent that is still open changes its row after this position.
+    let intents = intents.iter().filter_map(|&id| state.send_intents.get_intent(id));
+    let unresolved = Vec::from_iter(BTreeSet::from_iter(intents.map(|intent| intent.conversation)));
+    if unresolved.len() > limit {
+        // They share one position, so no cursor lies between them.
+        return Err(ErrorCode::Unavailable.into());
+    }
     let inboxes = &state.messaging.inboxes;
     let last_position = inboxes.get_last_position(caller);
     let (range, first_page_position) = match position {
@@ -190,7 +190,7 @@ fn select_rows(
             (RowRange::ChangedAfter(position), last_position)
         }
     };
-    let (items, has_more) = inboxes.select_rows(caller, range, limit, unresolved);
+    let (items, has_more) = inboxes.select_rows(caller, range, limit, &unresolved);
     let rows = items.iter().map(|(_, row)| row).filter(|_| has_more);
     let (boundary, since) = match range {
         RowRange::ActiveBefore(_) => (rows.map(|row| row.activity_position - 1).min(), None),
@@ -206,13 +206,17 @@ fn select_rows(
         conversation,
         row,
         read_state: inboxes.get_read_state(caller, &row),
+        is_unresolved: unresolved.contains(&conversation),
+        needs_recount: inboxes.get_recount(caller, conversation).is_some(),
         summary: find_summary(
             &state,
             caller,
             &row,
             deferred.get_preview(caller.cell, conversation).as_ref(),
         ),
-        peer: conversation.find_peer(caller).and_then(|it| find_peer_summary(service, &state, it)),
+        peer: conversation
+            .find_peer(caller)
+            .and_then(|it| service.find_peer_summary(&state, caller, it)),
     });
     let since_cursor = encrypt_cursor(service, caller, since);
     Ok(SyncPage { items: items.collect(), next_cursor, since_cursor, has_more })

@@ -18,10 +18,12 @@ mod messages;
 mod notices;
 mod pages;
 mod record_cache;
+mod recounts;
 mod sender_erasure;
 mod stream_position;
 #[cfg(test)]
 mod tests;
+mod views;
 mod waiters;
 
 use std::cell::{Cell, RefCell};
@@ -31,11 +33,12 @@ use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::define_requests;
 use zimra_social::messaging::{
-    ChangeGroup, CloseIntent, Effect, GroupChange, MergePage, MergeView, ReadState, SetPreview,
-    StorePreviews, View, create_not_found_error,
+    ChangeGroup, CloseIntent, Effect, GroupChange, MergeNames, MergePage, ReadState, Recount,
+    ResolveIntent, SetPreview, StorePreviews, View, create_not_found_error,
 };
 use zimra_social::publishing::CloseDirect;
 
+pub(crate) use deferred_previews::flush_previews;
 pub use events::StreamRequest;
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
@@ -52,6 +55,8 @@ use events::{PollEvents, PollSchedule};
 use intents::FindMessage;
 use messages::{StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
+use recounts::BuildRecount;
+use views::{ReportedView, commit_view};
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
@@ -78,12 +83,15 @@ define_requests! {
         GetReadState -> ReadState,
         CloseIntent -> (),
         FindMessage -> Option<View>,
-        DeleteMessage -> View,
-        ChangeGroup -> (View, Vec<u64>),
+        DeleteMessage -> ReportedView,
+        ChangeGroup -> ReportedView,
         ReadPages -> Vec<Option<Page>>,
         PollEvents -> EventBatch,
         EraseSender -> u64,
         CloseDirect -> (),
+        BuildRecount -> Recount,
+        Recount -> (),
+        MergeNames -> (),
     }
 }
 
@@ -113,7 +121,17 @@ pub(crate) async fn handle_cell_call(
             conversations::get_read_state(service, call).map(CellReply::GetReadState)
         }
         CellCall::CloseIntent(command) => {
-            service.propose_command(cell, command.clone()).await.map(CellReply::CloseIntent)
+            let command = ResolveIntent(command.clone());
+            service.propose_command(cell, command).await.map(CellReply::CloseIntent)
+        }
+        CellCall::BuildRecount(call) => {
+            Box::pin(recounts::build_recount(service, call)).await.map(CellReply::BuildRecount)
+        }
+        CellCall::MergeNames(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::MergeNames)
+        }
+        CellCall::Recount(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::Recount)
         }
         CellCall::FindMessage(call) => {
             Box::pin(intents::find_message(service, call)).await.map(CellReply::FindMessage)
@@ -209,35 +227,6 @@ impl<'a> Membership<'a> {
     }
 }
 
-/// Commits `view` to the caller's inbox, unless the inbox already covers it. The records
-/// `excluded_sequences` are no live messages.
-///
-/// If the home cell was handed off during the call that returned `view`, only this step goes to the
-/// next holder. Running the whole request again would repeat a round trip to a far cell.
-async fn commit_view(
-    membership: Membership<'_>,
-    view: &View,
-    excluded_sequences: Vec<u64>,
-) -> Result<(), Error> {
-    let Membership { service, caller, conversation } = membership;
-    // A row only rises, so a stale replica that covers the view proves that the cell does.
-    let is_covered = service.host.peek_cell(caller.cell).is_some_and(|state| {
-        let inboxes = &state.messaging.inboxes;
-        inboxes.get_row(caller, conversation).is_some_and(|row| {
-            let read_state = inboxes.get_read_state(caller, row);
-            row.progress.last_sequence >= view.progress.last_sequence
-                && row.progress.deletion_count >= view.progress.deletion_count
-                && !excluded_sequences.iter().any(|&sequence| read_state.is_unread(sequence))
-        })
-    });
-    if is_covered {
-        return Ok(());
-    }
-    let (view, now) = (view.clone(), service.host.get_time().wall);
-    let merge = MergeView { index: caller.index, conversation, view, is_sender: false, now };
-    service.call_cell(caller.cell, MergePage { merge, excluded_sequences }).await
-}
-
 pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
     match effect {
         Effect::InboxChanged(index) => wake_streams(service, AccountKey { cell, index }),
@@ -251,6 +240,7 @@ pub(crate) fn wake_streams(service: &Service, account: AccountKey) {
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId, drain_duration: Duration) {
+    flush_previews(service, cell);
     waiters::wake_cell_gradually(service, cell, drain_duration, events::MIN_POLL_DURATION);
 }
 

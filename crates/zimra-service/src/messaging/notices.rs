@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use zimra_protocol::{CellId, ConversationKey};
 use zimra_social::CellState;
-use zimra_social::messaging::{Preview, Topic, build_names_notice, build_notices};
+use zimra_social::messaging::{Preview, Topic, build_names_notices, build_notices};
 use zimra_social::outbox::{Notice, Versions};
 use zimra_social::streams::Record;
 
@@ -34,9 +34,12 @@ pub(crate) fn build_envelopes(
     destination: Option<CellId>,
     envelopes: &mut Vec<outbox::Envelope>,
 ) {
-    if let Topic::Names(index, cell) = topic {
-        let (notice, cells) = build_names_notice(state, index, cell);
-        envelopes.push(outbox::Envelope { notice, attachment: None, destinations: cells.into() });
+    for (cell, notice) in build_names_notices(state, topic, versions.last, destination) {
+        envelopes.push(outbox::Envelope {
+            notice,
+            attachment: None,
+            destinations: smallvec![cell],
+        });
     }
     let Some(conversation) = topic.get_conversation() else { return };
     let preview = Preview::from_state(state, conversation);
@@ -98,8 +101,10 @@ pub(crate) fn complete_notice(
     notice: Notice,
     attachment: &Attachment,
 ) -> Notice {
+    let complete = |notice| add_or_defer_preview(service, cell, notice, &attachment.preview);
     match notice {
-        Notice::Records(notice) => add_or_defer_preview(service, cell, notice, &attachment.preview),
+        Notice::Records(notice) => complete(notice),
+        Notice::Overtaking(notice) => notice.complete_records(complete),
         notice => notice,
     }
 }

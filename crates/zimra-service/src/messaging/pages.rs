@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{MessageRange, Role};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
 use zimra_social::messaging::{
-    SetPreview, Summary, View, create_not_found_error, get_view, is_live_message,
+    Progress, SetPreview, Summary, create_not_found_error, is_live_message,
 };
 use zimra_social::streams::{Record, StreamKey};
 
-use super::{Membership, commit_view};
+use super::views::get_listed_sequence;
+use super::{Membership, ReportedView, commit_view};
 use crate::{Service, archive};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -21,11 +22,13 @@ pub(super) struct PageQuery {
     pub(super) range: MessageRange,
     pub(super) limit: usize,
     pub(super) includes_members: bool,
+    /// The page ends with the record that reaches this size.
+    pub(super) max_bytes: Option<usize>,
 }
 
 impl PageQuery {
     pub(super) fn new(conversation: ConversationKey, range: MessageRange, limit: usize) -> Self {
-        Self { conversation, range, limit, includes_members: false }
+        Self { conversation, range, limit, includes_members: false, max_bytes: None }
     }
 
     /// Returns the likely records of the page, if they are known without the conversation's state.
@@ -55,17 +58,34 @@ pub struct ReadPages {
 /// Records of one conversation, with its state as the reader sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
-    pub(super) view: View,
+    report: ReportedView,
+    /// The title is that of the last record of [`Self::get_progress`].
     pub(super) title: Option<Arc<str>>,
     pub(super) members: Option<Vec<(AccountKey, Role)>>,
     /// In ascending order of sequence number.
     pub(super) records: Vec<(u64, Record)>,
-    /// The records reflect at least this many deletions, and at most those that `view` counts.
+    /// The records reflect at least this many deletions, and at most those that the view counts.
     pub(super) min_deletion_count: u64,
     pub(super) has_more: bool,
+    /// Whether [`PageQuery::max_bytes`] has ended the page.
+    pub(super) is_truncated: bool,
 }
 
 impl Page {
+    /// Returns the version of the conversation, which can be after the records.
+    pub(super) fn get_progress(&self) -> Progress {
+        self.report.view.progress
+    }
+
+    fn truncate_records(&mut self, max_bytes: usize) {
+        let mut size_bytes = 0;
+        self.records.retain(|(_, record)| {
+            self.is_truncated = size_bytes >= max_bytes;
+            size_bytes += record.get_payload().map_or(0, <[u8]>::len);
+            !self.is_truncated
+        });
+    }
+
     pub(super) fn into_summary(mut self) -> Summary {
         Summary { title: self.title, last_record: self.records.pop() }
     }
@@ -81,7 +101,8 @@ pub(super) enum ListedPage {
 }
 
 /// Reads records that the caller's inbox already lists, from their home cells in parallel. It leaves
-/// later records to their notices, which bring them to all members of a cell at once.
+/// later records to their notices, which bring them to all members of a cell at once, except for the
+/// changes to a group, which the title reflects.
 pub(super) async fn read_pages(
     service: &Service,
     caller: AccountKey,
@@ -91,10 +112,11 @@ pub(super) async fn read_pages(
     let build_call = |queries| ReadPages { reader: caller, queries };
     let replies = service.call_reachable_cells(items, build_call).await?;
     let pages = queries.iter().zip(replies).map(async |(query, reply)| match reply {
-        Some(Some(mut page)) => {
-            page.view.progress.last_sequence = page.records.last().map_or(0, |(it, _)| *it);
+        Some(Some(page)) => {
+            let last_record = page.records.last().map_or(0, |(sequence, _)| *sequence);
+            let last_sequence = last_record.max(page.report.get_last_change());
             let membership = Membership { service, caller, conversation: query.conversation };
-            commit_page(membership, &page).await.map(|()| ListedPage::Found(page))
+            commit_page(membership, &page, last_sequence).await.map(|()| ListedPage::Found(page))
         }
         Some(None) => Ok(ListedPage::Lost),
         None => Ok(ListedPage::Unreachable),
@@ -109,26 +131,26 @@ pub(super) async fn read_page(membership: Membership<'_>, query: PageQuery) -> R
     let listed_sequence = get_listed_sequence(membership);
     let mut pages = membership.service.call_cell(query.conversation.get_home_cell(), call).await?;
     let page = pages.pop().flatten();
-    if page.as_ref().map(|page| page.view.progress.last_sequence) < listed_sequence {
+    if page.as_ref().map(|page| page.get_progress().last_sequence) < listed_sequence {
         // A forced recovery has lost what the inbox lists, so lists must ask the conversation's cell.
         let command = SetPreview { conversation: query.conversation, preview: None };
         membership.service.call_cell(membership.caller.cell, command).await?;
     }
     let page = page.ok_or_else(create_not_found_error)?;
-    commit_page(membership, &page).await?;
+    commit_page(membership, &page, page.get_progress().last_sequence).await?;
     Ok(page)
 }
 
-fn get_listed_sequence(
-    Membership { service, caller, conversation }: Membership<'_>,
-) -> Option<u64> {
-    let state = service.host.peek_cell(caller.cell)?;
-    Some(state.messaging.inboxes.get_row(caller, conversation)?.progress.last_sequence)
-}
-
-async fn commit_page(membership: Membership<'_>, page: &Page) -> Result<(), Error> {
+/// Commits the view of `page` up to `last_sequence`.
+async fn commit_page(
+    membership: Membership<'_>,
+    page: &Page,
+    last_sequence: u64,
+) -> Result<(), Error> {
+    let mut report = page.report.clone();
+    report.view.progress.last_sequence = last_sequence;
     let excluded = page.records.iter().filter(|(_, record)| !is_live_message(record));
-    commit_view(membership, &page.view, excluded.map(|(sequence, _)| *sequence).collect()).await
+    commit_view(membership, &report, excluded.map(|(sequence, _)| *sequence).collect()).await
 }
 
 pub(super) async fn read_local_pages(
@@ -140,12 +162,12 @@ pub(super) async fn read_local_pages(
     {
         let state = service.host.read_cell(cell)?;
         let conversations = &state.messaging.conversations;
-        for &PageQuery { conversation, range, limit, includes_members } in &call.queries {
-            let Ok(view) = get_view(&state, conversation, call.reader) else {
+        for &PageQuery { conversation, range, limit, includes_members, .. } in &call.queries {
+            let Ok(report) = ReportedView::from_state(&state, conversation, call.reader) else {
                 pages.push(None);
                 continue;
             };
-            let (page_ranges, has_more) = view.select_page(range, limit as u64);
+            let (page_ranges, has_more) = report.view.select_page(range, limit as u64);
             for sequences in page_ranges {
                 page_indexes.push(pages.len());
                 ranges.push((conversation.into(), sequences));
@@ -153,14 +175,27 @@ pub(super) async fn read_local_pages(
             let title = conversations.get_title(conversation, call.reader);
             let members =
                 includes_members.then(|| conversations.list_roles(conversation, call.reader));
-            let (records, min_deletion_count) = (Vec::new(), view.progress.deletion_count);
-            pages.push(Some(Page { view, title, members, records, min_deletion_count, has_more }));
+            let (records, min_deletion_count) = (Vec::new(), report.view.progress.deletion_count);
+            pages.push(Some(Page {
+                report,
+                title,
+                members,
+                records,
+                min_deletion_count,
+                has_more,
+                is_truncated: false,
+            }));
         }
     }
     let results = service.read_ranges(cell, &ranges).await?;
     for (page_index, records) in page_indexes.into_iter().zip(results) {
         if let Some(page) = &mut pages[page_index] {
             page.records.extend(records);
+        }
+    }
+    for (page, query) in pages.iter_mut().zip(&call.queries) {
+        if let Some((page, max_bytes)) = page.as_mut().zip(query.max_bytes) {
+            page.truncate_records(max_bytes);
         }
     }
     // A tombstone may stem from a deletion that was committed during an archive read.
@@ -174,7 +209,7 @@ pub(super) async fn read_local_pages(
         let call = ReadPages { reader: call.reader, queries: queries.collect() };
         for (page, empty_page) in pages.iter_mut().zip(service.call_cell(cell, call).await?) {
             if let Some((page, empty_page)) = page.as_mut().zip(empty_page) {
-                page.view.progress.deletion_count = empty_page.view.progress.deletion_count;
+                page.report.view.progress.deletion_count = empty_page.get_progress().deletion_count;
             }
         }
     }

@@ -64,8 +64,8 @@ fn get_row(member: TestUser, conversation_id: ConversationId) -> (u64, usize) {
     let key = decrypt_conversation(member, conversation_id);
     let inboxes = &member.cluster.get_state(member.key.cell).messaging.inboxes;
     let row = inboxes.get_row(member.key, key).unwrap();
-    let (last, state) = (row.progress.last_sequence, inboxes.get_read_state(member.key, row));
-    (last, (1..=last).filter(|&sequence| state.is_unread(sequence)).count())
+    let last = row.progress.last_sequence;
+    (last, (1..=last).filter(|&sequence| inboxes.is_unread(member.key, row, sequence)).count())
 }
 
 fn decrypt_conversation(user: TestUser, conversation_id: ConversationId) -> ConversationKey {

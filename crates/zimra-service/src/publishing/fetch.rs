@@ -173,8 +173,9 @@ fn start_fetch(service: &Service, versions: Vec<PostVersion>) {
     });
 }
 
-/// Commits to the feed of `reader` those of `heads` whose revision it has yet to receive.
-pub(super) async fn commit_heads<'a>(
+/// Commits to the feed of `reader` those of `heads` whose revision it has yet to receive, and to its
+/// conversation list their names.
+pub(crate) async fn commit_heads<'a>(
     service: &Service,
     reader: AccountKey,
     heads: impl IntoIterator<Item = (AccountKey, &'a AuthorHead)>,
@@ -187,6 +188,7 @@ pub(super) async fn commit_heads<'a>(
     if newest_heads.is_empty() {
         return Ok(());
     }
+    service.refresh_names(reader, newest_heads.iter().map(|(&key, it)| (key, it.revision))).await?;
     let heads = newest_heads.into_iter().map(|(author, head)| (author, head.clone())).collect();
     service.call_cell(reader.cell, CommitHeads { reader, heads }).await
 }

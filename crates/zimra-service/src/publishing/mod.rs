@@ -36,6 +36,7 @@ use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 pub(crate) use bodies::Bodies as Attachment;
 use cache::PostCache;
 pub(crate) use feed::{prefetch_reader, try_handle_request};
+pub(crate) use fetch::commit_heads;
 use fetch::{CommitHeads, FetchPosts, FetchedPost, SharedFetch};
 use lists::{PostPage, ReadPostPage};
 use notices::CommitNotice;

@@ -135,5 +135,5 @@ async fn build_account_page(
     let accounts: Vec<_> = rows.iter().take(limit).map(|&(_, account)| account).collect();
     let next_cursor = (rows.get(limit))
         .map(|&(position, _)| service.shared.cipher.encrypt_cursor(kind, reader, position));
-    Ok(Page { items: service.get_summaries(&accounts).await?, next_cursor })
+    Ok(Page { items: service.get_summaries(reader, &accounts).await?, next_cursor })
 }

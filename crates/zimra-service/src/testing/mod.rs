@@ -168,6 +168,11 @@ impl TestCluster {
         self.world.background_delay.set(delay);
     }
 
+    /// Makes each cell keep the rules of version 0.4.0, or lets its next holder raise them.
+    pub(crate) fn set_old_rules(&self, has_old_rules: bool) {
+        self.world.has_old_rules.set(has_old_rules);
+    }
+
     pub(crate) fn empty_hedge_budget(&self) {
         self.world.is_hedge_budget_empty.set(true);
     }

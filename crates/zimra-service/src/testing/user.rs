@@ -128,11 +128,11 @@ impl<'a> TestUser<'a> {
         is_resumed: bool,
     ) -> TestStream {
         let request = StreamRequest { id: 0, token: self.token, since, is_resumed };
-        let events = Rc::<RefCell<Vec<Event>>>::default();
+        let events = Rc::<RefCell<Option<Vec<Event>>>>::default();
         let (host, sink) = (access_service.host.clone(), events.clone());
         let window = ReplyWindow::new(move |frame| {
             if let ServerFrame::Events { events, .. } = frame {
-                sink.borrow_mut().extend(events);
+                sink.borrow_mut().get_or_insert_default().extend(events);
             }
         });
         let (task, result) =
@@ -145,14 +145,19 @@ impl<'a> TestUser<'a> {
 
 /// An event stream, which closes when it is dropped.
 pub(crate) struct TestStream {
-    events: Rc<RefCell<Vec<Event>>>,
+    /// `None` until the first frame.
+    events: Rc<RefCell<Option<Vec<Event>>>>,
     result: RemoteHandle<Error>,
 }
 
 impl TestStream {
     /// Returns the events that arrived since the last call.
     pub(crate) fn take_events(&self) -> Vec<Event> {
-        self.events.take()
+        self.events.borrow_mut().as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    pub(crate) fn has_first_frame(&self) -> bool {
+        self.events.borrow().is_some()
     }
 
     /// Returns the error that closed the stream, or `None` while it is open.

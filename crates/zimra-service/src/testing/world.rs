@@ -23,7 +23,7 @@ use zimra_protocol::{
     AccountKey, CellId, Error, ErrorCode, IdCipher, LeaseNumber, MonotonicTime, Now, Priority,
     SatelliteId, StateMachine, Timestamp, WorkerAddress, codec,
 };
-use zimra_social::{CellState, Outcome};
+use zimra_social::{CellState, Command, Outcome, Rules, SetRules};
 
 use super::host::TestHost;
 use crate::{MemoryStore, Service, SharedState};
@@ -79,6 +79,8 @@ pub(super) struct World {
     pub(super) expedited_round_count: Cell<u32>,
     pub(super) proposed_bytes: Cell<usize>,
     pub(super) is_hedge_budget_empty: Cell<bool>,
+    /// Whether each cell keeps the rules of version 0.4.0.
+    pub(super) has_old_rules: Cell<bool>,
     pub(super) is_background_work_stalled: Cell<bool>,
     /// The probability with which a proposal is refused as `Overloaded`.
     pub(super) refusal_probability: Cell<f64>,
@@ -107,6 +109,7 @@ impl World {
             expedited_round_count: Cell::default(),
             proposed_bytes: Cell::default(),
             is_hedge_budget_empty: Cell::new(false),
+            has_old_rules: Cell::default(),
             is_background_work_stalled: Cell::new(false),
             refusal_probability: Cell::default(),
             wall_offset_us: Cell::default(),
@@ -213,6 +216,11 @@ impl World {
         proposer: Proposer,
     ) {
         let (world, number) = (self.clone(), self.event_count.get());
+        let encode_rules = |rules| codec::encode(&Command::from(SetRules(rules)));
+        let command = match self.has_old_rules.get() && command == encode_rules(Rules::CURRENT) {
+            true => encode_rules(Rules::V0_4),
+            false => command,
+        };
         self.proposed_bytes.update(|bytes| bytes + command.len());
         let proposal = Proposal { command, proposer, number };
         self.cells.borrow()[&cell].proposals.borrow_mut().push_back(proposal);

@@ -1,10 +1,12 @@
 //! The commands that change conversations and inboxes. Each may be applied twice, or late.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
-use super::{IntentId, LatePreview, Preview, SendIntent, View};
+use super::{IntentId, LatePreview, NamesUpdate, Preview, SendIntent, View};
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
 use crate::streams::{Append, AppendOutcome};
@@ -131,6 +133,10 @@ pub struct SetPreview {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StorePreviews(pub Vec<LatePreview>);
 
+/// Commits the names that an account is about to learn from other cells.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MergeNames(pub Vec<NamesUpdate>);
+
 /// Raises an account's read position, in its home cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkRead {
@@ -160,6 +166,23 @@ pub struct CloseIntent {
     pub id: IntentId,
     /// The update, if the message is known to be stored.
     pub merge: Option<MergeView>,
+}
+
+/// Closes an intent whose row a list may have shown as unresolved, so that `since` delivers the row again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveIntent(pub CloseIntent);
+
+/// Corrects the unread count of a row from before [`crate::Rules::V0_5`], for some of its records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recount {
+    /// The account.
+    pub index: u32,
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// The first of the numbers that the row has yet to recount.
+    pub sequences: Range<u64>,
+    /// Those of `sequences` that are others' live messages, in ascending order.
+    pub live_sequences: Vec<u64>,
 }
 
 /// Changes nothing. It is applied after the commands that its proposer has queued before it.
@@ -194,5 +217,8 @@ define_requests! {
         MergePage -> (),
         SetPreview -> (),
         StorePreviews -> (),
+        ResolveIntent -> (),
+        Recount -> (),
+        MergeNames -> (),
     }
 }

@@ -14,6 +14,7 @@ use super::conversations::Conversations;
 use super::deletions::{Deletion, DeletionId, DeletionNoticeV2};
 use super::inbox::{Inboxes, Update};
 use super::peer_names::handle_row_changes;
+use super::pending::PendingRecords;
 use super::previews::Preview;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
@@ -40,6 +41,8 @@ pub enum Topic {
     /// A message, for its sender in another cell, who has thereby read the conversation. A notice of
     /// `Records` names only its last record's sender, so the holder adds this for the others.
     OwnMessage(ConversationKey, AccountKey),
+    /// The names of the account with this index, which may have changed, for a peer that it has gained.
+    NewPeer(u32, AccountKey),
 }
 
 impl Topic {
@@ -53,7 +56,7 @@ impl Topic {
             | Self::DeletionV2(key, _)
             | Self::Deletion(_, key)
             | Self::GroupChange(key, _) => Some(key),
-            Self::Names(..) => None,
+            Self::Names(..) | Self::NewPeer(..) => None,
         }
     }
 
@@ -101,7 +104,7 @@ impl Topic {
                 .chain(conversations.list_former_members(conversation, destination))
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
                 .for_each(visit),
-            Self::Names(..) => {}
+            Self::Names(..) | Self::NewPeer(..) => {}
         }
     }
 
@@ -168,6 +171,38 @@ impl ConversationNotice {
     }
 }
 
+/// A notice that may arrive before those of earlier records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OvertakingNotice {
+    pending: PendingRecords,
+    pub(crate) notice: Notice,
+    /// The other fields of a [`ConversationNotice`].
+    content: Option<(NoticeKind, Preview)>,
+}
+
+impl OvertakingNotice {
+    /// Replaces the notice of new records, if that is what this has, with the result of `complete`.
+    pub fn complete_records(
+        self,
+        complete: impl FnOnce(Notice) -> outbox::Notice,
+    ) -> outbox::Notice {
+        match self.content {
+            None => add_pending_records(complete(self.notice), self.pending),
+            Some(_) => outbox::Notice::Overtaking(Box::new(self)),
+        }
+    }
+}
+
+fn add_pending_records(notice: outbox::Notice, pending: PendingRecords) -> outbox::Notice {
+    let (notice, content) = match notice {
+        notice if pending.is_empty() => return notice,
+        outbox::Notice::Records(notice) => (notice, None),
+        outbox::Notice::Conversation(it) => (it.notice, Some((it.kind, it.preview))),
+        notice => return notice,
+    };
+    outbox::Notice::Overtaking(Box::new(OvertakingNotice { pending, notice, content }))
+}
+
 impl DeletionNoticeV2 {
     pub(crate) fn get_notice(&self) -> &Notice {
         &self.notice
@@ -211,11 +246,23 @@ pub(super) fn deliver_topic(
                 let key = (account.index, update.conversation);
                 state.erasures.restart_erasure(key, state.clock.get_rules(), effects);
             }
-            handle_row_changes(account, changes, peer_names, &mut state.outbox);
+            handle_row_changes(
+                account,
+                changes,
+                peer_names,
+                &mut state.outbox,
+                &state.publishing,
+                state.clock.get_rules(),
+            );
         }
     });
     if has_remote_recipient {
         state.outbox.publish_topic(outbox::Topic::Messaging(topic), sequence);
+        let is_indexed =
+            excluded_sequence.is_some() || sender.is_some_and(|it| it.cell != state.cell);
+        if is_indexed && state.clock.get_rules() >= Rules::V0_5 {
+            state.messaging.unsettled_records.insert((update.conversation, sequence), sender);
+        }
     }
 }
 
@@ -252,28 +299,66 @@ pub fn build_notices(
             ));
         }
     });
+    // The notice itself tells of its last record, if that is a change or has a known sender.
+    let is_known = matches!(topic, Topic::GroupChange(..)) || update.sender.is_some();
+    let last_passed = sequence.saturating_sub(is_known.into());
+    let unsettled = PendingRecords::from_queue(state, update.conversation, last_passed);
     notices.into_iter().map(move |(cell, mut notice)| {
         notice.update.sender.take_if(|sender| sender.cell != cell);
+        let pending = unsettled.select_for_cell(state, update.conversation, cell, last_passed);
         let kind = match topic {
             Topic::DeletionV2(_, number) => {
                 let notice = DeletionNoticeV2 { notice, number, first_pending_number: 0 };
                 return (cell, outbox::Notice::DeletionV2(Box::new(notice)));
             }
             Topic::Records(_) | Topic::OwnMessage(..) => {
-                return (cell, outbox::Notice::Records(notice));
+                return (cell, add_pending_records(outbox::Notice::Records(notice), pending));
             }
             Topic::GroupChange(..) => NoticeKind::GroupChange,
             Topic::Deletion(id, _) => NoticeKind::Deletion(Deletion::new(state, id, cell)),
             _ => NoticeKind::Records,
         };
         let preview = preview.restrict_to_spans(notice.recipients.iter().flat_map(|it| &it.1));
-        (cell, outbox::Notice::Conversation(ConversationNotice { notice, kind, preview }))
+        let notice = outbox::Notice::Conversation(ConversationNotice { notice, kind, preview });
+        (cell, add_pending_records(notice, pending))
     })
 }
 
 pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Item = &'a Notice>) {
     let recipients = notices.flat_map(|notice| &notice.recipients);
     Inboxes::prefetch_updates(recipients.map(|(index, _)| (&state.messaging.inboxes, *index)));
+}
+
+pub(crate) fn apply_overtaking(
+    state: &mut CellState,
+    OvertakingNotice { pending, notice, content }: OvertakingNotice,
+    effects: &mut Effects,
+) {
+    let (update, recipients) = (notice.update, notice.recipients.clone());
+    // A row already knows every record that it has passed.
+    let known_sequences = Vec::from_iter(recipients.iter().map(|&(index, _)| {
+        let owner = AccountKey { cell: state.cell, index };
+        state
+            .messaging
+            .inboxes
+            .get_row(owner, update.conversation)
+            .map_or(0, |row| row.progress.last_sequence)
+    }));
+    match content {
+        Some((kind, preview)) => {
+            apply_conversation_notice(state, ConversationNotice { notice, kind, preview }, effects);
+        }
+        None => apply_notice(state, &notice, &[], effects),
+    }
+    for ((index, spans), known_sequence) in recipients.into_iter().zip(known_sequences) {
+        let (owner, conversation) = (AccountKey { cell: state.cell, index }, update.conversation);
+        state.messaging.inboxes.exclude_changes(owner, conversation, &pending, known_sequence);
+        if let Some(&last_sequence) = pending.own_sequences.get(&owner) {
+            let view = View { progress: Progress { last_sequence, deletion_count: 0 }, spans };
+            let command = MergeView { index, conversation, view, is_sender: true, now: update.now };
+            merge_view(state, command, &[], effects);
+        }
+    }
 }
 
 pub(crate) fn apply_conversation_notice(
@@ -323,7 +408,14 @@ pub(crate) fn apply_notice(
                 let key = (account.index, update.conversation);
                 state.erasures.restart_erasure(key, state.clock.get_rules(), effects);
             }
-            handle_row_changes(account, changes, peer_names, &mut state.outbox);
+            handle_row_changes(
+                account,
+                changes,
+                peer_names,
+                &mut state.outbox,
+                &state.publishing,
+                state.clock.get_rules(),
+            );
         }
     }
 }

@@ -16,13 +16,14 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, Time
 use super::Effect;
 use super::change_log::{ChangeKind, ChangeLog};
 use super::changes::{Change, OldChanges};
-use super::commands::MarkRead;
+use super::commands::{MarkRead, Recount};
+use super::pending::PendingRecords;
 use super::row::{Row, RowKey, RowRange};
-use super::unread::{Exclusions, ReadState};
+use super::unread::{Exclusions, ReadState, RowId};
 use super::view::{Progress, Span, list_absences};
 use crate::accounts::RecentWrites;
 use crate::recovery::SKIPPED_POSITION_COUNT;
-use crate::{CellClock, DenseTable, Effects, PrefetchBatch, Rules, prefetch_value};
+use crate::{CellClock, DenseTable, Effects, PrefetchBatch, Rules, Table, prefetch_value};
 
 /// A change of a conversation, as each member's inbox merges it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -59,6 +60,8 @@ pub(crate) struct Inbox {
 pub struct Inboxes {
     pub(crate) inboxes: DenseTable<Inbox>,
     pub(crate) exclusions: Exclusions,
+    /// The rows that another account has added, until their owner sends to them or marks them read.
+    pub(crate) unused_rows: Table<RowId, ()>,
 }
 
 impl Inboxes {
@@ -76,13 +79,27 @@ impl Inboxes {
 
     /// Returns the row of a conversation, once this cell knows that `owner` joined it.
     pub fn get_row(&self, owner: AccountKey, conversation: ConversationKey) -> Option<&Row> {
-        let inbox = self.get_inbox(owner);
-        Some(&inbox.rows[inbox.find_row(RowKey::new(owner, conversation)?).ok()?])
+        Some(&self.get_inbox(owner).rows[self.find_row(owner, conversation)?])
     }
 
     /// Returns which records of `row` are unread for `owner`.
     pub fn get_read_state(&self, owner: AccountKey, row: &Row) -> ReadState {
         self.exclusions.get_read_state((owner.index, row.key), row.read_sequence)
+    }
+
+    /// Returns whether the record `sequence` counts as unread for `owner`, once `row` has it.
+    pub fn is_unread(&self, owner: AccountKey, row: &Row, sequence: u64) -> bool {
+        sequence > row.read_sequence
+            && !self.exclusions.contains_sequence((owner.index, row.key), sequence)
+    }
+
+    /// Returns the records for which the row of `conversation` needs a [`Recount`].
+    pub fn get_recount(
+        &self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+    ) -> Option<Range<u64>> {
+        self.exclusions.recounts.get(&(owner.index, RowKey::new(owner, conversation)?)).cloned()
     }
 
     /// Returns up to `limit` rows, most recently active first, and whether `range` has more.
@@ -152,26 +169,33 @@ impl Inboxes {
         let Some(key) = RowKey::new(owner, update.conversation).filter(|_| has_joined) else {
             return changes;
         };
-        let has_current_rules = clock.is_running();
+        let (has_current_rules, rules, row_id) =
+            (clock.is_running(), clock.get_rules(), (owner.index, key));
         let (inbox, exclusions) = (self.inboxes.get_or_default(owner.index), &mut self.exclusions);
-        if clock.get_rules() < Rules::V0_5 {
+        if rules < Rules::V0_5 {
             inbox.log.remove_expired_entries(clock.resolve_time(update.now));
         }
         let previous_position = inbox.log.get_last_position();
         let row_index = inbox.find_row(key).unwrap_or_else(|_| {
-            if let Some(evicted_key) = inbox.evict_row(clock.get_rules()) {
+            let is_used = |key| !self.unused_rows.contains_key(&(owner.index, key));
+            if let Some(evicted_key) = inbox.evict_row(rules, is_used) {
+                self.unused_rows.remove(&(owner.index, evicted_key));
                 exclusions.remove_read_ranges((owner.index, evicted_key), u64::MAX);
                 changes.evicted_peer = evicted_key.get_peer().filter(|_| has_current_rules);
             }
             changes.added_peer = key.get_peer().filter(|_| has_current_rules);
             changes.has_joined = true;
+            let is_own_group = matches!(key, RowKey::Group { creator, .. } if creator == owner);
+            if rules >= Rules::V0_5 && !is_own_group {
+                self.unused_rows.insert(row_id, ());
+            }
             inbox.insert_row(key)
         });
         let Row { progress: previous, read_sequence: previous_read, .. } = inbox.rows[row_index];
         let last_sequence = update.progress.last_sequence;
         let is_own_record = update.sender == Some(owner);
-        if is_own_record && last_sequence > previous.last_sequence {
-            // The event of the account's own record implies the read position.
+        if is_own_record && last_sequence > previous.last_sequence && rules < Rules::V0_5 {
+            // These rules log no event for the read position.
             inbox.rows[row_index].read_sequence = last_sequence;
         }
         changes.has_joined |=
@@ -179,17 +203,22 @@ impl Inboxes {
         inbox.merge_deletions(row_index, update);
         if is_own_record {
             inbox.raise_read_sequence(row_index, last_sequence);
+            self.unused_rows.remove(&row_id);
         }
-        let (row, row_id) = (inbox.rows[row_index], (owner.index, key));
+        let row = inbox.rows[row_index];
         if previous_read < row.read_sequence.min(previous.last_sequence) {
             exclusions.remove_read_ranges(row_id, row.read_sequence);
         }
         if has_current_rules {
             let passed = previous.last_sequence..row.progress.last_sequence;
             let sequences = excluded_sequences.iter().chain(&update.deleted_sequence);
+            let sequences = sequences.filter(|&&sequence| {
+                rules < Rules::V0_5 || spans.iter().any(|span| span.contains_record(sequence))
+            });
             let mut has_new_exclusion = false;
             for range in list_absences(spans, passed).chain(sequences.map(|&it| it..it + 1)) {
-                has_new_exclusion |= exclusions.exclude_range(row_id, row.read_sequence, range);
+                has_new_exclusion |=
+                    exclusions.exclude_range(row_id, row.read_sequence, range, rules);
             }
             if has_new_exclusion {
                 inbox.mark_changed(row_index, previous_position);
@@ -198,11 +227,88 @@ impl Inboxes {
         if inbox.log.get_last_position() > previous_position {
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
         }
-        inbox.limit_log(owner, clock.get_rules(), effects);
+        inbox.limit_log(owner, rules, effects);
         changes
     }
 
-    /// Lists the other cells that hold a peer of `owner`.
+    /// Excludes the changes of `pending` that the row has just passed, from `known_sequence` on.
+    pub(super) fn exclude_changes(
+        &mut self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        pending: &PendingRecords,
+        known_sequence: u64,
+    ) {
+        let Some(&row) = self.get_row(owner, conversation) else { return };
+        let passed = known_sequence.max(row.read_sequence) + 1..row.progress.last_sequence + 1;
+        for sequences in pending.list_changes(passed) {
+            self.exclusions.set_bits((owner.index, row.key), sequences);
+        }
+    }
+
+    /// Makes a list by `since` return the row of `conversation` again. Only the current rules do so.
+    pub(super) fn mark_row_changed(
+        &mut self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        effects: &mut Effects,
+    ) {
+        let Some(row_index) = self.find_row(owner, conversation) else { return };
+        let inbox = self.inboxes.get_or_default(owner.index);
+        inbox.mark_changed(row_index, inbox.log.get_last_position());
+        effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
+        inbox.limit_log(owner, Rules::CURRENT, effects);
+    }
+
+    /// Protects the row of a conversation that `owner` has opened, from those that others add.
+    pub(super) fn mark_row_used(&mut self, owner: AccountKey, conversation: ConversationKey) {
+        RowKey::new(owner, conversation).map(|key| self.unused_rows.remove(&(owner.index, key)));
+    }
+
+    /// Requires a [`Recount`] of every row that has unread records.
+    pub(crate) fn require_recounts(&mut self) {
+        for (index, inbox) in self.inboxes.iter() {
+            inbox.rows.iter().for_each(|row| self.exclusions.require_recount(index, row));
+        }
+    }
+
+    pub(super) fn apply_recount(
+        &mut self,
+        owner: AccountKey,
+        command: &Recount,
+        effects: &mut Effects,
+    ) {
+        let Some(&row) = self.get_row(owner, command.conversation) else { return };
+        let (row_id, Range { mut start, end }) =
+            ((owner.index, row.key), command.sequences.clone());
+        let mut has_new_exclusion = false;
+        for &next in command.live_sequences.iter().chain([&end]) {
+            has_new_exclusion |= self.exclusions.exclude_range(
+                row_id,
+                row.read_sequence,
+                start..next,
+                Rules::CURRENT,
+            );
+            start = next.saturating_add(1);
+        }
+        self.exclusions.limit_recount(row_id, end);
+        if has_new_exclusion {
+            self.mark_row_changed(owner, command.conversation, effects);
+        }
+    }
+
+    /// Lists the peers of `owner` that live in `cell`.
+    pub(super) fn list_peers(
+        &self,
+        owner: AccountKey,
+        cell: CellId,
+    ) -> impl Iterator<Item = AccountKey> {
+        let (rows, peer) = (&self.get_inbox(owner).rows, AccountKey { cell, index: 0 });
+        let rows = &rows[rows.partition_point(|row| row.key < RowKey::Direct { peer })..];
+        rows.iter().map_while(move |row| row.key.get_peer().filter(|peer| peer.cell == cell))
+    }
+
+    /// Lists the cells that hold a peer of `owner`.
     pub(super) fn list_peer_cells(&self, owner: AccountKey) -> Vec<CellId> {
         // Direct conversations come first, in the order of their peers' cells.
         let mut rows = self.get_inbox(owner).rows.as_slice();
@@ -212,7 +318,7 @@ impl Inboxes {
             rows = &rows[rows.partition_point(is_in_cell)..];
             Some(cell)
         });
-        cells.filter(|&cell| cell != owner.cell).collect()
+        cells.collect()
     }
 
     /// Removes and returns the oldest changes of the account `index`, if its log is full.
@@ -246,9 +352,8 @@ impl Inboxes {
         rules: Rules,
         effects: &mut Effects,
     ) -> Result<(), Error> {
-        let row_index = RowKey::new(owner, command.conversation)
-            .and_then(|key| self.get_inbox(owner).find_row(key).ok())
-            .ok_or_else(super::create_not_found_error)?;
+        let row_index =
+            self.find_row(owner, command.conversation).ok_or_else(super::create_not_found_error)?;
         let inbox = self.inboxes.get_or_default(owner.index);
         if inbox.recent_reads.is_repeat(command.write)? {
             return Ok(());
@@ -260,7 +365,9 @@ impl Inboxes {
         }
         inbox.recent_reads.record_write(command.write);
         inbox.raise_read_sequence(row_index, sequence);
-        self.exclusions.remove_read_ranges((owner.index, inbox.rows[row_index].key), sequence);
+        let row_id = (owner.index, inbox.rows[row_index].key);
+        self.exclusions.remove_read_ranges(row_id, sequence);
+        self.unused_rows.remove(&row_id);
         inbox.limit_log(owner, rules, effects);
         Ok(())
     }
@@ -284,6 +391,10 @@ impl Inboxes {
         inbox.rows.dedup_by_key(|row| row.key);
     }
 
+    fn find_row(&self, owner: AccountKey, conversation: ConversationKey) -> Option<usize> {
+        self.get_inbox(owner).find_row(RowKey::new(owner, conversation)?).ok()
+    }
+
     fn get_inbox(&self, owner: AccountKey) -> &Inbox {
         static EMPTY: LazyLock<Inbox> = LazyLock::new(Inbox::default);
         self.inboxes.get(owner.index).map_or(&EMPTY, |inbox| inbox)
@@ -303,16 +414,17 @@ impl Inbox {
         }
     }
 
-    /// Removes the least recently changed row of a full inbox. Other accounts can add rows, and an
-    /// inbox must fit in one frame of a checkpoint.
-    fn evict_row(&mut self, rules: Rules) -> Option<RowKey> {
+    /// Removes the least recently changed row of a full inbox, and a used one only if there is no
+    /// other. Other accounts can add rows, and an inbox must fit in one frame of a checkpoint.
+    fn evict_row(&mut self, rules: Rules, is_used: impl Fn(RowKey) -> bool) -> Option<RowKey> {
         let indexes =
             (self.rows.len() >= MAX_LISTED_CONVERSATIONS).then_some(0..self.rows.len())?;
         // An entry of the log needs its row until it is archived.
         let logged_indexes = self.log.list_row_indexes().filter(|_| rules >= Rules::V0_5);
         let logged_indexes = FxHashSet::from_iter(logged_indexes);
         let indexes = indexes.filter(|&index| !logged_indexes.contains(&(index as u32)));
-        let oldest_index = indexes.min_by_key(|&index| self.rows[index].change_position)?;
+        let get_rank = |row: &Row| (is_used(row.key), row.change_position);
+        let oldest_index = indexes.min_by_key(|&index| get_rank(&self.rows[index]))?;
         self.log.remove_row(oldest_index as u32);
         Some(self.rows.remove(oldest_index).key)
     }

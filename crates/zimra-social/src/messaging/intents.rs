@@ -1,10 +1,12 @@
 //! [`SendIntents`]: the sends to other cells that their senders' inboxes may not reflect yet.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{ConversationKey, IdempotencyKey};
+use zimra_protocol::{AccountKey, ConversationKey, IdempotencyKey};
 
-use crate::Table;
+use super::commands::{CloseIntent, ResolveIntent};
+use super::delivery::merge_view;
 use crate::checkpoint::checkpoint_fields;
+use crate::{CellState, Effects, Table};
 
 /// One execution of a send. A retry has another id, so that no execution closes another's intent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,8 +60,24 @@ impl SendIntents {
         }
         self.intents.insert(id, intent);
     }
+}
 
-    pub(super) fn close_intent(&mut self, id: IntentId) {
-        self.intents.remove(&id);
+pub(super) fn close_intent(state: &mut CellState, command: CloseIntent, effects: &mut Effects) {
+    state.send_intents.intents.remove(&command.id);
+    if let Some(command) = command.merge {
+        merge_view(state, command, &[], effects);
+    }
+}
+
+pub(super) fn resolve_intent(
+    state: &mut CellState,
+    ResolveIntent(command): ResolveIntent,
+    effects: &mut Effects,
+) {
+    let owner = AccountKey { cell: state.cell, index: command.id.index };
+    let conversation = state.send_intents.get_intent(command.id).map(|it| it.conversation);
+    close_intent(state, command, effects);
+    if let Some(conversation) = conversation {
+        state.messaging.inboxes.mark_row_changed(owner, conversation, effects);
     }
 }

@@ -20,6 +20,7 @@ mod import;
 mod inbox;
 mod intents;
 mod peer_names;
+mod pending;
 mod previews;
 mod row;
 mod sends;
@@ -33,21 +34,29 @@ pub(crate) use changes::archive_full_logs;
 pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
-    EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergePage, MergeView, OpenDirect,
-    OpenIntent, Outcome, RequireMessage, SetPreview, StorePreviews,
+    EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeNames, MergePage, MergeView,
+    OpenDirect, OpenIntent, Outcome, Recount, RequireMessage, ResolveIntent, SetPreview,
+    StorePreviews,
 };
 pub use content::{Content, decode_content, encode_text, is_live_message};
 pub use conversations::Conversations;
 pub(crate) use deletions::apply_deletion_v2;
 pub use deletions::{DeletionId, DeletionNoticeV2, require_message};
-pub use delivery::{ConversationNotice, Notice, Topic, build_notices};
-pub(crate) use delivery::{apply_conversation_notice, apply_notice, prefetch_notices};
+pub use delivery::{ConversationNotice, Notice, OvertakingNotice, Topic, build_notices};
+pub(crate) use delivery::{
+    apply_conversation_notice, apply_notice, apply_overtaking, prefetch_notices,
+};
 pub use groups::{check_member_count, locate_group};
 pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
-pub use peer_names::{Names, VersionedNames, build_names_notice, find_peer_names};
-pub(crate) use peer_names::{merge_names, publish_names};
+pub use peer_names::{
+    Names, NamesNotice, NamesUpdate, VersionedNames, build_names_notices, find_peer_names,
+    get_peer_revision,
+};
+pub(crate) use peer_names::{apply_names_notice, merge_names, publish_names, publish_revision};
+pub use pending::PendingRecords;
+pub(crate) use pending::settle_records;
 pub use previews::{
     LatePreview, Preview, Previews, Summary, find_record, find_summary, is_copy_current,
 };
@@ -58,7 +67,7 @@ pub use view::{Progress, View, get_view};
 
 use self::deletions::AppliedDeletions;
 use crate::streams::{self, StreamKey};
-use crate::{CellState, Effects};
+use crate::{CellState, Effects, Table};
 
 /// The lowest keys, at which searches of tables start.
 const FIRST_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: 0 };
@@ -74,6 +83,9 @@ pub struct Messaging {
     /// The last records of the inboxes' conversations.
     pub previews: Previews,
     pub(crate) peer_names: peer_names::PeerNames,
+    /// The revision of each of `peer_names`, unless that is 0.
+    pub(crate) peer_revisions: Table<AccountKey, u32>,
+    pub(crate) unsettled_records: pending::UnsettledRecords,
     /// The deletions of other cells that the inboxes reflect, by cell and its forced recoveries.
     pub(crate) applied_deletions: AppliedDeletions<(CellId, u8)>,
     /// The same for version 0.3.0, which numbered them by conversation. No later deletion adds to it.
@@ -209,12 +221,22 @@ pub(crate) fn apply_command(
             effects.push(crate::Effect::Messaging(Effect::IntentOpened));
             Ok(Outcome::OpenIntent(()))
         }
-        Command::CloseIntent(CloseIntent { id, merge }) => {
-            state.send_intents.close_intent(id);
-            if let Some(command) = merge {
-                delivery::merge_view(state, command, &[], effects);
-            }
+        Command::CloseIntent(command) => {
+            intents::close_intent(state, command, effects);
             Ok(Outcome::CloseIntent(()))
+        }
+        Command::ResolveIntent(command) => {
+            intents::resolve_intent(state, command, effects);
+            Ok(Outcome::ResolveIntent(()))
+        }
+        Command::MergeNames(MergeNames(updates)) => {
+            updates.into_iter().for_each(|update| peer_names::merge_update(state, update));
+            Ok(Outcome::MergeNames(()))
+        }
+        Command::Recount(command) => {
+            let owner = AccountKey { cell: state.cell, index: command.index };
+            state.messaging.inboxes.apply_recount(owner, &command, effects);
+            Ok(Outcome::Recount(()))
         }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {

@@ -2,20 +2,27 @@
 //!
 //! An account's cell sends its names when its inbox gains such a conversation, and to the cells of all
 //! of them after a change. When its inbox drops the last one with a cell, it withdraws them there.
-//! A list asks the peer's cell for names that it lacks.
+//! A list asks the peer's cell for names that it lacks. A notice of changed names also changes the
+//! rows of the account's peers, including those of its own cell, so that `since` delivers them.
+//!
+//! Cached posts have names too. Each copy here has the [`crate::publishing::AuthorHead::revision`] of
+//! its time, which tells whether a feed's is the same.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::{AccountKey, CellId};
+use zimra_protocol::{AccountKey, CellId, ConversationKey};
 
 use super::Topic;
 use super::inbox::RowChanges;
 use crate::outbox::{self, DeliveryClass, Outbox};
-use crate::{CellState, Table};
+use crate::publishing::Publishing;
+use crate::{CellState, Effects, Rules, Table};
 
 /// No handle contains it.
 const SEPARATOR: &str = "\n";
 const RECOVERY_COUNT_BITS: u32 = 8;
+/// The outbox version of a [`Topic::Names`] whose rows must change. The others have version 0.
+const CHANGED_VERSION: u64 = 1;
 
 /// The names of an account.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +57,59 @@ impl VersionedNames {
     }
 }
 
+/// An account's names as its cell reports them to one other cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamesUpdate {
+    /// The account.
+    pub account: AccountKey,
+    names: VersionedNames,
+    revision: u32,
+}
+
+impl NamesUpdate {
+    /// Returns the current names of the account `index`, for `destination`.
+    pub fn from_state(state: &CellState, index: u32, destination: CellId) -> Self {
+        let key = AccountKey { cell: state.cell, index };
+        let account = state.accounts.get_visible(index);
+        let mut peers = state.messaging.inboxes.list_peers(key, destination);
+        let names = (destination != state.cell && peers.next().is_some()).then(|| Names {
+            handle: account.map_or("", |account| &account.handle),
+            display_name: account.map_or("", |account| account.get_display_name()),
+        });
+        let entry_counts =
+            DeliveryClass::ALL.map(|it| state.outbox.get_queue(it).get_end_position());
+        let version = entry_counts.iter().sum::<u64>() << RECOVERY_COUNT_BITS
+            | u64::from(state.streams.gaps.count_recoveries());
+        let revision = state.publishing.get_head(index).revision;
+        Self { account: key, names: VersionedNames::new(version, names), revision }
+    }
+
+    /// Returns whether the cell of `state` has other names or another revision, or may be sent some.
+    pub fn is_new(&self, state: &CellState) -> bool {
+        match state.messaging.peer_names.get(&self.account) {
+            Some(stored) => {
+                stored.text != self.names.text
+                    || get_peer_revision(state, self.account) != self.revision
+            }
+            None => !self.names.text.is_empty(),
+        }
+    }
+}
+
+/// What one cell commits about a [`Topic::Names`] or a [`Topic::NewPeer`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamesNotice {
+    update: NamesUpdate,
+    /// The indexes of the peers whose rows change.
+    pub(crate) recipients: Vec<u32>,
+}
+
 pub(crate) type PeerNames = Table<AccountKey, VersionedNames>;
+
+/// Returns the revision of the names that the cell of `state` has of `peer`, in another cell.
+pub fn get_peer_revision(state: &CellState, peer: AccountKey) -> u32 {
+    state.messaging.peer_revisions.get(&peer).copied().unwrap_or(0)
+}
 
 /// Returns the names of `peer`, an account of another cell, if the cell of `state` has them.
 pub fn find_peer_names(state: &CellState, peer: AccountKey) -> Option<Names<'_>> {
@@ -64,10 +123,27 @@ pub fn find_peer_names(state: &CellState, peer: AccountKey) -> Option<Names<'_>>
 
 /// Sends the changed names of the account `index` to the cells of its peers.
 pub(crate) fn publish_names(state: &mut CellState, index: u32) {
-    let account = AccountKey { cell: state.cell, index };
-    if !state.messaging.inboxes.list_peer_cells(account).is_empty() {
-        state.outbox.publish_topic(outbox::Topic::Messaging(Topic::Names(index, None)), 0);
+    let has_rows_to_change = state.clock.get_rules() >= Rules::V0_5;
+    publish_to_peers(state, index, if has_rows_to_change { CHANGED_VERSION } else { 0 });
+}
+
+/// Tells the cells of the peers of the account `index` that its names are those of its new revision.
+pub(crate) fn publish_revision(state: &mut CellState, index: u32) {
+    if state.clock.get_rules() >= Rules::V0_5 {
+        publish_to_peers(state, index, 0);
     }
+}
+
+fn publish_to_peers(state: &mut CellState, index: u32, version: u64) {
+    if !list_destinations(state, index, version).is_empty() {
+        state.outbox.publish_topic(outbox::Topic::Messaging(Topic::Names(index, None)), version);
+    }
+}
+
+fn list_destinations(state: &CellState, index: u32, version: u64) -> Vec<CellId> {
+    let mut cells = state.messaging.inboxes.list_peer_cells(AccountKey { cell: state.cell, index });
+    cells.retain(|&cell| cell != state.cell || version == CHANGED_VERSION);
+    cells
 }
 
 /// Follows a change of the direct conversations of `owner`.
@@ -76,9 +152,15 @@ pub(super) fn handle_row_changes(
     RowChanges { added_peer, evicted_peer, .. }: RowChanges,
     peer_names: &mut PeerNames,
     outbox: &mut Outbox,
+    publishing: &Publishing,
+    rules: Rules,
 ) {
     for peer in added_peer.into_iter().chain(evicted_peer).filter(|it| it.cell != owner.cell) {
-        let topic = Topic::Names(owner.index, Some(peer.cell));
+        // The peer may have listed the conversation before a change that was not sent to it.
+        let topic = match rules >= Rules::V0_5 && publishing.get_head(owner.index).revision > 0 {
+            true => Topic::NewPeer(owner.index, peer),
+            false => Topic::Names(owner.index, Some(peer.cell)),
+        };
         outbox.publish_topic(outbox::Topic::Messaging(topic), 0);
     }
     if let Some(peer) = evicted_peer {
@@ -86,24 +168,67 @@ pub(super) fn handle_row_changes(
     }
 }
 
-/// Returns the notice of a [`Topic::Names`], and the cells that must commit it.
-pub fn build_names_notice(
+/// Returns the notices of `topic` up to `version` if that is about names, for all of its cells or only
+/// for `destination`.
+pub fn build_names_notices(
     state: &CellState,
-    index: u32,
+    topic: Topic,
+    version: u64,
     destination: Option<CellId>,
-) -> (outbox::Notice, Vec<CellId>) {
-    let key = AccountKey { cell: state.cell, index };
-    let peer_cells = state.messaging.inboxes.list_peer_cells(key);
-    let account = state.accounts.get_visible(index);
-    let names = destination.is_none_or(|cell| peer_cells.contains(&cell)).then(|| Names {
-        handle: account.map_or("", |account| &account.handle),
-        display_name: account.map_or("", |account| account.get_display_name()),
-    });
-    let entry_counts = DeliveryClass::ALL.map(|it| state.outbox.get_queue(it).get_end_position());
-    let version = entry_counts.iter().sum::<u64>() << RECOVERY_COUNT_BITS
-        | u64::from(state.streams.gaps.count_recoveries());
-    let notice = outbox::Notice::Names(key, VersionedNames::new(version, names));
-    (notice, destination.map_or(peer_cells, |cell| vec![cell]))
+) -> Vec<(CellId, outbox::Notice)> {
+    let (index, cells) = match topic {
+        Topic::Names(index, Some(cell)) | Topic::NewPeer(index, AccountKey { cell, .. }) => {
+            (index, vec![cell])
+        }
+        Topic::Names(index, None) => (
+            index,
+            destination.map_or_else(|| list_destinations(state, index, version), |it| vec![it]),
+        ),
+        _ => return Vec::new(),
+    };
+    let build_notice = |cell| {
+        let update = NamesUpdate::from_state(state, index, cell);
+        let peers = state.messaging.inboxes.list_peers(update.account, cell);
+        let recipients = match topic {
+            Topic::NewPeer(_, peer) => vec![peer.index],
+            _ if version == CHANGED_VERSION => peers.map(|peer| peer.index).collect(),
+            _ => Vec::new(),
+        };
+        (cell, outbox::Notice::PeerNames(Box::new(NamesNotice { update, recipients })))
+    };
+    cells.into_iter().map(build_notice).collect()
+}
+
+pub(crate) fn apply_names_notice(
+    state: &mut CellState,
+    notice: NamesNotice,
+    effects: &mut Effects,
+) {
+    let peer = notice.update.account;
+    merge_update(state, notice.update);
+    for index in notice.recipients {
+        let owner = AccountKey { cell: state.cell, index };
+        state.messaging.inboxes.mark_row_changed(
+            owner,
+            ConversationKey::from_pair(owner, peer),
+            effects,
+        );
+    }
+}
+
+pub(super) fn merge_update(
+    state: &mut CellState,
+    NamesUpdate { account, names, revision }: NamesUpdate,
+) {
+    let stored = state.messaging.peer_names.get(&account);
+    if account.cell == state.cell || stored.is_some_and(|stored| names.is_older_than(stored)) {
+        return;
+    }
+    state.messaging.peer_names.insert(account, names);
+    match revision {
+        0 => state.messaging.peer_revisions.remove(&account),
+        _ => state.messaging.peer_revisions.insert(account, revision),
+    };
 }
 
 pub(crate) fn merge_names(state: &mut CellState, account: AccountKey, names: VersionedNames) {

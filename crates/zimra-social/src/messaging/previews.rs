@@ -295,6 +295,7 @@ pub struct Summary {
 }
 
 /// Returns the summary of `row`, if the cell of `state` or the holder's `deferred` preview has all of it.
+/// A tombstone that still counts as unread must be fetched, which excludes it.
 pub fn find_summary(
     state: &CellState,
     reader: AccountKey,
@@ -317,10 +318,14 @@ pub fn find_summary(
     };
     let last_record = match sequence {
         0 => None,
-        _ => Some((
-            sequence,
-            find_record_with(state, conversation, row.progress, || preview)?.into_owned(),
-        )),
+        _ => {
+            let record = find_record_with(state, conversation, row.progress, || preview)?;
+            let is_excluded = || !state.messaging.inboxes.is_unread(reader, row, sequence);
+            Some(
+                (record.get_payload().is_some() || is_excluded())
+                    .then(|| (sequence, record.into_owned()))?,
+            )
+        }
     };
     Some(Summary { title, last_record })
 }

@@ -76,6 +76,7 @@ pub(super) fn open_direct(
     if state.messaging.inboxes.get_row(caller, conversation).is_none() {
         check_sender(state, conversation, caller)?;
         deliver_topic(state, Topic::Records(conversation), 0, None, command.now, effects);
+        state.messaging.inboxes.mark_row_used(caller, conversation);
     }
     Ok(())
 }

@@ -3,28 +3,35 @@
 //! An account's own message raises its read position. So the count is the distance from there to
 //! the last record, without the *exclusions*: deleted messages, changes to the group, and the
 //! numbers that the account cannot read. They form a set, so repeated notices change nothing.
+//!
+//! Long runs are ranges, of which a row has few. The others are bits, so that the set needs no limit.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::limits::MAX_UNREAD_RUNS;
 
-use super::row::RowKey;
-use crate::Table;
-use crate::checkpoint::checkpoint_fields;
+use super::row::{Row, RowKey};
+use crate::{Rules, Table};
 
-/// Ascending ranges of sequence numbers, with an unread message between any two.
+/// The ranges of a row under the rules before [`Rules::V0_5`], which had no bits.
+const MAX_RANGE_COUNT_V0_4: usize = 256;
+/// The sequence numbers of one entry of [`Exclusions::blocks`].
+const BLOCK_LENGTH: u64 = u64::BITS as u64;
+
+/// Ascending ranges of sequence numbers that do not touch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct ExcludedRanges(Vec<Range<u64>>);
+pub(crate) struct ExcludedRanges(Vec<Range<u64>>);
 
 impl ExcludedRanges {
-    fn contains_sequence(&self, sequence: u64) -> bool {
-        let index = self.0.partition_point(|range| range.end <= sequence);
-        self.0.get(index).is_some_and(|range| range.start <= sequence)
+    /// Returns the bits of the block `block_index` that are in a range.
+    fn build_mask(&self, block_index: u64) -> u64 {
+        let first = self.0.partition_point(|range| range.end <= block_index * BLOCK_LENGTH);
+        let masks = self.0[first..].iter().map(|range| build_mask(block_index, range));
+        masks.take_while(|&mask| mask != 0).fold(0, |all, mask| all | mask)
     }
 
     /// Adds `new`, which is not empty, and returns whether the set has changed.
-    fn insert_range(&mut self, mut new: Range<u64>) -> bool {
+    fn insert_range(&mut self, mut new: Range<u64>, rules: Rules) -> bool {
         let start_index = self.0.partition_point(|range| range.end < new.start);
         let end_index = self.0.partition_point(|range| range.start <= new.end);
         for range in &self.0[start_index..end_index] {
@@ -34,8 +41,7 @@ impl ExcludedRanges {
             new = range.start.min(new.start)..range.end.max(new.end);
         }
         self.0.splice(start_index..end_index, [new]);
-        if self.0.len() > MAX_UNREAD_RUNS {
-            // Moving the oldest range up to the next one keeps the count.
+        if rules < Rules::V0_5 && self.0.len() > MAX_RANGE_COUNT_V0_4 {
             let oldest = self.0.remove(0);
             self.0[0].start -= oldest.end - oldest.start;
         }
@@ -43,26 +49,36 @@ impl ExcludedRanges {
     }
 }
 
+/// Returns the bits of the block `block_index` whose sequence numbers are in `sequences`.
+fn build_mask(block_index: u64, sequences: &Range<u64>) -> u64 {
+    let select_below = |sequence: u64| {
+        let bit_count = sequence.saturating_sub(block_index * BLOCK_LENGTH).min(BLOCK_LENGTH);
+        ((1_u128 << bit_count) - 1) as u64
+    };
+    select_below(sequences.end) & !select_below(sequences.start)
+}
+
 /// One account's progress in reading a conversation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadState {
     /// The read position.
     pub read_sequence: u64,
-    excluded: ExcludedRanges,
+    ranges: ExcludedRanges,
+    /// The index and the bits of each block.
+    blocks: Vec<(u64, u64)>,
 }
 
 impl ReadState {
-    /// Returns whether the record `sequence` counts as unread, once the inbox has it.
-    pub fn is_unread(&self, sequence: u64) -> bool {
-        sequence > self.read_sequence && !self.excluded.contains_sequence(sequence)
-    }
-
     /// Counts the unread messages up to `last_sequence`.
     pub fn count_unread(&self, last_sequence: u64) -> u64 {
         let (start, end) = (self.read_sequence + 1, last_sequence + 1);
         let count_overlap =
             |range: &Range<u64>| range.end.min(end).saturating_sub(range.start.max(start));
-        end.saturating_sub(start) - self.excluded.0.iter().map(count_overlap).sum::<u64>()
+        let count_bits = |&(index, bits): &(u64, u64)| {
+            u64::from((bits & build_mask(index, &(start..end))).count_ones())
+        };
+        let counts = self.ranges.0.iter().map(count_overlap);
+        end.saturating_sub(start) - counts.chain(self.blocks.iter().map(count_bits)).sum::<u64>()
     }
 }
 
@@ -72,14 +88,24 @@ pub(super) type RowId = (u32, RowKey);
 /// The exclusions above each row's read position. Most rows have none.
 #[derive(Default)]
 pub(crate) struct Exclusions {
-    ranges: Table<RowId, ExcludedRanges>,
+    pub(crate) ranges: Table<RowId, ExcludedRanges>,
+    /// By block index, a bit for each exclusion that is in no range.
+    pub(crate) blocks: Table<(RowId, u64), u64>,
+    /// The records whose exclusions the rules before [`Rules::V0_5`] may have missed.
+    pub(crate) recounts: Table<RowId, Range<u64>>,
 }
-
-checkpoint_fields!(Exclusions { ranges });
 
 impl Exclusions {
     pub(super) fn get_read_state(&self, row: RowId, read_sequence: u64) -> ReadState {
-        ReadState { read_sequence, excluded: self.ranges.get(&row).cloned().unwrap_or_default() }
+        let ranges = self.ranges.get(&row).cloned().unwrap_or_default();
+        ReadState { read_sequence, ranges, blocks: self.list_blocks(row, &(0..u64::MAX)) }
+    }
+
+    pub(super) fn contains_sequence(&self, row: RowId, sequence: u64) -> bool {
+        let index = sequence / BLOCK_LENGTH;
+        let range_mask = self.ranges.get(&row).map_or(0, |ranges| ranges.build_mask(index));
+        let bits = self.blocks.get(&(row, index)).unwrap_or(&0) | range_mask;
+        bits >> (sequence % BLOCK_LENGTH) & 1 == 1
     }
 
     /// Excludes those of `sequences` that are above `read_sequence`. Returns whether any is new.
@@ -88,36 +114,105 @@ impl Exclusions {
         row: RowId,
         read_sequence: u64,
         sequences: Range<u64>,
+        rules: Rules,
     ) -> bool {
         let range = sequences.start.max(read_sequence + 1)..sequences.end;
-        !range.is_empty() && self.ranges.get_or_default(row).insert_range(range)
+        if rules >= Rules::V0_5 && range.end <= range.start.saturating_add(BLOCK_LENGTH) {
+            return self.set_bits(row, range);
+        }
+        self.clear_bits(row, &range);
+        !range.is_empty() && self.ranges.get_or_default(row).insert_range(range, rules)
     }
 
-    /// Removes the ranges that end at or before `read_sequence`.
+    /// Excludes `sequences`, which are above the read position. Returns whether any is new.
+    pub(super) fn set_bits(&mut self, row: RowId, sequences: Range<u64>) -> bool {
+        let mut is_new = false;
+        for index in sequences.start / BLOCK_LENGTH..sequences.end.div_ceil(BLOCK_LENGTH) {
+            let range_mask = self.ranges.get(&row).map_or(0, |ranges| ranges.build_mask(index));
+            let mask = build_mask(index, &sequences) & !range_mask;
+            if mask != 0 {
+                let bits = self.blocks.get_or_default((row, index));
+                is_new |= mask & !*bits != 0;
+                *bits |= mask;
+            }
+        }
+        is_new
+    }
+
+    /// Removes the bits, and the ranges, that end at or before `read_sequence`.
     pub(super) fn remove_read_ranges(&mut self, row: RowId, read_sequence: u64) {
+        self.clear_bits(row, &(0..read_sequence.saturating_add(1)));
+        self.limit_recount(row, read_sequence.saturating_add(1));
         let Some(ExcludedRanges(ranges)) = self.ranges.get_mut(&row) else { return };
         ranges.retain(|range| range.end - 1 > read_sequence);
         if ranges.is_empty() {
             self.ranges.remove(&row);
         }
     }
+
+    /// Marks the unread records of a row from before [`Rules::V0_5`] for a recount.
+    pub(super) fn require_recount(&mut self, index: u32, row: &Row) {
+        let sequences = row.read_sequence + 1..row.progress.last_sequence + 1;
+        if sequences.is_empty() {
+            return;
+        }
+        // Only so many records can have had the ranges from which one was moved onto live messages.
+        if sequences.end - sequences.start >= 2 * (MAX_RANGE_COUNT_V0_4 as u64 - 1) {
+            self.ranges.remove(&(index, row.key));
+        }
+        self.recounts.insert((index, row.key), sequences);
+    }
+
+    /// Removes the records below `start` from the recount of `row`.
+    pub(super) fn limit_recount(&mut self, row: RowId, start: u64) {
+        let Some(sequences) = self.recounts.get_mut(&row) else { return };
+        sequences.start = sequences.start.max(start);
+        if sequences.is_empty() {
+            self.recounts.remove(&row);
+        }
+    }
+
+    /// Lists the blocks that may have bits of `sequences`.
+    fn list_blocks(&self, row: RowId, sequences: &Range<u64>) -> Vec<(u64, u64)> {
+        let [first, last] = [sequences.start, sequences.end].map(|it| (row, it / BLOCK_LENGTH));
+        self.blocks.range(first..=last).map(|(&(_, index), &bits)| (index, bits)).collect()
+    }
+
+    fn clear_bits(&mut self, row: RowId, sequences: &Range<u64>) {
+        for (index, bits) in self.list_blocks(row, sequences) {
+            match bits & !build_mask(index, sequences) {
+                0 => self.blocks.remove(&(row, index)),
+                bits => self.blocks.insert((row, index), bits),
+            };
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use zimra_protocol::hash::hash_integer;
+
     use super::*;
+    use crate::messaging::FIRST_ACCOUNT;
 
     #[test]
-    fn ranges_are_bounded_and_keep_the_count() {
-        let mut state = ReadState::default();
-        let run_count = 10 * MAX_UNREAD_RUNS as u64;
-        for sequence in (1..=run_count).map(|index| 2 * index) {
-            assert!(state.excluded.insert_range(sequence..sequence + 1));
-            assert!(!state.excluded.insert_range(sequence..sequence + 1));
+    fn overlapping_ranges_and_bits_count_like_a_set() {
+        const LAST_SEQUENCE: u64 = 20_000;
+        let row = (0, RowKey::Direct { peer: FIRST_ACCOUNT });
+        let (mut exclusions, mut expected) = (Exclusions::default(), BTreeSet::new());
+        for read_sequence in 0..2000 {
+            let start = hash_integer(read_sequence) % (LAST_SEQUENCE - 100);
+            let sequences = start..start + if read_sequence % 20 == 0 { 100 } else { 1 };
+            exclusions.remove_read_ranges(row, read_sequence);
+            exclusions.exclude_range(row, read_sequence, sequences.clone(), Rules::CURRENT);
+            expected.extend(sequences);
+            let excluded_count = expected.range(read_sequence + 1..).count() as u64;
+            let count = exclusions.get_read_state(row, read_sequence).count_unread(LAST_SEQUENCE);
+            assert_eq!(count, LAST_SEQUENCE - read_sequence - excluded_count);
         }
-        assert_eq!(state.excluded.0.len(), MAX_UNREAD_RUNS);
-        assert_eq!(state.count_unread(2 * run_count), run_count);
-        state.read_sequence = 2 * (run_count - 7);
-        assert_eq!(state.count_unread(2 * run_count), 7);
+        exclusions.remove_read_ranges(row, LAST_SEQUENCE);
+        assert!(exclusions.blocks.is_empty() && exclusions.ranges.is_empty());
     }
 }

@@ -119,12 +119,16 @@ pub(super) fn delete_post(state: &mut CellState, DeletePost(post): DeletePost) {
             author.head.record_deletion(post.sequence);
             author.post_count = author.post_count.saturating_sub(1);
         });
+        crate::messaging::publish_revision(state, post.author.index);
     }
 }
 
-/// Invalidates the cached posts of the account `index`, which contain its display name.
+/// Invalidates the cached posts of the account `index`, which contain its display name. The revision is
+/// also the version of that name in conversation lists.
 pub(crate) fn handle_display_name_changed(state: &mut CellState, index: u32) {
-    if state.publishing.get_head(index).sequence > 0 {
+    if state.publishing.get_head(index).sequence > 0
+        || state.clock.get_rules() >= crate::Rules::V0_5
+    {
         update_author(state, index, |author| author.head.revision += 1);
     }
 }

@@ -6,7 +6,6 @@ use zimra_protocol::limits::{MAX_EVENT_STREAMS, MAX_LISTED_CONVERSATIONS};
 use super::*;
 
 #[test]
-#[should_panic(expected = "the stranger's groups evicted the account's own conversation")]
 fn stranger_evicts_no_conversation_that_the_account_has_written_to() {
     let cluster = create_cluster();
     let [user, friend, stranger] =

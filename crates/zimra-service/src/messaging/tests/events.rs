@@ -238,7 +238,6 @@ fn stream_continues_after_a_forced_recovery_lost_a_deletion() {
 }
 
 #[test]
-#[should_panic(expected = "the deletions held back the older messages")]
 fn stream_catches_up_while_another_member_keeps_deleting() {
     let cluster = create_cluster();
     let (near, far, conversation_id) = create_far_pair(&cluster);

@@ -1,11 +1,12 @@
 //! `unread_count` is the number of others' live messages, at every moment and at any size.
 
-use zimra_protocol::limits::MAX_UNREAD_RUNS;
+use zimra_protocol::api::Role;
 
+use super::intents::store_unacknowledged;
 use super::*;
 
 /// The live messages of [`create_fragmented_conversation`].
-const LIVE_COUNT: u64 = MAX_UNREAD_RUNS as u64 + 44;
+const LIVE_COUNT: u64 = 300;
 
 fn get_listed_count(user: TestUser) -> u64 {
     user.list_conversations(SyncPosition::Newest, 1).items[0].unread_count
@@ -24,7 +25,6 @@ fn create_fragmented_conversation(cluster: &TestCluster) -> (TestUser<'_>, Conve
 }
 
 #[test]
-#[should_panic(expected = "a read changed unread_count")]
 fn loading_messages_does_not_change_the_count() {
     let cluster = create_cluster();
     let (reader, conversation_id) = create_fragmented_conversation(&cluster);
@@ -33,7 +33,6 @@ fn loading_messages_does_not_change_the_count() {
 }
 
 #[test]
-#[should_panic(expected = "unread_count is wrong after 10 live messages were read")]
 fn count_is_exact_after_marking_one_of_the_oldest_messages() {
     let cluster = create_cluster();
     let (reader, conversation_id) = create_fragmented_conversation(&cluster);
@@ -43,7 +42,6 @@ fn count_is_exact_after_marking_one_of_the_oldest_messages() {
 }
 
 #[test]
-#[should_panic(expected = "a change to the group counts as unread")]
 fn change_to_the_group_is_not_unread_before_its_notice_arrives() {
     let cluster = create_cluster();
     let admin = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -59,4 +57,66 @@ fn change_to_the_group_is_not_unread_before_its_notice_arrives() {
     });
     let count = member.get_conversation(conversation_id).unwrap().unread_count;
     assert_eq!(count, 1, "a change to the group counts as unread");
+}
+
+#[test]
+fn change_to_the_group_is_not_unread_when_a_later_notice_overtakes_it() {
+    let cluster = create_cluster();
+    let (admin, member, conversation_id) = create_far_group(&cluster);
+    // The first lost notice is in the outbox's backlog, and the second still in its queue.
+    for (role, duration) in [(Role::Admin, 2 * DELIVERY_TIME), (Role::Member, DELIVERY_TIME / 10)] {
+        let (account_id, role) = (member.id, Some(role));
+        let change = ConversationRequest::AddMember { conversation_id, account_id, role };
+        admin.drop_notices(duration, || admin.execute(change).unwrap());
+    }
+    admin.send_text(conversation_id, "hello").unwrap();
+    for _ in 0..500 {
+        let row = member.list_conversations(SyncPosition::Newest, 1).items.remove(0);
+        assert_eq!(row.unread_count, u64::from(row.last_sequence == 3), "{row:?}");
+        cluster.advance_time(DELIVERY_TIME / 100);
+    }
+    assert_eq!(get_listed_count(member), 1);
+}
+
+#[test]
+fn own_unacknowledged_message_is_not_unread() {
+    for is_listed in [false, true] {
+        let cluster = create_cluster();
+        let (admin, member, conversation_id) = create_far_group(&cluster);
+        let conversation =
+            cluster.get_access_service().shared.cipher.decrypt_conversation(conversation_id);
+        admin.drop_notices(DELIVERY_TIME / 4, || {
+            store_unacknowledged(member, conversation.unwrap())
+        });
+        assert_eq!(admin.send_text(conversation_id, "hello").unwrap().sequence, 2);
+        let row = match is_listed {
+            false => member.get_conversation(conversation_id).unwrap(),
+            true => {
+                cluster.advance_time(DELIVERY_TIME / 4);
+                member.list_conversations(SyncPosition::Newest, 1).items.remove(0)
+            }
+        };
+        assert_eq!((row.last_sequence, row.read_sequence, row.unread_count), (2, 1, 1));
+    }
+}
+
+#[test]
+fn first_read_after_an_upgrade_recounts_the_row() {
+    for is_listed in [false, true] {
+        let cluster = create_cluster();
+        cluster.set_old_rules(true);
+        let (reader, conversation_id) = create_fragmented_conversation(&cluster);
+        reader.list_history(conversation_id);
+        assert!(get_listed_count(reader) < LIVE_COUNT);
+        cluster.set_old_rules(false);
+        cluster.move_lease(reader.key.cell);
+        cluster.advance_time(DELIVERY_TIME);
+        let row = match is_listed {
+            false => reader.get_conversation(conversation_id).unwrap(),
+            true => reader.list_conversations(SyncPosition::Newest, 1).items.remove(0),
+        };
+        assert_eq!(row.unread_count, LIVE_COUNT);
+        reader.execute(ConversationRequest::MarkRead { conversation_id, sequence: 20 }).unwrap();
+        assert_eq!(get_listed_count(reader), LIVE_COUNT - 10);
+    }
 }

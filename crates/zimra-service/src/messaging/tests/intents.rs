@@ -145,7 +145,7 @@ fn refused_send_closes_its_intent() {
 }
 
 /// Stores a message of `sender` as does a send whose outcome is unknown, and whose intent is closed.
-fn store_unacknowledged(sender: TestUser, conversation: ConversationKey) {
+pub(super) fn store_unacknowledged(sender: TestUser, conversation: ConversationKey) {
     let (idempotency_key, created_at) = (Some(generate_key()), sender.cluster.get_time().wall);
     let body = encode_text("outcome unknown");
     let record = Record { sender: sender.key, idempotency_key, created_at, body };

@@ -14,6 +14,7 @@ mod previews;
 mod recovery;
 mod refusals;
 mod repeats;
+mod replicated_lists;
 mod sender_erasure;
 mod sending;
 mod synchronization;
@@ -53,6 +54,15 @@ fn create_far_pair(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, Conver
     let home_cell = ConversationKey::from_pair(first.key, second.key).get_home_cell();
     let (near, far) = if home_cell == first.key.cell { (first, second) } else { (second, first) };
     (near, far, conversation_id)
+}
+
+/// Returns an admin in the home cell of the group "Old", a member in another cell, and the group.
+fn create_far_group(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, ConversationId) {
+    let admin = TestUser::sign_up(cluster, "amara", LAGOS);
+    let member = TestUser::sign_up(cluster, "bashir", DHAKA);
+    let conversation_id = admin.create_conversation(&[member], Some("Old")).unwrap();
+    cluster.advance_time(60 * DELIVERY_TIME);
+    (admin, member, conversation_id)
 }
 
 fn to_message(response: Response) -> Message {

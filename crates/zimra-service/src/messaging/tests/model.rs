@@ -15,7 +15,7 @@ use crate::testing::user::{LIMA, TestStream};
 const SEED_COUNT: u64 = 40;
 const STEP_COUNT: usize = 200;
 const USER_COUNT: usize = 5;
-const FAULTS: NetworkFaults = NetworkFaults {
+pub(super) const FAULTS: NetworkFaults = NetworkFaults {
     loss_probability: 0.1,
     duplication_probability: 0.3,
     jitter: Duration::from_millis(400),
@@ -197,21 +197,21 @@ impl ModelConversation {
 }
 
 /// A device that subscribes again from its last event whenever its stream closes.
-struct Subscriber<'a> {
-    user: TestUser<'a>,
+pub(super) struct Subscriber<'a> {
+    pub(super) user: TestUser<'a>,
     stream: TestStream,
-    events: Vec<Event>,
+    pub(super) events: Vec<Event>,
 }
 
 impl<'a> Subscriber<'a> {
-    fn new(user: TestUser<'a>, events: Vec<Event>) -> Self {
+    pub(super) fn new(user: TestUser<'a>, events: Vec<Event>) -> Self {
         let service = user.cluster.get_access_service();
         let start = crate::messaging::lists::encrypt_cursor(&service, user.key, 0);
         let stream = user.subscribe(Some(events.last().map_or(start, |event| event.cursor)));
         Self { user, stream, events }
     }
 
-    fn receive_events(&mut self) {
+    pub(super) fn receive_events(&mut self) {
         self.events.extend(self.stream.take_events());
         if let Some(code) = self.stream.take_error() {
             assert_eq!(code, ErrorCode::Unavailable);

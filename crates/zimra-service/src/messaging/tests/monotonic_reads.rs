@@ -1,17 +1,9 @@
 //! A list never loses a title, name or last message that the same account has read.
 
-use zimra_protocol::api::{AccountRequest, ConversationKind};
+use zimra_protocol::api::{AccountRequest, ConversationKind, PageQuery, Post};
+use zimra_protocol::codec::Encoded;
 
 use super::*;
-
-/// Returns an admin in the home cell of the group "Old", a member in another cell, and the group.
-fn create_far_group(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, ConversationId) {
-    let admin = TestUser::sign_up(cluster, "amara", LAGOS);
-    let member = TestUser::sign_up(cluster, "bashir", DHAKA);
-    let conversation_id = admin.create_conversation(&[member], Some("Old")).unwrap();
-    cluster.advance_time(60 * DELIVERY_TIME);
-    (admin, member, conversation_id)
-}
 
 fn get_listed_kind(user: TestUser) -> ConversationKind {
     user.list_conversations(SyncPosition::Newest, 1).items.remove(0).kind
@@ -29,7 +21,6 @@ fn start_rename(admin: TestUser, conversation_id: ConversationId) {
 }
 
 #[test]
-#[should_panic(expected = "the title went backward")]
 fn title_does_not_go_backward_when_a_rename_follows_a_message() {
     for delay_ms in (0..100).step_by(10) {
         let cluster = create_cluster();
@@ -48,7 +39,6 @@ fn title_does_not_go_backward_when_a_rename_follows_a_message() {
 }
 
 #[test]
-#[should_panic(expected = "the list has an older name")]
 fn list_has_the_name_that_a_read_of_the_conversation_revealed() {
     let cluster = create_cluster();
     let (reader, peer, conversation_id) = create_far_pair(&cluster);
@@ -63,7 +53,6 @@ fn list_has_the_name_that_a_read_of_the_conversation_revealed() {
 }
 
 #[test]
-#[should_panic(expected = "the row lost its title")]
 fn active_row_of_an_unreachable_cell_stays_complete_across_a_planned_handoff() {
     let cluster = create_cluster();
     let (admin, member, conversation_id) = create_far_group(&cluster);
@@ -83,7 +72,6 @@ fn active_row_of_an_unreachable_cell_stays_complete_across_a_planned_handoff() {
 }
 
 #[test]
-#[should_panic(expected = "a former member reads a later title")]
 fn former_member_reads_no_title_that_the_list_of_a_member_fetched() {
     let cluster = create_cluster();
     let admin = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -100,5 +88,80 @@ fn former_member_reads_no_title_that_the_list_of_a_member_fetched() {
         let kind = get_listed_kind(former);
         assert_ne!(kind, build_group_kind("New"), "a former member reads a later title");
         cluster.advance_time(DELIVERY_TIME / 100);
+    }
+}
+
+/// The reads that show an account's display name.
+#[derive(Clone, Copy, Debug)]
+enum Route {
+    Profile,
+    List,
+    Conversation,
+    Following,
+    Posts,
+    Feed,
+}
+
+fn read_name(
+    reader: TestUser,
+    peer: TestUser,
+    conversation_id: ConversationId,
+    route: Route,
+) -> Option<String> {
+    let get_peer = |kind| match kind {
+        ConversationKind::Direct { peer } => Some(peer),
+        _ => None,
+    };
+    let page = PageQuery { cursor: None, limit: 1 };
+    let response = match route {
+        Route::Profile => reader.execute(AccountRequest::GetProfile { account_id: Some(peer.id) }),
+        Route::List => return Some(get_peer(get_listed_kind(reader))?.display_name),
+        Route::Conversation => {
+            reader.execute(ConversationRequest::GetConversation { conversation_id })
+        }
+        Route::Following => reader.execute(PostRequest::ListFollowing { page }),
+        Route::Posts => reader.execute(PostRequest::ListPosts { account_id: Some(peer.id), page }),
+        Route::Feed => {
+            reader.execute(PostRequest::GetFeed { position: SyncPosition::Newest, limit: 1 })
+        }
+    };
+    let get_author = |post: &Encoded<Post>| post.decode().unwrap().author;
+    let summary = match response.unwrap() {
+        Response::Profile(profile) => Some(profile.account),
+        Response::Conversation(conversation) => get_peer(conversation.kind),
+        Response::Accounts(mut page) => page.items.pop(),
+        Response::Posts(page) => page.items.first().map(get_author),
+        Response::Feed(page) => page.items.decode().unwrap().pop().map(|post| post.author),
+        response => panic!("expected a name, got {response:?}"),
+    };
+    Some(summary?.display_name)
+}
+
+#[test]
+fn no_route_has_an_older_name_than_any_other_has_revealed() {
+    use Route::*;
+    let routes = [Profile, List, Conversation, Following, Posts, Feed];
+    for (home, is_following) in [(DHAKA, true), (DHAKA, false), (LAGOS, true)] {
+        let cluster = create_cluster();
+        let [reader, peer] = [("amara", LAGOS), ("bashir", home)]
+            .map(|(handle, home)| TestUser::sign_up(&cluster, handle, home));
+        let conversation_id = reader.create_conversation(&[peer], None).unwrap();
+        peer.execute(PostRequest::CreatePost { text: "post".into(), reply_to: None }).unwrap();
+        reader.execute(PostRequest::SetFollowing { account_id: peer.id, is_following }).unwrap();
+        for (index, first) in (0..).zip(routes.iter().flat_map(|&route| [route; 20])) {
+            cluster.advance_time(2 * DELIVERY_TIME);
+            read_name(reader, peer, conversation_id, Feed);
+            let display_name = Some(format!("Name {index}"));
+            let rename =
+                AccountRequest::UpdateProfile { display_name: display_name.clone(), bio: None };
+            peer.execute(rename).unwrap();
+            cluster.advance_time(index % 20 * DELIVERY_TIME / 20);
+            if read_name(reader, peer, conversation_id, first) == display_name {
+                for second in [[List, Feed], [Feed, List]][index as usize % 2] {
+                    let name = read_name(reader, peer, conversation_id, second);
+                    assert!(name.is_none() || name == display_name, "{second:?} after {first:?}");
+                }
+            }
+        }
     }
 }

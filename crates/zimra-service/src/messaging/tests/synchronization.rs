@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use zimra_protocol::api::{AccountRequest, ConversationKind};
+use zimra_social::messaging::OpenDirect;
 
 use super::*;
 
@@ -29,7 +30,6 @@ fn list_with_unresolved(user: TestUser, position: SyncPosition) -> SyncPage<Conv
 }
 
 #[test]
-#[should_panic(expected = "since omits the resolved row")]
 fn since_delivers_a_row_again_once_it_is_resolved() {
     let cluster = create_cluster();
     let (peer, reader, conversation_id) = create_far_pair(&cluster);
@@ -47,7 +47,6 @@ fn since_delivers_a_row_again_once_it_is_resolved() {
 }
 
 #[test]
-#[should_panic(expected = "no page has the row")]
 fn row_that_is_unresolved_between_two_pages_is_delivered() {
     let cluster = create_cluster();
     let (peer, reader, conversation_id) = create_far_pair(&cluster);
@@ -66,7 +65,6 @@ fn row_that_is_unresolved_between_two_pages_is_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "since omits the new name")]
 fn since_delivers_the_new_name_of_a_peer() {
     let cluster = create_cluster();
     let (reader, peer, conversation_id) = create_far_pair(&cluster);
@@ -82,7 +80,6 @@ fn since_delivers_the_new_name_of_a_peer() {
 }
 
 #[test]
-#[should_panic(expected = "no read event reports the new position")]
 fn send_that_raises_the_read_position_emits_a_read_event() {
     let cluster = create_cluster();
     let (reader, peer, conversation_id) = create_far_pair(&cluster);
@@ -94,4 +91,36 @@ fn send_that_raises_the_read_position_emits_a_read_event() {
     let expected = EventBody::Read { conversation_id, sequence: 4 };
     let has_event = stream.take_events().iter().any(|event| event.body == expected);
     assert!(has_event, "no read event reports the new position");
+}
+
+#[test]
+fn since_delivers_a_deleted_peer_of_the_same_cell() {
+    let cluster = create_cluster();
+    let [reader, peer] = ["amara", "bashir"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    reader.create_conversation(&[peer], None).unwrap();
+    let cursor = reader.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    peer.delete_account(crate::testing::user::PASSWORD).unwrap();
+    cluster.advance_time(MAX_LAG);
+    let row = reader.list_conversations(SyncPosition::Since(cursor), 20).items.pop().unwrap();
+    assert!(matches!(row.kind, ConversationKind::Direct { peer } if peer.handle.is_empty()));
+}
+
+#[test]
+fn since_delivers_a_name_that_changed_before_the_peer_learnt_of_the_conversation() {
+    let cluster = create_cluster();
+    let (reader, peer) =
+        (TestUser::sign_up(&cluster, "amara", LAGOS), TestUser::sign_up(&cluster, "bashir", DHAKA));
+    let command =
+        OpenDirect { index: reader.key.index, peer: peer.key, now: cluster.get_time().wall };
+    let holder = cluster.get_holder(reader.key.cell);
+    reader.drop_notices(DELIVERY_TIME / 10, || {
+        cluster.block_on(holder.propose_command(reader.key.cell, command))
+    });
+    let cursor = reader.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    let display_name = Some("New".into());
+    peer.execute(AccountRequest::UpdateProfile { display_name, bio: None }).unwrap();
+    cluster.advance_time(MAX_LAG);
+    let [changed, all] = [SyncPosition::Since(cursor), SyncPosition::Newest]
+        .map(|position| reader.list_conversations(position, 20).items);
+    assert_eq!(changed, all, "since omits the new name");
 }

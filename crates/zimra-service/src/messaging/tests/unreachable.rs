@@ -78,6 +78,19 @@ fn list_reports_the_numbers_of_an_unreachable_conversation_and_waits_for_it_once
 }
 
 #[test]
+fn first_frame_of_a_stream_waits_for_no_record() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 1);
+    fixture.send_messages([0]);
+    fixture.set_reachable(0, false);
+    let stream = fixture.reader.subscribe(Some(fixture.cursor));
+    assert!(stream.has_first_frame());
+    fixture.set_reachable(0, true);
+    cluster.advance_time(10 * DELIVERY_TIME);
+    assert_eq!(fixture.identify_messages(&stream.take_events()), [(0, 1)]);
+}
+
+#[test]
 fn stream_defers_only_unreachable_cells_and_resumes_exactly_from_every_event() {
     let cluster = create_cluster();
     let fixture = Fixture::new(&cluster, 3);

@@ -70,7 +70,6 @@ fn read_before_notice(change: impl FnOnce(TestUser)) -> (Result<Response, ErrorC
 }
 
 #[test]
-#[should_panic(expected = "the feed has an older name")]
 fn feed_has_the_name_that_a_profile_revealed() {
     let (profile, posts) = read_before_notice(|it| drop(it.execute(build_rename("New")).unwrap()));
     assert!(matches!(profile, Ok(Response::Profile(it)) if it.account.display_name == "New"));
@@ -78,7 +77,6 @@ fn feed_has_the_name_that_a_profile_revealed() {
 }
 
 #[test]
-#[should_panic(expected = "the feed has a post of the hidden account")]
 fn feed_omits_an_account_whose_profile_was_not_found() {
     let (profile, posts) = read_before_notice(|TestUser { cluster, id, key, .. }| {
         let holder = cluster.get_holder(key.cell);

@@ -1,0 +1,83 @@
+//! Recounts the unread messages of rows from before version 0.5.0, when they are first read.
+//!
+//! Those versions did not always exclude a deletion, a change to a group or an own message, and only
+//! the conversation's records tell which.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::MessageRange;
+use zimra_protocol::limits::MAX_PAGE_ITEMS;
+use zimra_protocol::{AccountKey, ConversationKey, Error, MonotonicTime};
+use zimra_social::messaging::{Recount, get_view, is_live_message};
+
+use crate::Service;
+
+/// A read starts no further step after this time. The next read continues from the last step.
+const MAX_DURATION: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_STEPS: usize = 16;
+
+/// Asks a conversation's home cell for the [`Recount`] of the first page of `sequences`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BuildRecount {
+    reader: AccountKey,
+    conversation: ConversationKey,
+    sequences: Range<u64>,
+}
+
+/// Recounts those of `conversations` that need it, and whose cells answer.
+pub(super) async fn recount_rows(
+    service: &Service,
+    reader: AccountKey,
+    conversations: Vec<ConversationKey>,
+) -> Result<(), Error> {
+    let deadline = service.host.get_time().monotonic + MAX_DURATION;
+    let recounts = conversations.into_iter().map(|it| recount_row(service, reader, it, deadline));
+    stream::iter(recounts).buffer_unordered(MAX_CONCURRENT_STEPS).try_collect().await
+}
+
+async fn recount_row(
+    service: &Service,
+    reader: AccountKey,
+    conversation: ConversationKey,
+    deadline: MonotonicTime,
+) -> Result<(), Error> {
+    let cell = conversation.get_home_cell();
+    while service.host.get_time().monotonic < deadline {
+        let sequences = service
+            .host
+            .read_cell(reader.cell)?
+            .messaging
+            .inboxes
+            .get_recount(reader, conversation);
+        let Some(sequences) = sequences else { break };
+        let call =
+            service.call_monitored_cell(cell, BuildRecount { reader, conversation, sequences });
+        let Some(command) = service.skip_if_unreachable(cell, call).await? else { break };
+        service.call_cell(reader.cell, command).await?;
+    }
+    Ok(())
+}
+
+/// Runs on the holder of the conversation's home cell.
+pub(super) async fn build_recount(
+    service: &Service,
+    call: &BuildRecount,
+) -> Result<Recount, Error> {
+    let BuildRecount { reader, conversation, sequences: Range { start, mut end } } = *call;
+    let (cell, mut ranges) = (conversation.get_home_cell(), Vec::new());
+    // There is no view if a forced recovery has lost the membership.
+    if let Ok(mut view) = get_view(&*service.host.read_cell(cell)?, conversation, reader) {
+        view.progress.last_sequence = view.progress.last_sequence.min(end.saturating_sub(1));
+        let after = MessageRange::After(start.saturating_sub(1));
+        let (page, has_more) = view.select_page(after, MAX_PAGE_ITEMS.into());
+        end = page.last().filter(|_| has_more).map_or(end, |last| last.end() + 1);
+        ranges.extend(page.into_iter().map(|range| (conversation.into(), range)));
+    }
+    let records = service.read_ranges(cell, &ranges).await?.into_iter().flatten();
+    let messages = records.filter(|(_, record)| record.sender != reader && is_live_message(record));
+    let live_sequences = messages.map(|(sequence, _)| sequence).collect();
+    Ok(Recount { index: reader.index, conversation, sequences: start..end, live_sequences })
+}

@@ -1,0 +1,113 @@
+//! [`PendingRecords`]: what a member's cell may lack about the records that an update passes.
+//!
+//! Notices are reordered, and a read overtakes them. A row that passed a change to the group, or its
+//! owner's message, would count it as unread until that record's own notice arrives. The outbox keeps
+//! each topic until its destination has committed it. So an update that also names the records whose
+//! topics are still there leaves nothing unknown.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{AccountKey, CellId, ConversationKey};
+
+use super::delivery::Topic;
+use crate::outbox::{self, DeliveryClass, Queue, Settle};
+use crate::{CellState, Table};
+
+/// Indexes the outbox's unsettled entries by conversation and sequence number. It has the sender of
+/// each message from another cell, and `None` for each change to a group.
+pub(crate) type UnsettledRecords = Table<(ConversationKey, u64), Option<AccountKey>>;
+
+/// The records of one conversation that are no unread messages, and of which one cell may not know.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PendingRecords {
+    /// The changes to the group, as ascending ranges.
+    pub changes: Vec<Range<u64>>,
+    /// The newest message of each sender. It may follow the update.
+    pub own_sequences: BTreeMap<AccountKey, u64>,
+}
+
+impl PendingRecords {
+    /// Returns the records up to `last_sequence` that any other cell may lack.
+    pub fn from_queue(
+        state: &CellState,
+        conversation: ConversationKey,
+        last_sequence: u64,
+    ) -> Self {
+        let (mut pending, keys) =
+            (Self::default(), (conversation, 0)..=(conversation, last_sequence));
+        for (&(_, sequence), sender) in state.messaging.unsettled_records.range(keys) {
+            match *sender {
+                Some(sender) => drop(pending.own_sequences.insert(sender, sequence)),
+                None => push_range(&mut pending.changes, sequence..sequence + 1),
+            }
+        }
+        pending
+    }
+
+    /// Returns the records that `cell` may lack: its part of these, and those of its backlog.
+    pub fn select_for_cell(
+        &self,
+        state: &CellState,
+        conversation: ConversationKey,
+        cell: CellId,
+        last_sequence: u64,
+    ) -> Self {
+        let queue = state.outbox.get_queue(DeliveryClass::Interactive);
+        let list_backlog = |first, last| {
+            let [first, last] = [first, last].map(outbox::Topic::Messaging);
+            queue.list_backlog_range(cell, first..=last)
+        };
+        let mut pending = Self::default();
+        let to_change = |sequence| Topic::GroupChange(conversation, sequence);
+        let mut ranges = Vec::new();
+        for (_, entry) in list_backlog(to_change(0), to_change(last_sequence)) {
+            push_range(&mut ranges, entry.versions.last..entry.versions.last + 1);
+        }
+        ranges.extend_from_slice(&self.changes);
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.into_iter().for_each(|range| push_range(&mut pending.changes, range));
+
+        let [first, last] = [0, u32::MAX].map(|index| AccountKey { cell, index });
+        pending.own_sequences.extend(self.own_sequences.range(first..=last));
+        let to_message = |sender| Topic::OwnMessage(conversation, sender);
+        for (topic, entry) in list_backlog(to_message(first), to_message(last)) {
+            if let outbox::Topic::Messaging(Topic::OwnMessage(_, sender)) = topic {
+                let sequence = pending.own_sequences.entry(sender).or_default();
+                *sequence = entry.versions.last.max(*sequence);
+            }
+        }
+        pending
+    }
+
+    /// Lists the changes within `sequences`.
+    pub fn list_changes(&self, sequences: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let first = self.changes.partition_point(|range| range.end <= sequences.start);
+        let ranges = self.changes[first..].iter();
+        let ranges = ranges.map(move |it| it.start.max(sequences.start)..it.end.min(sequences.end));
+        ranges.take_while(|range| !range.is_empty())
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.changes.is_empty() && self.own_sequences.is_empty()
+    }
+}
+
+/// Adds `new`, which starts no earlier than any of `ranges`.
+fn push_range(ranges: &mut Vec<Range<u64>>, new: Range<u64>) {
+    match ranges.last_mut() {
+        Some(last) if new.start <= last.end => last.end = last.end.max(new.end),
+        _ => ranges.push(new),
+    }
+}
+
+/// Removes the records of the entries that `command` is about to remove from `queue`.
+pub(crate) fn settle_records(records: &mut UnsettledRecords, queue: &Queue, command: &Settle) {
+    let entries = queue.list_entries(0).take_while(|entry| entry.0 < command.end_position);
+    for (_, topic, sequence) in entries {
+        if let outbox::Topic::Messaging(Topic::Records(key) | Topic::GroupChange(key, _)) = topic {
+            records.remove(&(key, sequence));
+        }
+    }
+}
