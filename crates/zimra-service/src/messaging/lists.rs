@@ -36,7 +36,6 @@ struct ListedRow {
     row: Row,
     read_state: ReadState,
     is_unresolved: bool,
-    needs_recount: bool,
     /// `None` if it must be fetched.
     summary: Option<Summary>,
     /// `None` for a group, or if it must be fetched.
@@ -68,8 +67,14 @@ async fn read_list(
     intents: &[IntentId],
 ) -> Result<Response, Error> {
     let mut page = select_rows(service, caller, position, limit, intents)?;
-    let outdated_rows = page.items.iter().filter(|row| row.needs_recount);
-    let outdated_rows = Vec::from_iter(outdated_rows.map(|row| row.conversation));
+    let mut outdated_rows = Vec::from_iter(
+        service.host.read_cell(caller.cell)?.messaging.inboxes.list_recounts(caller),
+    );
+    // A recount changes its row, so a list by `since` needs those of all rows.
+    if !matches!(position, SyncPosition::Since(_)) {
+        outdated_rows
+            .retain(|&conversation| page.items.iter().any(|row| row.conversation == conversation));
+    }
     if !outdated_rows.is_empty() {
         Box::pin(recount_rows(service, caller, outdated_rows)).await?;
         page = select_rows(service, caller, position, limit, intents)?;
@@ -85,7 +90,7 @@ async fn read_list(
     let (pages, peers) = futures::try_join!(read_pages(service, caller, &queries), peers)?;
     let (mut pages, mut peers) = (pages.into_iter(), peers.into_iter());
     let mut items = Vec::with_capacity(rows.len());
-    for ListedRow { conversation, row, read_state, is_unresolved, summary, peer, .. } in rows {
+    for ListedRow { conversation, row, read_state, is_unresolved, summary, peer } in rows {
         let membership = Membership { service, caller, conversation };
         let peer = conversation.find_peer(caller).map(|_| peer.or_else(|| peers.next()?));
         let summary = match summary.ok_or_else(|| pages.next()) {
@@ -207,7 +212,6 @@ fn select_rows(
         row,
         read_state: inboxes.get_read_state(caller, &row),
         is_unresolved: unresolved.contains(&conversation),
-        needs_recount: inboxes.get_recount(caller, conversation).is_some(),
         summary: find_summary(
             &state,
             caller,

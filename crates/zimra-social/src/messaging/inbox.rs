@@ -102,6 +102,14 @@ impl Inboxes {
         self.exclusions.recounts.get(&(owner.index, RowKey::new(owner, conversation)?)).cloned()
     }
 
+    /// Lists the conversations of `owner` that need a [`Recount`].
+    pub fn list_recounts(&self, owner: AccountKey) -> impl Iterator<Item = ConversationKey> {
+        let first = (owner.index, RowKey::Direct { peer: super::FIRST_ACCOUNT });
+        let rows = self.exclusions.recounts.range(first..).map(|(row, _)| row);
+        rows.take_while(move |row| row.0 == owner.index)
+            .map(move |row| row.1.to_conversation(owner))
+    }
+
     /// Returns up to `limit` rows, most recently active first, and whether `range` has more.
     /// Each of the `unresolved` conversations gets an empty row at the position after the last.
     pub fn select_rows(

@@ -88,6 +88,10 @@ impl ArchiveStore {
             repair_count: AtomicU64::new(0),
         });
         Maintenance::wake_thread(&store)?;
+        if directory.join(migration::KEYSPACES_DIRECTORY).exists() {
+            // A conversion can outlast a read. The first operation meets its error again.
+            drop(store.lock_open_database());
+        }
         Ok(Self(store))
     }
 

@@ -57,7 +57,6 @@ fn old_store_opens_whole_and_its_deleted_text_is_purged_without_any_use() {
 }
 
 #[test]
-#[should_panic(expected = "the first read must wait for the conversion")]
 fn old_store_is_converted_before_it_takes_reads() {
     let mut fixture = Fixture::new();
     write_old_store(&fixture);

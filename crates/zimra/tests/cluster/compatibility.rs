@@ -54,7 +54,22 @@ fn check_fixture(archive: &Path) {
                 assert_eq!(refresh["items"], json!([]));
                 expected["since_cursor"] = refresh["since_cursor"].clone();
             }
-            assert_includes(&get_complete_response(&user, path), &expected, path);
+            let actual = user.get(path);
+            if path == "/v1/conversations" {
+                let rows = expected["items"].as_array_mut().unwrap().iter_mut();
+                let rows =
+                    rows.filter_map(|row| recount_row(row, responses_by_path).then_some(row));
+                let recounted_rows = json!(Vec::from_iter(rows));
+                let since = get_text(&expected, "since_cursor");
+                let refresh = user.get(&format!("{path}?since={since}"));
+                assert_includes(&refresh["items"], &recounted_rows, "the rows by since");
+                if recounted_rows != json!([]) {
+                    expected["since_cursor"] = refresh["since_cursor"].clone();
+                }
+            } else if expected.get("unread_count").is_some() {
+                recount_row(&mut expected, responses_by_path);
+            }
+            assert_includes(&actual, &expected, path);
         }
     }
     assert!(get_metric(&environment, "archive_queries_total") > 0, "no read used the archive");
@@ -67,15 +82,15 @@ fn check_fixture(archive: &Path) {
     wait_for_post(&newcomer.with_token(&recordings[1].token), &text);
 }
 
-/// Returns the first response without an `unavailable` row, which is a list's retry signal. Old data
-/// has no previews, and an archive store is migrated on its first use, which may outlast a read.
-fn get_complete_response(user: &User, path: &str) -> Value {
-    let mut response = Value::Null;
-    wait_until("no row is unavailable", || {
-        response = user.get(path);
-        response["items"].as_array().into_iter().flatten().all(|row| row["kind"] != "unavailable")
-    });
-    response
+/// Corrects the `unread_count` of a recorded `row`, in which versions up to 0.3.0 counted deleted
+/// messages. Returns whether it was wrong.
+fn recount_row(row: &mut Value, responses_by_path: &BTreeMap<String, Value>) -> bool {
+    let id = get_text(row, "conversation_id");
+    let page = &responses_by_path[&format!("/v1/conversations/{id}/messages?after=0&limit=200")];
+    let messages = page["items"].as_array().unwrap().iter();
+    let is_unread = |it: &&Value| it["sequence"].as_u64() > row["read_sequence"].as_u64();
+    let count = json!(messages.filter(is_unread).filter(|it| it["kind"] == "text").count());
+    std::mem::replace(&mut row["unread_count"], count.clone()) != count
 }
 
 /// Asserts equality, except that `actual` may have object members that a later version added.

@@ -121,7 +121,9 @@ fn unread_event_streams_hold_little_memory_and_delay_no_other_stream() {
     let _unread_streams = [(); 16].map(|()| fixture.start_request(&fixture.user, &path));
     let mut reader = EventReader::open(&fixture.user, &fixture.since_query, &[]);
     for sequence in 1..=message_count {
-        assert_eq!(reader.read_event("message")["sequence"], sequence);
+        for name in ["message", "read"] {
+            assert_eq!(reader.read_event(name)["sequence"], sequence);
+        }
     }
     // The streams have 200 MiB of events.
     let growth_mib = fixture.get_peak_memory_bytes().saturating_sub(initial_bytes) / MIB;
