@@ -166,7 +166,7 @@ fn run_step(apps: &mut [App], step: u64, random: &mut ChaCha8Rng) {
         5..10 => apps[reader].read_profile(target.id),
         _ => {}
     }
-    if step % 10 == 0 {
+    if step.is_multiple_of(10) {
         let request = ConversationRequest::ListConversations {
             position: SyncPosition::Newest,
             limit: 200,
