@@ -199,6 +199,29 @@ fn list_omits_only_the_numbers_that_an_unresolved_send_may_have_raised() {
 }
 
 #[test]
+#[should_panic(expected = "the unresolved send failed the whole list")]
+fn default_list_is_answered_despite_an_unresolved_send() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 3);
+    interrupt_send(&fixture);
+    let (position, limit) = (SyncPosition::Newest, 20);
+    let request =
+        ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
+    assert!(fixture.reader.execute(request).is_ok(), "the unresolved send failed the whole list");
+}
+
+#[test]
+#[should_panic(expected = "the stream waits for the unreachable cells")]
+fn stream_continues_despite_four_unreachable_cells() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 5);
+    fixture.send_messages(0..5);
+    (0..4).for_each(|index| fixture.set_reachable(index, false));
+    let messages = fixture.identify_messages(&fixture.read_events(fixture.cursor));
+    assert_eq!(messages, [(4, 1)], "the stream waits for the unreachable cells");
+}
+
+#[test]
 fn stream_without_a_cursor_starts_despite_an_unresolved_send() {
     let cluster = create_cluster();
     let fixture = Fixture::new(&cluster, 3);
