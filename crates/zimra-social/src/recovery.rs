@@ -15,7 +15,7 @@ use crate::streams::{RecordId, StreamId, StreamKey};
 use crate::{CellState, Table};
 
 /// The bits of a post's sequence number, and of its author's revision, below the recovery count.
-pub(crate) const POST_NUMBER_BITS: u32 = 24;
+pub const POST_NUMBER_BITS: u32 = 24;
 /// Users see these numbers, so the floor is a round one.
 const MESSAGES_PER_RECOVERY: u64 = 1_000_000_000;
 /// Account indexes of the cell, and session numbers of each account.

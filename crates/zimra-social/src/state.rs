@@ -9,7 +9,7 @@ use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
 use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
-use crate::publishing::{self, Publishing};
+use crate::publishing::{self, FollowHistories, Publishing};
 use crate::streams::Streams;
 use crate::{Applied, CellClock, Command, Effect, Effects, Outcome, clock, recovery, rules};
 
@@ -39,6 +39,8 @@ pub struct CellState {
     pub sign_in_limits: SignInLimits,
     /// What remains to be erased of deleted accounts.
     pub erasures: Erasures,
+    /// What the follows of each feed skipped and replaced.
+    pub follow_histories: FollowHistories,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -72,6 +74,7 @@ checkpoint_fields!(CellState {
     messaging.inboxes.unused_rows,
     messaging.unsettled_records,
     messaging.peer_revisions,
+    follow_histories,
 });
 
 impl CellState {
@@ -88,6 +91,7 @@ impl CellState {
             clock: CellClock::default(),
             sign_in_limits: SignInLimits::default(),
             erasures: Erasures::default(),
+            follow_histories: FollowHistories::default(),
         }
     }
 

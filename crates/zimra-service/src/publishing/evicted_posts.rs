@@ -2,6 +2,9 @@
 //!
 //! Nothing is stored, so the posts disappear again when a suspension ends or new posts fill the ring.
 //! They have no position in the ring. Their cursor names a post instead, and expires with it.
+//!
+//! Any number of them may be deleted, so a page reads at most one block of `BLOCK_LENGTH`. If that has
+//! too few live posts, the cursor of its last page names the next block.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -9,24 +12,34 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use zimra_protocol::api::{Post, SyncPosition};
 use zimra_protocol::codec::Encoded;
+use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode};
-use zimra_social::CellState;
-use zimra_social::publishing::{FeedPage, PostVersion};
+use zimra_social::publishing::{EvictedPosts, FeedPage, PostVersion};
+use zimra_social::{CellState, POST_NUMBER_BITS};
 
 use super::feed::LoadedPage;
 use super::feed_page::SelectedPage;
 use super::fetch::{commit_heads, fetch_versions, list_heads};
+use super::lists::MAX_SCAN_ROUNDS;
 use crate::Service;
 
 const SINCE_BITS: u32 = 18;
+const BLOCK_LENGTH: usize = MAX_SCAN_ROUNDS as usize * MAX_FEED_ENTRIES;
+/// The highest slot that a cursor can hold. No feed has as many sources.
+const BLOCK_SLOT: u16 = (u64::MAX >> (SINCE_BITS + u32::BITS)) as u16;
+
+/// A live post's source slot, version and body.
+type LivePost = (u16, PostVersion, Encoded<Post>);
 
 /// The content of a cursor among the evicted posts.
 #[derive(Clone, Copy)]
 pub(super) struct EvictedPosition {
-    /// The slot of the author of the page's first post.
+    /// The slot of the author of the page's first post, or `BLOCK_SLOT` for the start of a block.
     slot: u16,
-    /// The sequence number of that post.
+    /// The lowest `POST_NUMBER_BITS` of that post's sequence number, or the block's index.
     sequence: u32,
+    /// The number of live posts in the earlier blocks.
+    earlier_count: u8,
     /// The lowest `SINCE_BITS` of the boundary of the first page's `since_cursor`.
     since: u64,
 }
@@ -42,11 +55,18 @@ impl EvictedPosition {
         let cipher = &service.shared.cipher;
         let bits = cipher.decrypt_cursor(CursorKind::EvictedPosts, reader, cursor).ok()?;
         let (post_bits, since) = (bits >> SINCE_BITS, bits % (1 << SINCE_BITS));
-        Some(Self { slot: (post_bits >> u32::BITS) as u16, sequence: post_bits as u32, since })
+        Some(Self {
+            slot: (post_bits >> u32::BITS) as u16,
+            sequence: truncate_sequence(post_bits as u32),
+            earlier_count: (post_bits >> POST_NUMBER_BITS) as u8,
+            since,
+        })
     }
 
     fn to_cursor(self, service: &Service, reader: AccountKey) -> Cursor {
-        let post_bits = u64::from(self.slot) << u32::BITS | u64::from(self.sequence);
+        let post_bits = u64::from(self.slot) << u32::BITS
+            | u64::from(self.earlier_count) << POST_NUMBER_BITS
+            | u64::from(self.sequence);
         let bits = post_bits << SINCE_BITS | (self.since % (1 << SINCE_BITS));
         service.shared.cipher.encrypt_cursor(CursorKind::EvictedPosts, reader, bits)
     }
@@ -68,10 +88,19 @@ pub(super) fn is_continued(
     position: SyncPosition,
     page: &FeedPage,
 ) -> bool {
-    !page.has_more && !matches!(position, SyncPosition::Since(_)) && {
-        let feed = state.publishing.feeds.get_feed(reader.index);
-        feed.is_sparse() && !feed.list_evicted_posts(reader).is_empty()
-    }
+    !page.has_more
+        && !matches!(position, SyncPosition::Since(_))
+        && state.publishing.feeds.get_feed(reader.index).is_sparse()
+        && list_evicted_posts(state, reader).count_posts() > 0
+}
+
+fn list_evicted_posts(state: &CellState, reader: AccountKey) -> EvictedPosts {
+    let history = state.follow_histories.get_history(reader.index);
+    state.publishing.feeds.get_feed(reader.index).list_evicted_posts(reader, history)
+}
+
+fn truncate_sequence(sequence: u32) -> u32 {
+    sequence % (1 << POST_NUMBER_BITS)
 }
 
 /// Fills `loaded` up to `limit` with the evicted posts from `start` on.
@@ -82,53 +111,98 @@ pub(super) async fn continue_page(
     limit: usize,
     loaded: &mut LoadedPage,
 ) -> Result<(), Error> {
-    let mut candidates = (service.host.read_cell(reader.cell)?.publishing.feeds)
-        .get_feed(reader.index)
-        .list_evicted_posts(reader);
+    let evicted = list_evicted_posts(&*service.host.read_cell(reader.cell)?, reader);
+    let create_expired_error = || Error::from(ErrorCode::CursorExpired).with_field("cursor");
+    let since = loaded.page.entries.newer_boundary;
+    let first = EvictedPosition { slot: BLOCK_SLOT, sequence: 0, earlier_count: 0, since };
+    let start = EvictedPosition { since, ..start.unwrap_or(first) };
+    let block_index = match start.slot {
+        BLOCK_SLOT => start.sequence as usize,
+        slot => {
+            evicted.find_index(slot, start.sequence).ok_or_else(create_expired_error)?
+                / BLOCK_LENGTH
+        }
+    };
+    let block = evicted.list_posts().skip(block_index * BLOCK_LENGTH).take(BLOCK_LENGTH);
     // The ring may have evicted entries of the page while that was loading.
-    candidates.retain(|(_, it)| loaded.page.entries.items.iter().all(|item| item.post != it.post));
+    let items = &loaded.page.entries.items;
+    let block = block.filter(|(_, it)| items.iter().all(|item| item.post != it.post));
+    let max_count = evicted.max_post_count.saturating_sub(start.earlier_count.into());
+    let Some(live_posts) = read_live_posts(service, reader, block.collect(), max_count).await?
+    else {
+        if loaded.bodies.is_empty() {
+            return Err(Error::new(ErrorCode::Unavailable, "an author's cell is unreachable"));
+        }
+        loaded.page.evicted_cursor = Some(start.to_cursor(service, reader));
+        return Ok(());
+    };
+    let has_next_block =
+        live_posts.len() < max_count && (block_index + 1) * BLOCK_LENGTH < evicted.count_posts();
+    let next_block = has_next_block.then(|| EvictedPosition {
+        sequence: block_index as u32 + 1,
+        earlier_count: start.earlier_count + live_posts.len() as u8,
+        ..first
+    });
     let mut posts = Vec::new();
-    for (slot, version, body) in read_bodies(service, reader, candidates).await? {
+    for (slot, version, body) in live_posts {
         let created_at = body.decode().map_err(|_| ErrorCode::Internal)?.created_at;
-        posts.push((created_at, (version.post.sequence, slot), body));
+        posts.push((created_at, (truncate_sequence(version.post.sequence), slot), body));
     }
     posts.sort_unstable_by_key(|&(created_at, id, _)| Reverse((created_at, id)));
-    let start_index = start.map_or(Some(0), |start| {
-        posts.iter().position(|&(_, id, _)| id == (start.sequence, start.slot))
-    });
-    let start_index =
-        start_index.ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field("cursor"))?;
-    let mut posts = posts.into_iter().skip(start_index);
+    let start_index = match start.slot {
+        BLOCK_SLOT => Some(0),
+        slot => posts.iter().position(|&(_, id, _)| id == (start.sequence, slot)),
+    };
+    let mut posts = posts.into_iter().skip(start_index.ok_or_else(create_expired_error)?);
     let free_count = limit.saturating_sub(loaded.bodies.len());
     loaded.bodies.extend(posts.by_ref().take(free_count).map(|(.., body)| body));
-    let since = loaded.page.entries.newer_boundary;
     let next =
-        posts.next().map(|(_, (sequence, slot), _)| EvictedPosition { slot, sequence, since });
-    loaded.page.evicted_cursor = next.map(|position| position.to_cursor(service, reader));
+        posts.next().map(|(_, (sequence, slot), _)| EvictedPosition { slot, sequence, ..start });
+    loaded.page.evicted_cursor = next.or(next_block).map(|it| it.to_cursor(service, reader));
     Ok(())
 }
 
-/// Omits the posts that are deleted, and those whose cell is unreachable.
+/// Returns the first `max_count` live posts of `block`, or `None` if a cell is unreachable.
+async fn read_live_posts(
+    service: &Service,
+    reader: AccountKey,
+    block: Vec<(u16, PostVersion)>,
+    max_count: usize,
+) -> Result<Option<Vec<LivePost>>, Error> {
+    let (mut posts, mut unread) = (Vec::new(), block.as_slice());
+    let mut round_length = max_count;
+    while posts.len() < max_count && !unread.is_empty() {
+        let candidates;
+        (candidates, unread) = unread.split_at(round_length.min(unread.len()));
+        let Some(bodies) = read_bodies(service, reader, candidates).await? else { return Ok(None) };
+        let bodies = candidates.iter().zip(bodies);
+        posts.extend(bodies.filter_map(|(&(slot, version), body)| Some((slot, version, body?))));
+        round_length = MAX_FEED_ENTRIES;
+    }
+    posts.truncate(max_count);
+    Ok(Some(posts))
+}
+
+/// Returns the body of each candidate that is not deleted, or `None` if a cell is unreachable.
 async fn read_bodies(
     service: &Service,
     reader: AccountKey,
-    candidates: Vec<(u16, PostVersion)>,
-) -> Result<Vec<(u16, PostVersion, Encoded<Post>)>, Error> {
+    candidates: &[(u16, PostVersion)],
+) -> Result<Option<Vec<Option<Encoded<Post>>>>, Error> {
     let (mut bodies, mut misses) = (Vec::new(), BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
-    for (slot, version) in candidates {
-        match service.publishing.cache.borrow_mut().get_post(version) {
-            Some(body) => bodies.push((slot, version, body)),
-            None => misses.entry(version.post.author.cell).or_default().extend([(slot, version)]),
+    for (index, &(_, version)) in candidates.iter().enumerate() {
+        bodies.push(service.publishing.cache.borrow_mut().get_post(version));
+        if bodies[index].is_none() {
+            misses.entry(version.post.author.cell).or_default().extend([(index, version)]);
         }
     }
     let fetches = misses.iter().map(|(&cell, (_, versions))| {
         service.skip_if_unreachable(cell, fetch_versions(service, versions))
     });
-    let fetched = try_join_all(fetches).await?;
-    commit_heads(service, reader, fetched.iter().flatten().flat_map(|it| list_heads(it))).await?;
-    for ((slots, _), posts) in misses.into_values().zip(fetched) {
-        let posts = slots.into_iter().zip(posts.into_iter().flatten());
-        bodies.extend(posts.filter_map(|(slot, post)| Some((slot, post.version, post.body?))));
-    }
-    Ok(bodies)
+    let fetched: Option<Vec<_>> = try_join_all(fetches).await?.into_iter().collect();
+    let Some(fetched) = fetched else { return Ok(None) };
+    commit_heads(service, reader, fetched.iter().flat_map(|it| list_heads(it))).await?;
+    let indexes = misses.into_values().flat_map(|(indexes, _)| indexes);
+    indexes.zip(fetched.into_iter().flatten()).for_each(|(index, post)| bodies[index] = post.body);
+    Ok(Some(bodies))
 }

@@ -42,6 +42,7 @@ pub(super) fn select_page(
     let feed = state.publishing.feeds.get_feed(reader.index);
     let field = if matches!(position, SyncPosition::Since(_)) { "since" } else { "cursor" };
     let decrypt = |cursor| decrypt_cursor(service, CursorKind::Feed, reader, cursor, field);
+    let create_expired_error = || Error::from(ErrorCode::CursorExpired).with_field(field);
     let (mut removal_digest, mut first_page_boundary) = (feed.get_removal_digest(), 0);
     let mut removed_post_ids = Vec::new();
     let range = match position {
@@ -56,16 +57,24 @@ pub(super) fn select_page(
         SyncPosition::Since(cursor) => {
             let bits = decrypt(cursor)?;
             let boundary = PagePosition::from_bits(bits).boundary;
-            if bits != encode_since(boundary, removal_digest) {
-                let cipher = &service.shared.cipher;
+            let cipher = &service.shared.cipher;
+            let has_removals = bits != encode_since(boundary, removal_digest);
+            // A follow that replaces entries adds some, unless their posts are deleted.
+            if has_removals || boundary < feed.get_newest_boundary() {
+                let history = state.follow_histories.get_history(reader.index);
+                let posts =
+                    history.list_replaced_posts(boundary).ok_or_else(create_expired_error)?;
+                removed_post_ids.extend(posts.map(|it| cipher.encrypt_post(it)));
+            }
+            if has_removals {
                 removed_post_ids
                     .extend(feed.list_removed_posts().map(|it| cipher.encrypt_post(it)));
             }
             FeedRange::Since(boundary)
         }
     };
-    let mut entries = (feed.select_page(range, check_limit(limit)?))
-        .ok_or_else(|| Error::from(ErrorCode::CursorExpired).with_field(field))?;
+    let mut entries =
+        feed.select_page(range, check_limit(limit)?).ok_or_else(create_expired_error)?;
     entries.newer_boundary = entries.newer_boundary.max(first_page_boundary);
     Ok(SelectedPage { entries, evicted_cursor: None, removal_digest, removed_post_ids })
 }

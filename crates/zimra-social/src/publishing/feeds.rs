@@ -12,7 +12,7 @@ use zimra_protocol::codec::{self, DecodeError};
 
 use super::feed::FormerEntries;
 use super::follower_index::FollowerIndex;
-use super::{AuthorHead, Effect, Feed, Follower, Publishing};
+use super::{AuthorHead, Effect, Feed, FollowHistories, Follower, Publishing};
 use crate::checkpoint::{Encoder, Section};
 use crate::{DenseTable, Effects};
 
@@ -87,14 +87,18 @@ impl Feeds {
         author: AccountKey,
         head: &AuthorHead,
         former_entries: FormerEntries,
+        histories: &mut FollowHistories,
     ) -> bool {
         let feed = self.feeds.get_or_default(index);
         if let Some((slot, _)) = feed.find_active_source(author) {
             feed.deliver_head(slot, author, head);
             return false;
         }
-        let slot = feed.activate_source(author, head, former_entries);
-        self.followers.extend([(author, Follower { index, slot })].into_iter());
+        let backfill = feed.activate_source(author, head, former_entries);
+        self.followers.extend([(author, Follower { index, slot: backfill.slot })].into_iter());
+        if former_entries == FormerEntries::ReplaceAndRecord {
+            histories.record_backfill(index, backfill);
+        }
         true
     }
 

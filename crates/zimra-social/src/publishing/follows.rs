@@ -84,7 +84,8 @@ fn add_follow(
         let detail = format!("an account can follow at most {MAX_FOLLOWED_ACCOUNTS} accounts");
         return Err(Error::new(ErrorCode::LimitExceeded, detail));
     }
-    if publishing.feeds.activate_source(index, author, head, former_entries) {
+    let histories = &mut state.follow_histories;
+    if publishing.feeds.activate_source(index, author, head, former_entries, histories) {
         publishing.authors.get_or_default(index).following_count += 1;
         publishing.follow_version += 1;
         publish_topic(state, Topic::FollowerCount { author }, head.get_version());

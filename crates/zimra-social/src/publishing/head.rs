@@ -56,6 +56,14 @@ impl AuthorHead {
         self.deleted_sequences.binary_search(&sequence).is_ok()
     }
 
+    /// Returns the number before the latest `post_count` live posts. It considers only the posts
+    /// whose entries fit into a feed, for which `deleted_sequences` is complete.
+    pub(super) fn find_last_skipped(&self, post_count: u32) -> u32 {
+        let latest = (self.get_sequence_floor() + 1..=self.sequence).rev().take(MAX_FEED_ENTRIES);
+        let live = latest.filter(|&sequence| !self.is_deleted(sequence));
+        live.take(post_count as usize).last().map_or(self.sequence, |oldest| oldest - 1)
+    }
+
     pub(super) fn record_post(&mut self, sequence: u32) {
         self.sequence = sequence;
         self.trim_deletions();

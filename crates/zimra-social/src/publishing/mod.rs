@@ -24,7 +24,10 @@ pub use author::Author;
 pub use blocks::{BlockNotice, Blocks, SetBlocked};
 pub use erasure::CloseDirect;
 pub(crate) use erasure::{erase_follows, erase_posts};
-pub use feed::{BACKFILL_POST_COUNT, Feed, FeedPage, FeedRange, PostVersion, Source};
+pub use feed::{
+    BACKFILL_POST_COUNT, EvictedPosts, Feed, FeedPage, FeedRange, FollowHistories, FollowHistory,
+    PostVersion, Source,
+};
 pub use feeds::{DeliverHead, Feeds, FinishExpansion, PendingExpansion};
 pub use follower_index::Follower;
 pub use follows::{FollowerCount, SetFollowing, SetFollowingV1};
@@ -156,7 +159,8 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
             Outcome::AppendReplyLink(state.streams.append_record(append, Ok(()), state.clock)?)
         }
         Command::SetFollowing(command) => {
-            Outcome::SetFollowing(follows::set_following(state, command, FormerEntries::Replace)?)
+            let former_entries = FormerEntries::from_rules(state.clock.get_rules());
+            Outcome::SetFollowing(follows::set_following(state, command, former_entries)?)
         }
         Command::SetFollowingV1(SetFollowingV1(command)) => {
             Outcome::SetFollowingV1(follows::set_following(state, command, FormerEntries::Restore)?)

@@ -150,7 +150,9 @@ fn update_author(state: &mut CellState, index: u32, change_author: impl FnOnce(&
     author.head.raise_to_floor(state.streams.gaps.get_floor(StreamKey::Posts(key)) as u32);
     let first_unsent_sequence = u64::from(author.head.sequence) + 1;
     change_author(author);
-    state.publishing.feeds.activate_source(index, key, &author.head, FormerEntries::Replace);
+    let former_entries = FormerEntries::from_rules(state.clock.get_rules());
+    let histories = &mut state.follow_histories;
+    state.publishing.feeds.activate_source(index, key, &author.head, former_entries, histories);
     if author.follower_cells.len() > 0 {
         publish_topic(state, Topic::Head { author_index: index }, first_unsent_sequence);
     }

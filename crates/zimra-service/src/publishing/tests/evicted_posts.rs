@@ -79,12 +79,56 @@ fn second_follow_of_a_flooding_author_keeps_the_earlier_posts() {
 }
 
 #[test]
-fn unreachable_cell_omits_only_its_own_older_posts() {
+fn page_ends_before_the_older_posts_while_their_cell_is_unreachable() {
     let cluster = TestCluster::new();
     let users @ [alice, bob, carol] = sign_up_users(&cluster);
     flood_feed(users);
     set_blocked(bob, alice, true).unwrap();
+    create_post(bob, "new");
     wait_for_archiving(&cluster);
     carol.set_cell_reachable(false);
-    assert_eq!(load_feed(bob), format_numbers((0..30).step_by(3).rev()));
+    let page = load_page(bob, SyncPosition::Newest, 200).unwrap();
+    assert_eq!(list_texts(&page.items), ["new"]);
+    let position = SyncPosition::Before(page.next_cursor.unwrap());
+    assert_eq!(load_page(bob, position, 200).err(), Some(ErrorCode::Unavailable));
+    carol.set_cell_reachable(true);
+    wait_for_delivery(&cluster);
+    let page = load_page(bob, position, 200).unwrap();
+    assert_eq!(list_texts(&page.items), format_numbers((0..30).rev()));
+}
+
+#[test]
+fn pages_continue_behind_blocks_of_deleted_posts_up_to_the_size_of_a_feed() {
+    let cluster = TestCluster::with_config(|config| config.limits.account_writes.burst = u32::MAX);
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    let is_live = |&number: &u32| number < 250 || (1000..1010).contains(&number);
+    for (number, post_id) in (0..).zip(create_posts(alice, 0..2000)) {
+        (!is_live(&number)).then(|| delete_post(alice, post_id).unwrap());
+    }
+    wait_for_archiving(&cluster);
+    let (mut texts, mut position) = (Vec::new(), Some(SyncPosition::Newest));
+    while let Some(page) = position.map(|position| load_page(bob, position, 7).unwrap()) {
+        texts.extend(list_texts(&page.items));
+        position = page.next_cursor.map(SyncPosition::Before);
+    }
+    assert_eq!(texts, format_numbers((0..2000).rev().filter(is_live).take(200)));
+}
+
+#[test]
+#[should_panic(expected = "the post is on two pages")]
+fn entry_that_is_evicted_between_two_pages_is_on_one_of_them() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    create_post(carol, "old");
+    create_posts(bob, 0..5);
+    [carol, alice].into_iter().for_each(|author| set_following(bob, author, true).unwrap());
+    create_posts(alice, 1000..1199);
+    wait_for_delivery(&cluster);
+    set_following(bob, alice, false).unwrap();
+    let first = load_page(bob, SyncPosition::Newest, 2).unwrap();
+    assert_eq!(list_texts(&first.items), ["old", "4"]);
+    create_post(bob, "new");
+    let second = load_page(bob, SyncPosition::Before(first.next_cursor.unwrap()), 20).unwrap();
+    assert_eq!(list_texts(&second.items), ["3", "2", "1", "0"], "the post is on two pages");
 }

@@ -3,7 +3,6 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "the follow counted deleted posts")]
 fn follow_delivers_the_latest_twenty_live_posts() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
@@ -14,7 +13,6 @@ fn follow_delivers_the_latest_twenty_live_posts() {
 }
 
 #[test]
-#[should_panic(expected = "the feed lacks the displaced posts")]
 fn feed_continues_with_live_posts_behind_any_number_of_deleted_ones() {
     let cluster = TestCluster::with_config(|config| config.limits.account_writes.burst = u32::MAX);
     let [alice, bob, _] = sign_up_users(&cluster);
@@ -25,7 +23,6 @@ fn feed_continues_with_live_posts_behind_any_number_of_deleted_ones() {
 }
 
 #[test]
-#[should_panic(expected = "the feed has posts that the follow did not deliver")]
 fn sparse_feed_continues_only_with_posts_that_it_had() {
     let cluster = TestCluster::new();
     let [alice, bob, carol] = sign_up_users(&cluster);
@@ -39,7 +36,6 @@ fn sparse_feed_continues_only_with_posts_that_it_had() {
 }
 
 #[test]
-#[should_panic(expected = "removed_post_ids lacks the deleted post")]
 fn refresh_reports_a_deleted_post_whose_entry_a_second_follow_replaced() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);

@@ -26,6 +26,10 @@ struct ModelAccount {
     blocked: BTreeSet<usize>,
     /// The author and post index of each entry, newest first.
     feed: VecDeque<(usize, usize)>,
+    /// By author, the index of the first post that the latest follow delivered.
+    first_indexes: [usize; USER_COUNT],
+    /// The entries that a follow removed and did not deliver again.
+    replaced: BTreeSet<(usize, usize)>,
     /// The `since_cursor` of an app that only refreshes, and the posts that it shows.
     app: RefCell<(Option<Cursor>, Vec<PostId>)>,
 }
@@ -102,8 +106,14 @@ impl Simulation<'_> {
     /// The latest posts replace the entries from an earlier follow.
     fn backfill_feed(&mut self, reader: usize, author: usize) {
         let post_count = self.accounts[author].posts.len();
-        let first_index = post_count.saturating_sub(BACKFILL_POST_COUNT as usize);
-        self.accounts[reader].feed.retain(|entry| entry.0 != author);
+        let latest = (0..post_count).rev().take(MAX_FEED_ENTRIES);
+        let live = latest.filter(|&index| self.accounts[author].posts[index].1.is_some());
+        let first_index = live.take(BACKFILL_POST_COUNT as usize).last().unwrap_or(post_count);
+        let account = &mut self.accounts[reader];
+        account.first_indexes[author] = first_index;
+        account.replaced.extend(account.feed.iter().filter(|entry| entry.0 == author));
+        account.replaced.retain(|entry| entry.0 != author || entry.1 < first_index);
+        account.feed.retain(|entry| entry.0 != author);
         for post_index in first_index..post_count {
             self.deliver_post(reader, author, post_index);
         }
@@ -173,6 +183,10 @@ impl Simulation<'_> {
         shown.retain(|post_id| !page.removed_post_ids.contains(post_id));
         shown.extend(decode_posts(&page.items).iter().map(|post| post.post_id));
         *cursor = Some(page.since_cursor);
+        for &(author, post_index) in &self.accounts[reader].replaced {
+            let post_id = self.accounts[author].posts[post_index].0;
+            assert!(!shown.contains(&post_id), "replaced post {author}/{post_index}");
+        }
         for &(author, post_index) in &self.accounts[reader].feed {
             let post_id = self.accounts[author].posts[post_index].0;
             let is_visible = visible.iter().any(|post| post.post_id == post_id);
@@ -189,6 +203,7 @@ impl Simulation<'_> {
             let actual = Vec::from_iter(actual.map(|post| &post.text));
             let oldest_entry = account.feed.iter().rfind(|entry| entry.0 == author);
             let older_posts = &own_posts[..oldest_entry.map_or(own_posts.len(), |entry| entry.1)];
+            let older_posts = &older_posts[account.first_indexes[author]..];
             let expected = older_posts.iter().rev().filter_map(|(_, text)| text.as_ref());
             assert_eq!(actual, Vec::from_iter(expected.take(actual.len())));
             assert!(actual.is_empty() || author == reader || account.following.contains(&author));

@@ -1,15 +1,56 @@
 //! The posts that continue a feed whose ring holds mostly hidden entries.
 //!
 //! One author's flood evicts every other entry, and a block then hides the flood. The evicted posts
-//! need no storage: by the ring's invariant, they are each source's posts before its oldest entry.
+//! need no storage: by the ring's invariant, they are each source's posts before its oldest entry,
+//! back to the first one that its follow delivered.
 
-use std::ops::RangeInclusive;
+use std::collections::VecDeque;
+use std::ops::Range;
 
 use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_protocol::{AccountKey, PostKey};
 
-use super::{Feed, PostVersion, RING_CAPACITY, Source};
+use super::{Feed, FollowHistory, PostVersion, RING_CAPACITY, Source};
 use crate::publishing::AuthorHead;
+use crate::recovery::POST_NUMBER_BITS;
+
+/// The evicted posts of a feed, which may be deleted. In their order, the sources take turns, each
+/// with its newest post first.
+pub struct EvictedPosts {
+    /// The number of hidden entries, and so of the posts that may continue the feed.
+    pub max_post_count: usize,
+    /// Each with its slot and a range that is not empty.
+    sources: Vec<(u16, Source, Range<u32>)>,
+}
+
+impl EvictedPosts {
+    /// Returns the number of posts.
+    pub fn count_posts(&self) -> usize {
+        self.sources.iter().map(|(.., sequences)| sequences.len()).sum()
+    }
+
+    /// Lists the posts in order, each with its source's slot.
+    pub fn list_posts(&self) -> impl Iterator<Item = (u16, PostVersion)> + use<> {
+        let mut turns = VecDeque::from(self.sources.clone());
+        std::iter::from_fn(move || {
+            let (slot, source, mut sequences) = turns.pop_front()?;
+            let post = PostKey { author: source.author, sequence: sequences.next_back()? };
+            turns.extend((!sequences.is_empty()).then_some((slot, source, sequences)));
+            Some((slot, PostVersion { post, revision: source.revision }))
+        })
+    }
+
+    /// Returns the index in [`Self::list_posts`] of the post of `slot` whose number has the same
+    /// lowest `POST_NUMBER_BITS` as `sequence`.
+    pub fn find_index(&self, slot: u16, sequence: u32) -> Option<usize> {
+        let source_index = self.sources.iter().position(|source| source.0 == slot)?;
+        let (.., sequences) = &self.sources[source_index];
+        let age = ((sequences.end - 1).wrapping_sub(sequence) % (1 << POST_NUMBER_BITS)) as usize;
+        let earlier_counts = (self.sources.iter().enumerate())
+            .map(|(index, source)| source.2.len().min(age + usize::from(index < source_index)));
+        (age < sequences.len()).then(|| earlier_counts.sum())
+    }
+}
 
 impl Feed {
     /// Returns whether the ring has evicted entries, and most of those that it holds are hidden.
@@ -18,27 +59,20 @@ impl Feed {
             && self.list_visible_posts(0).nth(MAX_FEED_ENTRIES / 2).is_none()
     }
 
-    /// Returns one post with its source's slot for each hidden entry, as far as there are any. The
-    /// sources take turns, starting with `owner`. The posts may be deleted.
-    pub fn list_evicted_posts(&self, owner: AccountKey) -> Vec<(u16, PostVersion)> {
-        let post_count = MAX_FEED_ENTRIES - self.list_visible_posts(0).count();
+    /// Returns the evicted posts of the visible sources. `owner` has the first turn.
+    pub fn list_evicted_posts(&self, owner: AccountKey, history: &FollowHistory) -> EvictedPosts {
         let retained_counts = self.count_retained_posts();
         let sources = self.list_sources().filter(|(_, source)| source.is_visible());
         let mut sources = Vec::from_iter(sources.map(|(slot, source)| {
-            (slot, source, list_older_sequences(source, retained_counts[usize::from(slot)]))
+            let head = AuthorHead { sequence: source.sequence, ..AuthorHead::default() };
+            let last_skipped = head.get_sequence_floor().max(history.get_last_skipped(slot));
+            let last_evicted = source.sequence.saturating_sub(retained_counts[usize::from(slot)]);
+            (slot, source, last_skipped + 1..last_evicted + 1)
         }));
+        sources.retain(|(.., sequences)| !sequences.is_empty());
         sources.sort_by_key(|(_, source, _)| source.author != owner);
-        let mut posts = Vec::new();
-        while posts.len() < post_count && !sources.is_empty() {
-            sources.retain_mut(|(slot, Source { author, revision, .. }, sequences)| {
-                let Some(sequence) = sequences.next_back() else { return false };
-                let post = PostKey { author: *author, sequence };
-                posts.push((*slot, PostVersion { post, revision: *revision }));
-                true
-            });
-        }
-        posts.truncate(post_count);
-        posts
+        let max_post_count = MAX_FEED_ENTRIES - self.list_visible_posts(0).count();
+        EvictedPosts { max_post_count, sources }
     }
 
     /// Counts, by slot, the newest posts of each source that certainly have an entry.
@@ -53,9 +87,4 @@ impl Feed {
             .map(|&(count, is_oldest_hidden)| count - u32::from(is_oldest_hidden))
             .collect()
     }
-}
-
-fn list_older_sequences(source: Source, retained_count: u32) -> RangeInclusive<u32> {
-    let head = AuthorHead { sequence: source.sequence, ..AuthorHead::default() };
-    head.get_sequence_floor() + 1..=source.sequence.saturating_sub(retained_count)
 }

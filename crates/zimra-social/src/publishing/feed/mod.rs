@@ -12,6 +12,7 @@
 //! next older entry, and their rows become hidden padding at the old end, which is overwritten first.
 
 mod evicted;
+mod history;
 mod removals;
 
 use std::cmp::Ordering;
@@ -23,7 +24,11 @@ use zimra_protocol::{AccountKey, CellId, PostKey};
 
 use super::head::AuthorHead;
 use super::packed_rows::PackedRows;
+use crate::Rules;
 use crate::recovery::SKIPPED_POSITION_COUNT;
+pub use evicted::EvictedPosts;
+use history::{Backfill, Replacement};
+pub use history::{FollowHistories, FollowHistory};
 
 /// The number of an author's latest posts that a follow brings into the feed.
 pub const BACKFILL_POST_COUNT: u32 = 20;
@@ -110,6 +115,14 @@ pub(super) enum FormerEntries {
     Replace,
     /// Shows the entries again, unless many posts have been missed since.
     Restore,
+    /// Like `Replace`, but counts only live posts, and updates the feed's [`FollowHistory`].
+    ReplaceAndRecord,
+}
+
+impl FormerEntries {
+    pub(super) fn from_rules(rules: Rules) -> Self {
+        if rules >= Rules::V0_5 { Self::ReplaceAndRecord } else { Self::Replace }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -207,27 +220,32 @@ impl Feed {
         self.newest_position
     }
 
-    /// Activates `author`, which is not an active source, delivers its latest posts, and returns
-    /// its slot.
+    /// Activates `author`, which is not an active source, and delivers its latest posts.
     pub(super) fn activate_source(
         &mut self,
         author: AccountKey,
         head: &AuthorHead,
         former_entries: FormerEntries,
-    ) -> u16 {
+    ) -> Backfill {
         let (slot, mut source) = self.find_source(author).unwrap_or_else(|| {
             (
                 self.allocate_slot(),
                 Source { author, is_active: false, is_hidden: false, sequence: 0, revision: 0 },
             )
         });
-        let should_replace = former_entries == FormerEntries::Replace;
+        let should_replace = former_entries != FormerEntries::Restore;
         let head = if should_replace && source.is_ahead_of(head) {
-            &self.reconstruct_head(source)
+            &self.reconstruct_head(source, former_entries)
         } else {
             head
         };
-        let last_skipped = head.sequence.saturating_sub(BACKFILL_POST_COUNT);
+        let last_skipped = match former_entries {
+            FormerEntries::ReplaceAndRecord => head.find_last_skipped(BACKFILL_POST_COUNT),
+            _ => head.sequence.saturating_sub(BACKFILL_POST_COUNT),
+        };
+        let entry_count = self.list_entries(0).filter(|it| it.slot == usize::from(slot)).count();
+        let sequences = source.sequence.saturating_sub(entry_count as u32) + 1..source.sequence + 1;
+        let replacement = Replacement { author, sequences, boundary: self.newest_position };
         if should_replace {
             self.remove_entries(slot.into());
         }
@@ -238,7 +256,7 @@ impl Feed {
         }
         self.set_source(slot.into(), Source { is_active: true, ..source });
         self.deliver_head(slot, author, head);
-        slot
+        Backfill { slot, last_skipped, replacement }
     }
 
     /// Stops deliveries from `author`. Returns its slot if it was active.
@@ -286,14 +304,20 @@ impl Feed {
         self.newest_position += SKIPPED_POSITION_COUNT;
     }
 
-    /// Returns the head that `source` received last. A post without an entry counts as deleted.
-    fn reconstruct_head(&self, source: Source) -> AuthorHead {
+    /// Returns the head that `source` received last. With `Replace`, a post without an entry counts
+    /// as deleted. Otherwise it counts as live, and a load omits it if it is not.
+    fn reconstruct_head(&self, source: Source, former_entries: FormerEntries) -> AuthorHead {
         let Source { author, sequence, revision, .. } = source;
         let mut entries = (self.list_entries(0))
             .filter(|entry| Source::from_row(self.sources.get(entry.slot)).author == author);
-        let latest = (1..=sequence).rev().take(BACKFILL_POST_COUNT as usize);
-        let mut deleted_sequences =
-            Vec::from_iter(latest.filter(|_| entries.next().is_none_or(|entry| entry.is_hidden)));
+        let latest = (1..=sequence).rev();
+        let mut deleted_sequences = if former_entries == FormerEntries::Replace {
+            let latest = latest.take(BACKFILL_POST_COUNT as usize);
+            Vec::from_iter(latest.filter(|_| entries.next().is_none_or(|entry| entry.is_hidden)))
+        } else {
+            let hidden = latest.zip(entries).filter(|(_, entry)| entry.is_hidden && entry.span > 0);
+            Vec::from_iter(hidden.map(|(sequence, _)| sequence))
+        };
         deleted_sequences.reverse();
         let mut head = AuthorHead { sequence, revision, deleted_sequences };
         head.set_hidden(source.is_hidden);

@@ -1,0 +1,100 @@
+//! What a feed's follows skipped and replaced. The ring holds neither.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::limits::MAX_FEED_ENTRIES;
+use zimra_protocol::{AccountKey, PostKey};
+
+use super::PackedRows;
+use crate::Table;
+use crate::checkpoint::checkpoint_fields;
+
+/// The posts whose entries a follow removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::publishing) struct Replacement {
+    pub(super) author: AccountKey,
+    pub(super) sequences: Range<u32>,
+    /// The boundary before the follow's own entries.
+    pub(super) boundary: u64,
+}
+
+/// What a follow did to a feed.
+pub(in crate::publishing) struct Backfill {
+    pub(in crate::publishing) slot: u16,
+    /// The number of the newest post that it did not deliver, or 0.
+    pub(super) last_skipped: u32,
+    pub(super) replacement: Replacement,
+}
+
+/// The history of each feed in which a follow has skipped or replaced a post.
+#[derive(Default)]
+pub struct FollowHistories {
+    by_account: Table<u32, FollowHistory>,
+}
+
+checkpoint_fields!(FollowHistories { by_account });
+
+impl FollowHistories {
+    /// Returns the history of the account `index`.
+    pub fn get_history(&self, index: u32) -> &FollowHistory {
+        static EMPTY_HISTORY: LazyLock<FollowHistory> = LazyLock::new(FollowHistory::default);
+        self.by_account.get(&index).unwrap_or_else(|| &EMPTY_HISTORY)
+    }
+
+    pub(in crate::publishing) fn record_backfill(&mut self, index: u32, backfill: Backfill) {
+        let is_complete = backfill.last_skipped == 0 && backfill.replacement.sequences.is_empty();
+        if !is_complete || self.by_account.contains_key(&index) {
+            self.by_account.get_or_default(index).record_backfill(backfill);
+        }
+    }
+}
+
+/// The [`Backfill`]s of one feed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FollowHistory {
+    /// By slot. A missing row is 0.
+    last_skipped: PackedRows<1>,
+    /// Oldest first, with at most `MAX_FEED_ENTRIES` posts in all, each of them once.
+    replacements: Vec<Replacement>,
+    /// `replacements` is incomplete for the boundaries below this one.
+    first_boundary: u64,
+}
+
+impl FollowHistory {
+    /// Lists the posts whose entries were replaced after `boundary`. Returns `None` if they are no
+    /// longer all known. Those that a follow delivered again have a new entry after `boundary`.
+    pub fn list_replaced_posts(&self, boundary: u64) -> Option<impl Iterator<Item = PostKey>> {
+        let later = self.replacements.iter().filter(move |it| it.boundary >= boundary);
+        (boundary >= self.first_boundary).then_some(later.flat_map(|it| {
+            it.sequences.clone().map(|sequence| PostKey { author: it.author, sequence })
+        }))
+    }
+
+    pub(super) fn get_last_skipped(&self, slot: u16) -> u32 {
+        let slot = usize::from(slot);
+        if slot < self.last_skipped.len() { self.last_skipped.get(slot)[0] as u32 } else { 0 }
+    }
+
+    fn record_backfill(&mut self, backfill: Backfill) {
+        let Backfill { slot, last_skipped, replacement } = backfill;
+        self.last_skipped.grow_to(usize::from(slot) + 1);
+        self.last_skipped.set(slot.into(), [last_skipped.into()]);
+        if replacement.sequences.is_empty() {
+            return;
+        }
+        for earlier in self.replacements.iter_mut().filter(|it| it.author == replacement.author) {
+            earlier.sequences.end = earlier.sequences.end.min(replacement.sequences.start);
+        }
+        self.replacements.retain(|earlier| !earlier.sequences.is_empty());
+        self.replacements.push(replacement);
+        while self.count_replaced_posts() > MAX_FEED_ENTRIES {
+            self.first_boundary = self.replacements.remove(0).boundary + 1;
+        }
+    }
+
+    fn count_replaced_posts(&self) -> usize {
+        self.replacements.iter().map(|it| it.sequences.len()).sum()
+    }
+}
