@@ -73,14 +73,14 @@ impl Client {
         Location::new(location.latitude, location.longitude)
             .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
         let schedule = cluster.get_schedule();
-        if !schedule.is_covered(location.to_cell()) {
+        let Some(location) = schedule.find_covered_location(location) else {
             let limit_degrees = schedule.get_constellation().latitude_limit_degrees;
             let detail = format!(
                 "latitude must be within {limit_degrees} degrees of the equator, but is {}",
                 location.latitude
             );
             return Err(Error::new(ErrorCode::OutsideCoverage, detail).with_field("latitude"));
-        }
+        };
         let shared = Arc::new(Shared {
             location,
             is_cluster_restored: cluster.get_config().restore_generation & STRICT_GENERATION_FLAG

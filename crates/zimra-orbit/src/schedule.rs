@@ -172,6 +172,20 @@ impl Schedule {
         Location::from_cell(cell).is_some_and(|centre| centre.latitude.abs() <= limit_degrees)
     }
 
+    /// Returns `None` if `location` is beyond the latitude limit. Otherwise returns it, moved toward
+    /// the equator as far as needed for its cell to be covered.
+    pub fn find_covered_location(&self, location: Location) -> Option<Location> {
+        const STEP_DEGREES: f64 = 0.01;
+        let Location { latitude, longitude } = location;
+        let is_valid = latitude.abs() <= self.get_constellation().latitude_limit_degrees
+            && longitude.is_finite();
+        let latitudes = std::iter::successors(is_valid.then_some(latitude), |latitude| {
+            Some(latitude - STEP_DEGREES.copysign(*latitude))
+        });
+        (latitudes.map(|latitude| Location { latitude, longitude }))
+            .find(|location| self.is_covered(location.to_cell()))
+    }
+
     /// Returns the tenure of `cell` that contains `time`, in constant time. A cell that is not
     /// covered has tenures too, but their owners may be out of its view.
     pub fn get_tenure(&self, cell: CellId, time: Timestamp) -> Tenure {

@@ -8,6 +8,8 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
 
+use crate::parse_errors::add_problem_document;
+
 const DISCARD_BUFFER_BYTES: usize = 16 * 1024;
 
 /// What a connection's task and its stream, which hyper owns, tell each other.
@@ -23,12 +25,15 @@ pub(crate) struct ClientStream<S> {
     /// Its one byte of buffer finds the end of the input without consuming any.
     stream: BufReader<S>,
     state: Arc<StreamState>,
+    /// The unsent rest of the response that replaces hyper's own error.
+    unsent_problem: Vec<u8>,
     is_output_closed: bool,
 }
 
 impl<S: AsyncRead> ClientStream<S> {
     pub(crate) fn new(stream: S, state: Arc<StreamState>) -> Self {
-        Self { stream: BufReader::with_capacity(1, stream), state, is_output_closed: false }
+        let stream = BufReader::with_capacity(1, stream);
+        Self { stream, state, unsent_problem: Vec::new(), is_output_closed: false }
     }
 }
 
@@ -57,6 +62,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.state.has_output.store(true, Ordering::Relaxed);
+        if let Some(output) = buffers.first()
+            && let Some(response) = add_problem_document(output)
+        {
+            self.unsent_problem = response;
+            return Poll::Ready(Ok(output.len()));
+        }
         Pin::new(&mut self.stream).poll_write_vectored(context, buffers)
     }
 
@@ -66,6 +77,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
 
     /// hyper reads nothing during a response, but flushes whenever its task wakes.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { stream, unsent_problem, .. } = &mut *self;
+        while !unsent_problem.is_empty() {
+            match ready!(Pin::new(&mut *stream).poll_write(context, unsent_problem))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                byte_count => drop(unsent_problem.drain(..byte_count)),
+            }
+        }
         if Pin::new(&mut self.stream).poll_flush(context)?.is_pending() {
             self.state.has_output.store(true, Ordering::Relaxed);
             return Poll::Pending;

@@ -330,6 +330,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn unparsable_request_gets_a_problem_document_also_after_another_request() {
+        let many_headers = format!("GET / HTTP/1.1\r\n{}\r\n", "A: 1\r\n".repeat(101));
+        let cases = [("GET / HTTP/1.1\r\nA B: 1\r\n\r\n", 400), (&many_headers, 431)];
+        for (request, status) in cases {
+            for previous in [&b""[..], HTTP1_REQUEST] {
+                let (mut client, _) =
+                    connect_in_memory(&[previous, request.as_bytes()].concat()).await;
+                let response = read_response(&mut client).await;
+                let (head, body) = response.rsplit_once("\r\n\r\n").unwrap();
+                let problem: serde_json::Value = serde_json::from_str(body).unwrap();
+                assert_eq!(problem["status"], status);
+                assert!(head.contains(&format!("content-length: {}\r\n", body.len())), "{head}");
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn event_stream_ends_when_its_client_closes() {
         let (mut client, server) = connect_in_memory(STREAM_REQUEST).await;
         client.read_u8().await.unwrap();

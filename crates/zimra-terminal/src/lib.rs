@@ -11,6 +11,7 @@ mod extract;
 mod model;
 mod monitoring;
 mod openapi;
+mod parse_errors;
 mod problem;
 mod routes;
 mod server;

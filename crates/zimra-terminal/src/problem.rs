@@ -41,7 +41,7 @@ pub struct Problem {
 }
 
 impl Problem {
-    fn new(status: StatusCode, code: &'static str, detail: Cow<'static, str>) -> Self {
+    pub(crate) fn new(status: StatusCode, code: &'static str, detail: Cow<'static, str>) -> Self {
         Self {
             r#type: "about:blank",
             title: status.canonical_reason().unwrap_or_default(),

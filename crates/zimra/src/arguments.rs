@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use zimra_admin::{AdminClient, Cluster, raise_descriptor_limit};
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_orbit::Location;
@@ -79,13 +79,12 @@ impl CellArguments {
 
 /// Returns the cell of `location`, or an error if the constellation does not cover it.
 pub(crate) fn find_covered_cell(cluster: &Cluster, location: Location) -> Result<CellId> {
-    ensure!(
-        cluster.schedule.is_covered(location.to_cell()),
-        "latitude {} is outside the coverage, which ends {} degrees from the equator",
-        location.latitude,
-        cluster.config.constellation.latitude_limit_degrees
-    );
-    Ok(location.to_cell())
+    cluster.schedule.find_covered_location(location).map(Location::to_cell).with_context(|| {
+        format!(
+            "latitude {} is outside the coverage, which ends {} degrees from the equator",
+            location.latitude, cluster.config.constellation.latitude_limit_degrees
+        )
+    })
 }
 
 fn parse_cell_centre(text: &str) -> Result<Location, &'static str> {

@@ -72,12 +72,10 @@ pub(super) fn select_home_cell(
         LocationError::Longitude(_) => create_field_error("longitude", error.to_string()),
         _ => create_field_error("latitude", error.to_string()),
     })?;
-    let cell = location.to_cell();
-    if !service.schedule.is_covered(cell) {
+    service.schedule.find_covered_location(location).map(Location::to_cell).ok_or_else(|| {
         let detail = format!("the constellation does not cover latitude {latitude}");
-        return Err(Error::new(ErrorCode::OutsideCoverage, detail).with_field("latitude"));
-    }
-    Ok(cell)
+        Error::new(ErrorCode::OutsideCoverage, detail).with_field("latitude")
+    })
 }
 
 /// This tests a password like a sign-in, so it counts towards the same limit.

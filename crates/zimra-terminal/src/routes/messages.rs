@@ -65,6 +65,11 @@ struct MessageQuery {
 
 impl MessageQuery {
     fn get_range(&self, id: ConversationId, is_restored: bool) -> Result<MessageRange> {
+        for (field, sequence) in [("after", self.after), ("before", self.before)] {
+            if sequence.is_some_and(|sequence| i64::try_from(sequence).is_err()) {
+                return Err(create_syntax_problem(field, format!("must be at most {}", i64::MAX)));
+            }
+        }
         match (self.after, self.before, &self.cursor) {
             (None, None, None) => Ok(MessageRange::Newest),
             (Some(sequence), None, None) => Ok(MessageRange::After(sequence)),

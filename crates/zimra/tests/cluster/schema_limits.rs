@@ -6,7 +6,6 @@ use crate::harness::Environment;
 use crate::http::{User, get_text, read_json};
 
 #[test]
-#[should_panic(expected = "the reply is no problem document")]
 fn request_with_too_many_headers_gets_a_problem_document() {
     let environment = Environment::new();
     let server = environment.start_cluster("");
@@ -17,7 +16,6 @@ fn request_with_too_many_headers_gets_a_problem_document() {
 }
 
 #[test]
-#[should_panic(expected = "after exceeds int64")]
 fn sequence_number_beyond_the_schema_is_refused() {
     let environment = Environment::new();
     let server = environment.start_cluster("");

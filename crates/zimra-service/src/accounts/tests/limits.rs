@@ -44,12 +44,14 @@ fn sign_up_that_loses_its_handle_leaves_no_password_hash() {
 }
 
 #[test]
-#[should_panic(expected = "the limit does not apply to the latitude")]
 fn coverage_ends_at_the_configured_latitude() {
     let cluster = TestCluster::new();
-    let errors = [("amara", 58.0), ("bashir", 58.01)].map(|(handle, latitude)| {
-        TestUser::open_session(&cluster, &build_sign_up(handle, PASSWORD, (latitude, 0.0))).err()
-    });
-    let expected = [None, Some(ErrorCode::OutsideCoverage)];
-    assert_eq!(errors, expected, "the limit does not apply to the latitude");
+    for longitude in 0..10 {
+        let errors = [("amara", 58.0), ("bashir", 58.01)].map(|(handle, latitude)| {
+            let (handle, home) = (format!("{handle}{longitude}"), (latitude, longitude.into()));
+            TestUser::open_session(&cluster, &build_sign_up(&handle, PASSWORD, home)).err()
+        });
+        let expected = [None, Some(ErrorCode::OutsideCoverage)];
+        assert_eq!(errors, expected, "the limit does not apply to the latitude");
+    }
 }
