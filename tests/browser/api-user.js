@@ -2,10 +2,8 @@
 
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
 
 export const PASSWORD = "correct horse";
-const RETRY_TIMEOUT_MS = 30_000;
 
 export class ApiUser {
   /** Creates an account at the terminal `url`. Its display name is its capitalized handle. */
@@ -18,23 +16,18 @@ export class ApiUser {
     return user;
   }
 
-  sendRequest(method, path, body, key = randomUUID()) {
-    const headers = { "Idempotency-Key": key };
+  sendRequest(method, path, body) {
+    const headers = { "Idempotency-Key": randomUUID() };
     if (this.credentials) headers.Authorization = `Bearer ${this.credentials.token}`;
     return fetch(`${this.url}/v1${path}`, { method, headers, body: JSON.stringify(body) });
   }
 
-  /** Returns the result of a request that must succeed, after the retries that the API asks for. */
+  /** Returns the result of a request that must succeed. */
   async callApi(method, path, body) {
-    const [key, deadline] = [randomUUID(), Date.now() + RETRY_TIMEOUT_MS];
-    for (;;) {
-      const response = await this.sendRequest(method, path, body, key);
-      const text = await response.text();
-      if (response.ok) return text && JSON.parse(text);
-      const canRetry = [429, 503].includes(response.status) && Date.now() < deadline;
-      assert.ok(canRetry, `${method} ${path} returned ${text}`);
-      await sleep(JSON.parse(text).retry_after_ms);
-    }
+    const response = await this.sendRequest(method, path, body);
+    const text = await response.text();
+    assert.ok(response.ok, `${method} ${path} returned ${text}`);
+    return text && JSON.parse(text);
   }
 
   /** Returns the id of the new post. */

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { clickButton, clickLink, readMessages, submitText } from "./actions.js";
+import { clickButton, clickLink, openTab, readMessages, submitText } from "./actions.js";
 import { startFixture } from "./fixture.js";
 import { saveScreenshot, waitUntil } from "./harness.js";
 
@@ -142,6 +142,90 @@ test("input", async (suite) => {
     await waitUntil("the reply is stored", async () => {
       return (await amara.callApi("GET", `/posts/${postId}/replies`)).items[0]?.text === "a draft";
     });
+  });
+
+  await suite.test(
+    "unsent text of an id from before a restore is sent or shown",
+    async (context) => {
+      const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+      const page = await openScreen(context, amara, "feed");
+      await page.locator("textarea").fill("draft");
+      const oldId = "A".repeat(22);
+      const paths = ["/posts", `/conversations/${oldId}/messages`];
+      // The page must not run meanwhile.
+      await page.goto(`${cluster.url}/healthz`);
+      const items = paths.map((path, key) => [
+        `zimra.outbox.${rafi.id}.${key}`,
+        { key: `${key}`, path, body: { text: `queued ${key}` } },
+      ]);
+      items.push(["zimra.credentials", { ...amara.credentials, account_id: rafi.id }]);
+      await page.evaluate((items) => {
+        for (const [name, value] of items) localStorage.setItem(name, JSON.stringify(value));
+      }, items);
+      // The page learns its new id before it can send anything.
+      await page.route("**/v1/posts", (route) => route.abort());
+      await page.goto(cluster.url);
+      await waitUntil("the page has the new id", async () => {
+        const { origins } = await page.context().storageState();
+        const stored = origins[0].localStorage.find(({ name }) => name === "zimra.credentials");
+        return JSON.parse(stored.value).account_id === amara.id;
+      });
+      await page.unroute("**/v1/posts");
+      await page.locator("article:not(.pending)").getByText("queued 0").waitFor();
+      assert.equal(await page.locator("textarea").inputValue(), "draft");
+      await openTab(page, "Chats");
+      await clickButton(page.locator(".pending", { hasText: "queued 1" }), "Discard");
+      await page.locator("#unread-count:empty").waitFor({ state: "attached" });
+    },
+  );
+
+  /** Stores the page's next write of `pattern`, runs `change`, and then loses the reply. */
+  const loseReply = (page, pattern, change) => {
+    let isLost = false;
+    return page.route(pattern, async (route) => {
+      if (isLost || route.request().method() !== "POST") return route.continue();
+      isLost = true;
+      await change(await (await route.fetch()).json());
+      await route.abort();
+    });
+  };
+
+  await suite.test("Retry does not repeat a post that a suspension hid", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "feed");
+    const problem = { status: 403, json: { status: 403, code: "suspended" } };
+    await loseReply(page, "**/v1/posts", () =>
+      page.route("**/v1/posts", (route) => route.fulfill(problem), { times: 1 }),
+    );
+    await submitText(page, "hello");
+    await clickButton(page, "Retry");
+    await page.locator(".pending").waitFor({ state: "detached" });
+    assert.equal((await amara.callApi("GET", "/accounts/me")).post_count, 1);
+  });
+
+  await suite.test("a stored message is not marked as not sent", async (context) => {
+    const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    const page = await openScreen(context, amara, `chat/${await amara.createConversation([rafi])}`);
+    const problem = { status: 403, json: { status: 403, code: "suspended" } };
+    await loseReply(page, "**/messages", () =>
+      page.route("**/messages", (route) => route.fulfill(problem), { times: 1 }),
+    );
+    await submitText(page, "hello");
+    await page.getByText("A message could not be sent.").waitFor();
+    await readMessages(page, 1);
+    await page.locator("#unread-count:empty").waitFor({ state: "attached" });
+  });
+
+  await suite.test("a late acknowledgement does not show a deleted post", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "feed");
+    await loseReply(page, "**/v1/posts", ({ post_id }) =>
+      amara.callApi("DELETE", `/posts/${post_id}`),
+    );
+    await page.route("**/v1/feed?since=*", (route) => route.abort());
+    await submitText(page, "deleted");
+    await page.locator(".pending").waitFor({ state: "detached" });
+    assert.equal(await page.locator("article").count(), 0);
   });
 
   assert.deepEqual(violations, []);

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { clickAndAnswer, clickButton, setName, submitText } from "./actions.js";
 import { PASSWORD } from "./api-user.js";
@@ -11,6 +12,8 @@ import { waitUntil } from "./harness.js";
 const FEED_ENTRY_COUNT = 200;
 
 const findText = (page, text) => page.getByText(text, { exact: true });
+
+const UNAVAILABLE = { status: 503, json: { status: 503, code: "unavailable" } };
 
 test("lists", async (suite) => {
   const { violations, signUp, openScreen } = await startFixture(suite);
@@ -143,6 +146,41 @@ test("lists", async (suite) => {
       items.map(({ account_id }) => account_id),
       [selam.id],
     );
+  });
+
+  await suite.test("a thread shows its post while its replies are unavailable", async (context) => {
+    const amara = await signUp("amara");
+    const postId = await amara.createPost("question");
+    const page = await openScreen(context, amara, "people");
+    await page.route("**/replies", (route) => route.fulfill(UNAVAILABLE));
+    await page.evaluate(`location.hash = "#/post/${postId}"`);
+    await page.locator("article").getByText("question").waitFor();
+  });
+
+  await suite.test("unavailable conversations are loaded one at a time", async (context) => {
+    const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    for (let index = 0; index < 8; index += 1) await rafi.createConversation([amara], "Market");
+    await waitUntil("all are listed", async () => {
+      return (await amara.callApi("GET", "/conversations")).items.length === 8;
+    });
+    const page = await openScreen(context, amara, "chats");
+    await page.route("**/v1/conversations?*", async (route) => {
+      const json = await (await route.fetch()).json();
+      json.items.forEach((item) => (item.kind = "unavailable"));
+      await route.fulfill({ json });
+    });
+    let [requestCount, activeCount, maxActiveCount] = [0, 0, 0];
+    await page.route("**/v1/conversations/*", async (route) => {
+      maxActiveCount = Math.max(maxActiveCount, (activeCount += 1));
+      await sleep(50);
+      [requestCount, activeCount] = [requestCount + 1, activeCount - 1];
+      await route.fulfill(UNAVAILABLE);
+    });
+    await page.reload();
+    await waitUntil("each was requested twice", () => requestCount >= 16);
+    assert.equal(maxActiveCount, 1);
+    await page.unrouteAll({ behavior: "wait" });
+    await page.getByRole("link", { name: "Market" }).nth(7).waitFor();
   });
 
   assert.deepEqual(violations, []);

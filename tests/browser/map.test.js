@@ -122,38 +122,29 @@ test("map of a cluster whose orbits are too slow for a handoff", async (suite) =
       const { cell } = await getStatus(` --at ${LAGOS}`);
       const state = await (await gapPage.waitForResponse(/admin\/state/)).json();
       // The holder of lease 3 is dead, so a terminal that did not poll it earlier lacks that lease.
-      state.handoffs.items = [1, 2, 4].map((lease_number) => {
+      // A failed election used number 5.
+      state.handoffs.items = [1, 2, 4, 6].map((lease_number) => {
         return {
           cell,
           time_us: state.time_us,
           owner: 10 + lease_number,
           lease_number,
+          previous_number: Math.min(lease_number - 1, 4),
           is_planned: false,
         };
       });
       await gapPage.route(/admin\/state\?$/, (route) => route.fulfill({ json: state }));
       await gapPage.reload();
       await gapPage.getByText("election 11 → 12").waitFor();
+      await gapPage.getByText("election 14 → 16").waitFor();
       assert.match(await gapPage.locator("#handoffs").textContent(), /4election +→ 14/);
     },
   );
 
   await suite.test("killing the owner shows an election and an unhealthy cluster", async () => {
-    const { owner, lease_number } = await getStatus(` --at ${LAGOS}`);
+    const { owner } = await getStatus(` --at ${LAGOS}`);
     await runCommand(`fault kill --at ${LAGOS} --duration-ms 600000`);
-    const findNextLease = async () => {
-      const leases = await page
-        .locator("#handoffs li")
-        .evaluateAll((items) =>
-          items.map((item) => [...item.children].map((child) => child.textContent)),
-        );
-      return leases.findLast(([number]) => Number(number) > lease_number);
-    };
-    await waitUntil("the next lease is listed", findNextLease);
-    const [newLeaseNumber, description] = await findNextLease();
-    // A failed election also uses a lease number.
-    const previousOwner = Number(newLeaseNumber) === lease_number + 1 ? owner.id : "";
-    assert.match(description, new RegExp(`^election ${previousOwner} →`));
+    await page.getByText(`election ${owner.id} →`).waitFor();
     await page.getByText("31 of 32 satellites up").waitFor();
     await page.getByText("Unhealthy").waitFor();
     await saveScreenshot(page, "map-failover");

@@ -29,6 +29,8 @@ pub(crate) struct Handoff {
     time_us: Timestamp,
     owner: SatelliteId,
     lease_number: LeaseNumber,
+    /// The number of the lease before it. Failed elections use the numbers between.
+    previous_number: LeaseNumber,
     /// Whether the lease came by transfer, not by an election.
     is_planned: bool,
 }
@@ -81,9 +83,21 @@ impl Poller {
             let Ok(AdminResponse::LeaseEvents(events)) = result else { continue };
             for TimedLeaseEvent { time: time_us, event, .. } in events {
                 self.event_times.insert(owner, time_us);
-                if let LeaseEvent::Acquired { cell, lease_number, by_transfer: is_planned } = event
+                if let LeaseEvent::Acquired {
+                    cell,
+                    lease_number,
+                    previous_number,
+                    by_transfer: is_planned,
+                } = event
                 {
-                    handoffs.push(Handoff { cell, time_us, owner, lease_number, is_planned });
+                    handoffs.push(Handoff {
+                        cell,
+                        time_us,
+                        owner,
+                        lease_number,
+                        previous_number,
+                        is_planned,
+                    });
                 }
             }
         }

@@ -43,7 +43,11 @@ export class Model {
     this.cells = new Map(state.cells.map((cell) => [cell.cell, cell]));
     this.hasAllCells = state.has_all_cells;
     this.isConnected = true;
-    for (const handoff of state.handoffs.items) handoff.previousOwner = this.#recordLease(handoff);
+    for (const handoff of state.handoffs.items) {
+      const previous = this.#recordLease(handoff);
+      if (previous?.lease_number === handoff.previous_number)
+        handoff.previousOwner = previous.owner;
+    }
     for (const cell of state.cells) {
       this.#recordLease(cell);
       // Handoffs are polled after cells, so they can be newer.
@@ -78,15 +82,15 @@ export class Model {
   }
 
   /**
-   * Returns the previous owner, if the lease directly follows the newest known one. A dead
-   * satellite reports no leases, so it may have held one in a gap.
+   * Returns the newest lease that was known before. A dead satellite reports no leases, so that
+   * need not be the previous one.
    * @param {Cell | Handoff} lease
    */
   #recordLease({ cell, owner, lease_number }) {
     const previous = this.#newestLeases.get(cell);
     if (owner === null || lease_number <= (previous?.lease_number ?? 0)) return undefined;
     this.#newestLeases.set(cell, { owner, lease_number });
-    return previous?.lease_number === lease_number - 1 ? previous.owner : undefined;
+    return previous;
   }
 
   /** @param {MapState} state */

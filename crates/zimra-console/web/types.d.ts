@@ -43,6 +43,7 @@ export interface Handoff {
   time_us: number;
   owner: number;
   lease_number: number;
+  previous_number: number;
   is_planned: boolean;
   /** Added by the model, if it has seen the previous lease. */
   previousOwner?: number;

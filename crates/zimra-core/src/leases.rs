@@ -124,7 +124,7 @@ impl Leases {
             Event::ProposalAbandoned { proposal, .. } => {
                 self.groups.proposals.borrow_mut().abandon_proposal(proposal);
             }
-            Event::LeaseAcquired { group, lease_number, by_transfer } => {
+            Event::LeaseAcquired { group, lease_number, by_transfer, .. } => {
                 self.acquire_lease(group, lease_number, by_transfer);
             }
             Event::Readable { group } => {
@@ -157,8 +157,13 @@ impl Leases {
             _ => None,
         };
         Some(match *event {
-            Event::LeaseAcquired { group, lease_number, by_transfer } => {
-                LeaseEvent::Acquired { cell: get_active_cell(group)?, lease_number, by_transfer }
+            Event::LeaseAcquired { group, lease_number, previous_number, by_transfer } => {
+                LeaseEvent::Acquired {
+                    cell: get_active_cell(group)?,
+                    lease_number,
+                    previous_number,
+                    by_transfer,
+                }
             }
             Event::LeaseReleased { group, lease_number, successor } => {
                 LeaseEvent::Released { cell: get_active_cell(group)?, lease_number, successor }

@@ -56,6 +56,7 @@ mod tests {
         let create_event = |lease_number| LeaseEvent::Acquired {
             cell: CellId(1),
             lease_number,
+            previous_number: 0,
             by_transfer: true,
         };
         (0..MAX_EVENT_COUNT as u64 + 5).for_each(|number| ring.record_event(create_event(number)));

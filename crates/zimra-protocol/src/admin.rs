@@ -191,8 +191,13 @@ pub struct TimedLeaseEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum LeaseEvent {
-    /// The satellite may propose under the lease.
-    Acquired { cell: CellId, lease_number: LeaseNumber, by_transfer: bool },
+    /// The satellite may propose under the lease, which follows the lease `previous_number`.
+    Acquired {
+        cell: CellId,
+        lease_number: LeaseNumber,
+        previous_number: LeaseNumber,
+        by_transfer: bool,
+    },
     /// The satellite stopped proposing. A planned handoff has a successor.
     Released { cell: CellId, lease_number: LeaseNumber, successor: Option<SatelliteId> },
     /// The satellite received a complete checkpoint.

@@ -117,8 +117,14 @@ pub enum Event<M: StateMachine> {
     AppliedAfterTransfer { group: GroupId, output: M::Output },
     /// The outcome of `proposal` is unknown: its command may still be committed.
     ProposalAbandoned { group: GroupId, proposal: ProposalId },
-    /// This satellite became the holder, and may propose.
-    LeaseAcquired { group: GroupId, lease_number: LeaseNumber, by_transfer: bool },
+    /// This satellite became the holder, and may propose. `previous_number` is that of the lease
+    /// whose log it continues, or 0 if that is unknown. Failed elections use the numbers between.
+    LeaseAcquired {
+        group: GroupId,
+        lease_number: LeaseNumber,
+        previous_number: LeaseNumber,
+        by_transfer: bool,
+    },
     /// `Engine::read_state` turned from `None` to `Some`.
     Readable { group: GroupId },
     /// This satellite stopped being the holder. `successor` is set after a planned transfer.

@@ -90,9 +90,22 @@ export function loadResource(path, signal) {
  * @param {AbortSignal} [signal]
  */
 export function findResource(path, signal) {
-  return loadResource(path, signal).catch((error) => {
-    if (error.code !== "not_found") throw error;
-  });
+  return loadResource(path, signal).catch(ignoreNotFound);
+}
+
+/** @param {ApiError} error */
+export function ignoreNotFound(error) {
+  if (error.code !== "not_found") throw error;
+}
+
+/**
+ * Like `loadResource`, but retries run one at a time, because those for an unreachable cell would
+ * occupy all connections.
+ * @param {string} path
+ */
+export function loadInBackground(path, isQueued = false) {
+  const call = () => callApi("GET", path).finally(() => (isQueued = true));
+  return retryCall(() => (isQueued ? navigator.locks.request("zimra.retry", call) : call()));
 }
 
 /**

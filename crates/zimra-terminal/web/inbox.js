@@ -1,6 +1,6 @@
 // The user's conversations, kept current by the event stream.
 
-import { loadResource, waitForRetry } from "./api.js";
+import { loadInBackground, loadResource, waitForRetry } from "./api.js";
 import { Emitter } from "./dom.js";
 import { isOwnAccount } from "./session.js";
 import { eventReceived, joinStream } from "./shared-stream.js";
@@ -82,7 +82,8 @@ export async function loadConversation(conversationId) {
   try {
     while (pendingLoads.get(conversationId)) {
       pendingLoads.set(conversationId, false);
-      mergeConversation(await loadResource(`/conversations/${conversationId}`));
+      const isQueued = conversations.get(conversationId)?.kind === "unavailable";
+      mergeConversation(await loadInBackground(`/conversations/${conversationId}`, isQueued));
       inboxChanged.emit();
     }
   } finally {

@@ -3,7 +3,12 @@
 import { ApiError, connectivityChanged, loadResource } from "./api.js";
 import { getElement, getScreenUrl, showToast } from "./dom.js";
 import { conversations, followEvents, inboxChanged, loadOlderConversations } from "./inbox.js";
-import { listRefusedConversationIds, outboxChanged, resumeOutbox } from "./outbox.js";
+import {
+  listRefusedConversationIds,
+  migrateOutbox,
+  outboxChanged,
+  resumeOutbox,
+} from "./outbox.js";
 import { keepScrollPosition } from "./scroll.js";
 import { credentials, replaceCredentials, sessionSignal } from "./session.js";
 import { handleRevocation, sendRevocations } from "./sign-out.js";
@@ -88,7 +93,8 @@ function showUnreadCount() {
  * @param {Credentials} stored
  */
 async function refreshAccountId(stored) {
-  const { account_id } = await loadResource("/accounts/me");
+  const { account_id, handle } = await loadResource("/accounts/me");
+  migrateOutbox(account_id, handle);
   if (account_id !== stored.account_id) replaceCredentials({ ...stored, account_id });
 }
 

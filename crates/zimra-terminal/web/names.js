@@ -1,6 +1,6 @@
 // The names of the accounts that a conversation mentions, including its former members.
 
-import { findResource } from "./api.js";
+import { ignoreNotFound, loadInBackground } from "./api.js";
 import { Emitter } from "./dom.js";
 import { conversations } from "./inbox.js";
 import { isOwnAccount } from "./session.js";
@@ -34,6 +34,7 @@ export function getMemberName(conversationId, accountId) {
 /** @param {string} accountId */
 async function loadName(accountId) {
   namesByAccountId.set(accountId, LOADING_NAME);
-  namesByAccountId.set(accountId, getDisplayName(await findResource(`/accounts/${accountId}`)));
+  const account = await loadInBackground(`/accounts/${accountId}`).catch(ignoreNotFound);
+  namesByAccountId.set(accountId, getDisplayName(account));
   nameLoaded.emit();
 }

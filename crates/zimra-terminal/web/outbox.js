@@ -4,7 +4,7 @@
 // acknowledged. So a reload, a lost reply or a second tab neither loses nor duplicates it. The
 // entries of one target are sent one at a time, by whichever tab has the target's lock.
 
-import { ApiError, callApi, generateKey, retryCall } from "./api.js";
+import { ApiError, callApi, findResource, generateKey, retryCall } from "./api.js";
 import { Emitter, showToast } from "./dom.js";
 import { credentials, sessionSignal } from "./session.js";
 import { loadReadSequence, recordSkippedMessages } from "./skipped-messages.js";
@@ -18,6 +18,8 @@ export const entryAcknowledged = new Emitter();
 
 /** @type {StoredMap<OutboxEntry>} */
 const entries = new StoredMap(STORAGE_NAME);
+/** @type {StoredMap<{account_id: string, handle: string}>} */
+const owners = new StoredMap("outbox-owner");
 /** @type {Set<string>} */
 const flushingTargets = new Set();
 
@@ -44,19 +46,15 @@ export function listRefusedConversationIds() {
  * @param {number[]} [readSequences]
  */
 export function enqueueWrite(path, body, readSequences) {
-  const position = (listEntries().at(-1)?.position ?? 0) + 1;
-  const entry = { key: generateKey(), position, path, body, readSequences };
-  storeEntry(entry);
-  flushTarget(entry);
+  enqueueEntry({ key: generateKey(), path, body, readSequences });
 }
 
 /**
- * Sends a refused entry again with a new key, because the refusal is remembered for the old one.
+ * Keeps the key at first, because an attempt before the refusal may have been stored.
  * @param {OutboxEntry} entry
  */
 export function retryEntry({ key, path, body }) {
-  enqueueWrite(path, body);
-  removeEntry(key);
+  enqueueEntry({ key, path, body, isRetry: true });
 }
 
 /** @param {string} key */
@@ -67,16 +65,42 @@ export function removeEntry(key) {
 
 export function clearOutbox() {
   entries.clear();
+  owners.delete(`${credentials?.account_id}`);
+}
+
+/**
+ * Moves the entries that the account has under its ids from before a restore.
+ * @param {string} account_id
+ * @param {string} handle
+ */
+export function migrateOutbox(account_id, handle) {
+  const earlier = owners.values().filter((owner) => owner.handle === handle);
+  for (const id of [credentials?.account_id, ...earlier.map((owner) => owner.account_id)]) {
+    if (id === account_id) continue;
+    const [source, destination] = [id, account_id].map((it) => new StoredMap(`outbox.${it}`));
+    source.values().forEach((entry) => destination.set(entry.key, entry));
+    source.clear();
+    owners.delete(`${id}`);
+  }
+  owners.set(account_id, { account_id, handle });
+  flushTargets();
 }
 
 /** Sends the entries that an earlier page left, and those that another tab leaves when it closes. */
 export function resumeOutbox() {
-  const flushTargets = () => {
-    outboxChanged.emit();
-    listEntries().forEach(flushTarget);
-  };
   addEventListener("storage", flushTargets, { signal: sessionSignal });
   flushTargets();
+}
+
+function flushTargets() {
+  outboxChanged.emit();
+  listEntries().forEach(flushTarget);
+}
+
+/** @param {OutboxEntry} entry */
+function enqueueEntry(entry) {
+  storeEntry({ ...entry, position: (listEntries().at(-1)?.position ?? 0) + 1 });
+  flushTarget(entry);
 }
 
 /** @param {OutboxEntry} entry */
@@ -130,14 +154,23 @@ async function sendNextEntry(target) {
   const entry = findUnsentEntry(target);
   if (!entry) return;
   try {
-    const result = await retryCall(() => attemptEntry(entry));
+    // This waits for the end of a suspension, which refuses even the repeat of a stored write.
+    if (entry.isRetry) await findResource("/accounts/me");
+    let result = await retryCall(() => attemptEntry(entry));
     if ("sequence" in result) recordSkippedMessages(result, entry.readSequences ?? []);
+    // A repeat is acknowledged even if its post has been deleted since.
+    else result = await findResource(`/posts/${result.post_id}`);
     removeEntry(entry.key);
-    entryAcknowledged.emit(result);
+    if (result) entryAcknowledged.emit(result);
   } catch (error) {
     // With a revoked token, the entry waits for the next sign-in.
     if (!(error instanceof ApiError) || error.code === "unauthenticated") throw error;
-    updateEntry({ ...entry, refusal: error.message });
+    if (entry.isRetry && entries.get(entry.key)) {
+      // The refusal is remembered for this key.
+      storeEntry({ ...entry, key: generateKey(), isRetry: false });
+      return removeEntry(entry.key);
+    }
+    updateEntry({ ...entry, refusal: error.message, isOrphan: error.code === "not_found" });
     // The entry itself may be on another screen.
     showToast(`A ${getConversationId(entry) ? "message" : "post"} could not be sent.`);
   }

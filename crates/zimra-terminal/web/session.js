@@ -11,7 +11,7 @@ export const credentials = JSON.parse(storedText ?? "null");
 export const sessionSignal = controller.signal;
 /** What the sign-in screen says about the end of the last session. */
 export const signOutNotice = localStorage.getItem(NOTICE_KEY);
-export const DRAFT_PREFIX = `zimra.draft.${credentials?.account_id}.`;
+export const DRAFT_PREFIX = `zimra.draft.${credentials?.session_id}.`;
 
 /**
  * @param {Credentials | null} value
@@ -37,7 +37,8 @@ function isObsolete() {
 
 function endSession() {
   controller.abort();
-  sessionStorage.clear();
+  // A restore changes only the account id, and keeps the drafts.
+  if (!localStorage.getItem(STORAGE_KEY)?.includes(`${credentials?.token}`)) sessionStorage.clear();
   location.replace("/");
 }
 

@@ -89,6 +89,10 @@ interface OutboxEntry {
   body: { text: string; reply_to?: string };
   /** For a message, the read positions that were known before each attempt. */
   readSequences?: number[];
+  /** Whether the user retries it after a refusal of this key. */
+  isRetry?: boolean;
+  /** Whether its conversation or thread does not exist. */
+  isOrphan?: boolean;
   /** Why the write was refused permanently. */
   refusal?: string;
 }

@@ -108,7 +108,7 @@ impl Handoffs {
                 self.releases.insert(cell, (time, satellite));
             }
             LeaseEvent::Released { .. } => {}
-            LeaseEvent::Acquired { cell, by_transfer, lease_number } => {
+            LeaseEvent::Acquired { cell, by_transfer, lease_number, .. } => {
                 self.lease_numbers.insert(cell, lease_number);
                 if by_transfer {
                     *self.transfer_counts.entry(cell).or_default() += 1;

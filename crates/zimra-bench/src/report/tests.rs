@@ -36,9 +36,17 @@ fn create_logs(cell: CellId) -> SatelliteLogs {
     let successor = Some(SatelliteId(2));
     let events = [
         (1, 10_000, LeaseEvent::Released { cell, lease_number: 1, successor }),
-        (2, 10_004, LeaseEvent::Acquired { cell, lease_number: 2, by_transfer: true }),
+        (
+            2,
+            10_004,
+            LeaseEvent::Acquired { cell, lease_number: 2, previous_number: 1, by_transfer: true },
+        ),
         (3, 20_000, LeaseEvent::Staged { cell, checkpoint_bytes: 3000, account_count: 2 }),
-        (3, 51_000, LeaseEvent::Acquired { cell, lease_number: 3, by_transfer: false }),
+        (
+            3,
+            51_000,
+            LeaseEvent::Acquired { cell, lease_number: 3, previous_number: 2, by_transfer: false },
+        ),
     ];
     let mut logs = SatelliteLogs::new();
     for (satellite, offset_ms, event) in events {

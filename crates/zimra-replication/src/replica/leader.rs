@@ -83,6 +83,7 @@ impl<M: StateMachine> Replica<M> {
             catch_up: CatchUpState::Idle,
             is_readable_awaited: Cell::new(true),
         };
+        let previous = self.log.get_position(leader.term_start_index.saturating_sub(1));
         self.set_role(context, RoleState::Leader(Box::new(leader)));
         for satellite in self.log.get_membership().list_satellites() {
             self.add_follower(context, satellite);
@@ -90,6 +91,7 @@ impl<M: StateMachine> Replica<M> {
         context.emit(Event::LeaseAcquired {
             group: self.group,
             lease_number: self.term,
+            previous_number: previous.map_or(0, |position| position.term),
             by_transfer,
         });
     }

@@ -11,7 +11,13 @@ import {
   messageReceived,
 } from "../inbox.js";
 import { getMemberName, nameLoaded } from "../names.js";
-import { enqueueWrite, entryAcknowledged, listEntries, outboxChanged } from "../outbox.js";
+import {
+  enqueueWrite,
+  entryAcknowledged,
+  listEntries,
+  outboxChanged,
+  removeEntry,
+} from "../outbox.js";
 import { isOwnAccount } from "../session.js";
 import { clearSkippedMessages } from "../skipped-messages.js";
 import { describeMessage, getTitle } from "./chats.js";
@@ -138,9 +144,13 @@ class Transcript {
   }
 
   #updatePending() {
+    /** @param {OutboxEntry} entry */
+    const isStored = ({ key }) => this.#messages.some((it) => it.idempotency_key === key);
+    const misreported = listEntries(this.path).find((entry) => entry.refusal && isStored(entry));
+    if (misreported) return removeEntry(misreported.key);
     // A message's event may arrive before its acknowledgement.
     const bubbles = listEntries(this.path)
-      .filter(({ key }) => !this.#messages.some((message) => message.idempotency_key === key))
+      .filter((entry) => !isStored(entry))
       .map((entry) =>
         createElement(
           "div",

@@ -14,6 +14,7 @@ import {
   renderScrollArea,
   renderTime,
 } from "./components.js";
+import { POSTS_PATH, renderPendingEntries } from "./posts.js";
 
 const PAGE_ROW_COUNT = 20;
 
@@ -40,7 +41,8 @@ export function renderChats(signal) {
   nameLoaded.addListener(updateRows, signal);
   loadInbox().then(updateRows);
   const action = createElement("a", { className: "link", href: "#/new-chat" }, "New chat");
-  return [renderHeader("Chats", { action }), renderScrollArea(list)];
+  const orphans = renderPendingEntries(signal, (it) => it.isOrphan && it.path !== POSTS_PATH);
+  return [renderHeader("Chats", { action }), renderScrollArea(orphans, list)];
 }
 
 /** @param {Conversation} conversation */

@@ -10,7 +10,7 @@ import {
   renderList,
   renderScrollArea,
 } from "./components.js";
-import { POSTS_PATH, findPostElement, renderPendingPosts, renderPost } from "./posts.js";
+import { POSTS_PATH, findPostElement, renderPendingEntries, renderPost } from "./posts.js";
 
 const PAGE_POST_COUNT = 20;
 /** `removed_post_ids` covers this many entries. */
@@ -25,7 +25,11 @@ export function renderFeed(signal) {
   );
   return [
     renderHeader("Feed"),
-    renderScrollArea(composer, renderPendingPosts(signal), feed.element),
+    renderScrollArea(
+      composer,
+      renderPendingEntries(signal, ({ path }) => path === POSTS_PATH),
+      feed.element,
+    ),
   ];
 }
 

@@ -65,15 +65,15 @@ export function renderPost(post) {
 }
 
 /**
- * Shows the posts in the outbox: all of them, or the replies to `postId`.
+ * Shows the entries of the outbox that `isShown` accepts.
  * @param {AbortSignal} signal
- * @param {string} [postId]
+ * @param {(entry: OutboxEntry) => unknown} isShown
  */
-export function renderPendingPosts(signal, postId) {
+export function renderPendingEntries(signal, isShown) {
   const container = createElement("div");
   const updateEntries = () => {
-    const articles = listEntries(POSTS_PATH)
-      .filter((entry) => !postId || entry.body.reply_to === postId)
+    const articles = listEntries()
+      .filter(isShown)
       .map((entry) =>
         createElement(
           "article",

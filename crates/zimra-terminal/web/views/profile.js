@@ -1,6 +1,6 @@
 // An account's profile and posts.
 
-import { callApi, findResource } from "../api.js";
+import { callApi, findResource, ignoreNotFound } from "../api.js";
 import { createElement } from "../dom.js";
 import { entryAcknowledged } from "../outbox.js";
 import { isOwnAccount } from "../session.js";
@@ -58,9 +58,7 @@ export function renderProfile(signal, accountId) {
     loadSummary();
   }, signal);
   loadCard();
-  appendPage(posts, `/accounts/${accountId}/posts`, renderPost, signal).catch((error) => {
-    if (error.code !== "not_found") throw error;
-  });
+  appendPage(posts, `/accounts/${accountId}/posts`, renderPost, signal).catch(ignoreNotFound);
   // Sign out must not wait for an answer from the terminal.
   const action = isOwn ? renderButton("Sign out", "link", signOut) : undefined;
   return [renderHeader("Profile", { action }), area];

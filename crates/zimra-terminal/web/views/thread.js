@@ -10,13 +10,13 @@ import {
   renderList,
   renderScrollArea,
 } from "./components.js";
-import { POSTS_PATH, postDeleted, renderPendingPosts, renderPost } from "./posts.js";
+import { POSTS_PATH, postDeleted, renderPendingEntries, renderPost } from "./posts.js";
 
 /** @type {View} */
 export function renderThread(signal, postId) {
   const parent = renderList("This post is no longer available.");
-  parent.ariaBusy = "true";
   const replies = renderList("No replies yet.");
+  parent.ariaBusy = replies.ariaBusy = "true";
   // The user's new replies wait here until a loaded page has them.
   const newReplies = createElement("div", { className: "new-replies" });
   const heading = createElement("h2", {}, "Replies");
@@ -25,40 +25,46 @@ export function renderThread(signal, postId) {
     enqueueWrite(POSTS_PATH, { text, reply_to: postId }),
   );
   let pageCount = 1;
-  let loadCount = 0;
+  let [postLoadCount, loadCount] = [0, 0];
   const moreButton = renderButton("Show more", "link more", () => {
     pageCount += 1;
-    return refreshThread();
+    return refreshReplies();
   });
-  const refreshThread = async () => {
+  const refreshPost = async () => {
+    const loadNumber = (postLoadCount += 1);
+    const post = await findResource(`/posts/${postId}`, signal);
+    if (loadNumber < postLoadCount) return;
+    parent.ariaBusy = null;
+    section.hidden = composer.hidden = !post;
+    updateChildren(parent, post ? [renderPost(post)] : []);
+  };
+  const refreshReplies = async () => {
     const loadNumber = (loadCount += 1);
-    const [post, { items, next_cursor }] = await Promise.all([
-      findResource(`/posts/${postId}`, signal),
+    const [{ items, next_cursor }] = await Promise.all([
       loadReplies(postId, pageCount, signal),
       ...[...newReplies.children].map(async (reply) => {
         if (!(await findResource(reply.id.replace("post-", "/posts/"), signal))) reply.remove();
       }),
     ]);
     if (loadNumber < loadCount) return;
-    parent.ariaBusy = null;
-    section.hidden = composer.hidden = !post;
-    updateChildren(parent, post ? [renderPost(post)] : []);
+    replies.ariaBusy = null;
     updateChildren(replies, [...items.map(renderPost), ...(next_cursor ? [moreButton] : [])]);
-  };
-  const followThread = async () => {
-    for (;;) {
-      await refreshThread();
-      await waitForRefresh(signal);
-    }
   };
   entryAcknowledged.addListener((result) => {
     if ("post_id" in result && result.reply_to === postId) newReplies.append(renderPost(result));
   }, signal);
-  postDeleted.addListener(refreshThread, signal);
-  followThread();
+  // A reply's cell may be unreachable while the post's is not.
+  [refreshPost, refreshReplies].forEach(async (refresh) => {
+    postDeleted.addListener(refresh, signal);
+    for (; ; await waitForRefresh(signal)) await refresh();
+  });
   return [
     renderHeader("Post", { backUrl: "#/feed" }),
-    renderScrollArea(parent, section, renderPendingPosts(signal, postId)),
+    renderScrollArea(
+      parent,
+      section,
+      renderPendingEntries(signal, ({ body }) => body.reply_to === postId),
+    ),
     composer,
   ];
 }
