@@ -14,25 +14,25 @@ export const connectivityChanged = new Emitter();
 
 /** A problem document, or a request that got no complete answer. */
 export class ApiError extends Error {
-  /**
-   * @param {Problem} problem
-   * @param {string} [method]
-   */
-  constructor(problem, method) {
-    super(describeProblem(problem));
-    this.code = problem.code;
-    this.isAccountDeleted = problem.detail === "the account is deleted";
-    // A suspension can end, so screens wait for that. What the user writes meanwhile is refused.
-    const awaitsReinstatement = problem.code === "suspended" && method !== "POST";
-    this.isRetryable = problem.status === 429 || problem.status >= 500 || awaitsReinstatement;
-    this.retryAfterMs = problem.retry_after_ms ?? 0;
-  }
+	/**
+	 * @param {Problem} problem
+	 * @param {string} [method]
+	 */
+	constructor(problem, method) {
+		super(describeProblem(problem));
+		this.code = problem.code;
+		this.isAccountDeleted = problem.detail === "the account is deleted";
+		// A suspension can end, so screens wait for that. What the user writes meanwhile is refused.
+		const awaitsReinstatement = problem.code === "suspended" && method !== "POST";
+		this.isRetryable = problem.status === 429 || problem.status >= 500 || awaitsReinstatement;
+		this.retryAfterMs = problem.retry_after_ms ?? 0;
+	}
 }
 
 /** @type {(cause?: Error) => never} */
 export function throwNetworkError(cause) {
-  if (cause?.name !== "AbortError") connectivityChanged.emit("offline");
-  throw new ApiError({ status: 503, code: "network" });
+	if (cause?.name !== "AbortError") connectivityChanged.emit("offline");
+	throw new ApiError({ status: 503, code: "network" });
 }
 
 /**
@@ -42,25 +42,25 @@ export function throwNetworkError(cause) {
  * @param {RequestOptions} options
  */
 export async function sendRequest(method, path, options) {
-  const { body, key, token = credentials?.token, signal, keepalive } = options;
-  const headers = new Headers();
-  if (token) headers.set("Authorization", `Bearer ${token}`);
-  if (body) headers.set("Content-Type", "application/json");
-  if (method !== "GET") headers.set("Idempotency-Key", key ?? generateKey());
-  const response = await fetch(`/v1${path}`, {
-    method,
-    headers,
-    keepalive,
-    body: JSON.stringify(body),
-    signal: signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  }).catch(throwNetworkError);
-  if (!response.ok) {
-    const error = new ApiError(await response.json().catch(throwNetworkError), method);
-    if (error.code === "suspended") connectivityChanged.emit("suspended");
-    throw error;
-  }
-  connectivityChanged.emit("online");
-  return response;
+	const { body, key, token = credentials?.token, signal, keepalive } = options;
+	const headers = new Headers();
+	if (token) headers.set("Authorization", `Bearer ${token}`);
+	if (body) headers.set("Content-Type", "application/json");
+	if (method !== "GET") headers.set("Idempotency-Key", key ?? generateKey());
+	const response = await fetch(`/v1${path}`, {
+		method,
+		headers,
+		keepalive,
+		body: JSON.stringify(body),
+		signal: signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+	}).catch(throwNetworkError);
+	if (!response.ok) {
+		const error = new ApiError(await response.json().catch(throwNetworkError), method);
+		if (error.code === "suspended") connectivityChanged.emit("suspended");
+		throw error;
+	}
+	connectivityChanged.emit("online");
+	return response;
 }
 
 /**
@@ -71,8 +71,8 @@ export async function sendRequest(method, path, options) {
  * @param {string} [key]
  */
 export async function callApi(method, path, body, key) {
-  const response = await sendRequest(method, path, { body, key });
-  return response.status === 204 ? null : response.json().catch(throwNetworkError);
+	const response = await sendRequest(method, path, { body, key });
+	return response.status === 204 ? null : response.json().catch(throwNetworkError);
 }
 
 /**
@@ -81,7 +81,7 @@ export async function callApi(method, path, body, key) {
  * @param {AbortSignal} [signal]
  */
 export function loadResource(path, signal) {
-  return retryCall(() => callApi("GET", path), signal);
+	return retryCall(() => callApi("GET", path), signal);
 }
 
 /**
@@ -90,12 +90,12 @@ export function loadResource(path, signal) {
  * @param {AbortSignal} [signal]
  */
 export function findResource(path, signal) {
-  return loadResource(path, signal).catch(ignoreNotFound);
+	return loadResource(path, signal).catch(ignoreNotFound);
 }
 
 /** @param {ApiError} error */
 export function ignoreNotFound(error) {
-  if (error.code !== "not_found") throw error;
+	if (error.code !== "not_found") throw error;
 }
 
 /**
@@ -104,8 +104,8 @@ export function ignoreNotFound(error) {
  * @param {string} path
  */
 export function loadInBackground(path, isQueued = false) {
-  const call = () => callApi("GET", path).finally(() => (isQueued = true));
-  return retryCall(() => (isQueued ? navigator.locks.request("zimra.retry", call) : call()));
+	const call = () => callApi("GET", path).finally(() => (isQueued = true));
+	return retryCall(() => (isQueued ? navigator.locks.request("zimra.retry", call) : call()));
 }
 
 /**
@@ -113,8 +113,8 @@ export function loadInBackground(path, isQueued = false) {
  * @returns {Promise<Profile>}
  */
 export function lookUpHandle(handle) {
-  const query = new URLSearchParams({ handle: handle.trim().replace(/^@/, "") });
-  return callApi("GET", `/accounts/lookup?${query}`);
+	const query = new URLSearchParams({ handle: handle.trim().replace(/^@/, "") });
+	return callApi("GET", `/accounts/lookup?${query}`);
 }
 
 /**
@@ -124,17 +124,17 @@ export function lookUpHandle(handle) {
  * @param {AbortSignal} [signal]
  */
 export async function retryCall(call, signal = sessionSignal) {
-  for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-    signal.throwIfAborted();
-    try {
-      const result = await call();
-      signal.throwIfAborted();
-      return result;
-    } catch (error) {
-      if (!(error instanceof ApiError && error.isRetryable)) throw error;
-      await waitForRetry(error.retryAfterMs + backoffMs * (0.5 + Math.random() / 2));
-    }
-  }
+	for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
+		signal.throwIfAborted();
+		try {
+			const result = await call();
+			signal.throwIfAborted();
+			return result;
+		} catch (error) {
+			if (!(error instanceof ApiError && error.isRetryable)) throw error;
+			await waitForRetry(error.retryAfterMs + backoffMs * (0.5 + Math.random() / 2));
+		}
+	}
 }
 
 /**
@@ -142,10 +142,10 @@ export async function retryCall(call, signal = sessionSignal) {
  * @param {number} delayMs
  */
 export function waitForRetry(delayMs) {
-  return new Promise((resolve) => {
-    setTimeout(resolve, delayMs);
-    addEventListener("online", resolve, { signal: AbortSignal.timeout(delayMs) });
-  });
+	return new Promise((resolve) => {
+		setTimeout(resolve, delayMs);
+		addEventListener("online", resolve, { signal: AbortSignal.timeout(delayMs) });
+	});
 }
 
 /**
@@ -153,14 +153,14 @@ export function waitForRetry(delayMs) {
  * @param {AbortSignal} signal
  */
 export async function waitForRefresh(signal) {
-  do {
-    await waitForRetry(REFRESH_INTERVAL_MS);
-    signal.throwIfAborted();
-  } while (document.hidden);
+	do {
+		await waitForRetry(REFRESH_INTERVAL_MS);
+		signal.throwIfAborted();
+	} while (document.hidden);
 }
 
 /** Returns a UUIDv7. */
 export function generateKey() {
-  const time = Date.now().toString(16).padStart(12, "0");
-  return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+	const time = Date.now().toString(16).padStart(12, "0");
+	return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
 }

@@ -11,11 +11,11 @@ const TOAST_DURATION_MS = 5000;
  * @returns {HTMLElementTagNameMap[Tag]}
  */
 export function createElement(tag, properties = {}, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  for (const child of children) {
-    if (child) element.append(child);
-  }
-  return element;
+	const element = Object.assign(document.createElement(tag), properties);
+	for (const child of children) {
+		if (child) element.append(child);
+	}
+	return element;
 }
 
 /**
@@ -24,31 +24,31 @@ export function createElement(tag, properties = {}, ...children) {
  * @param {Element[]} children
  */
 export function updateChildren(parent, children) {
-  const expected = new Set(children);
-  for (const child of [...parent.children]) {
-    if (!expected.has(child)) child.remove();
-  }
-  for (const [index, child] of [...expected].entries()) {
-    if (parent.children[index] !== child) parent.insertBefore(child, parent.children.item(index));
-  }
+	const expected = new Set(children);
+	for (const child of [...parent.children]) {
+		if (!expected.has(child)) child.remove();
+	}
+	for (const [index, child] of [...expected].entries()) {
+		if (parent.children[index] !== child) parent.insertBefore(child, parent.children.item(index));
+	}
 }
 
 /** @param {string} id The id of an element in index.html. */
 export function getElement(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
+	return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
 export function getScreenUrl() {
-  return location.hash || "#/feed";
+	return location.hash || "#/feed";
 }
 
 let toastTimer = 0;
 
 /** @param {string} text */
 export function showToast(text) {
-  const toast = Object.assign(getElement("toast"), { textContent: text, hidden: false });
-  clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => toast.toggleAttribute("hidden", true), TOAST_DURATION_MS);
+	const toast = Object.assign(getElement("toast"), { textContent: text, hidden: false });
+	clearTimeout(toastTimer);
+	toastTimer = setTimeout(() => toast.toggleAttribute("hidden", true), TOAST_DURATION_MS);
 }
 
 /**
@@ -56,20 +56,20 @@ export function showToast(text) {
  * @template [T=void]
  */
 export class Emitter {
-  /** @type {Set<(value: T) => void>} */
-  #listeners = new Set();
+	/** @type {Set<(value: T) => void>} */
+	#listeners = new Set();
 
-  /**
-   * @param {(value: T) => void} listener
-   * @param {AbortSignal} [signal] Removes the listener.
-   */
-  addListener(listener, signal) {
-    this.#listeners.add(listener);
-    signal?.addEventListener("abort", () => this.#listeners.delete(listener));
-  }
+	/**
+	 * @param {(value: T) => void} listener
+	 * @param {AbortSignal} [signal] Removes the listener.
+	 */
+	addListener(listener, signal) {
+		this.#listeners.add(listener);
+		signal?.addEventListener("abort", () => this.#listeners.delete(listener));
+	}
 
-  /** @param {T} value */
-  emit(value) {
-    this.#listeners.forEach((listener) => listener(value));
-  }
+	/** @param {T} value */
+	emit(value) {
+		this.#listeners.forEach((listener) => listener(value));
+	}
 }

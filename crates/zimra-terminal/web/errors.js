@@ -2,44 +2,44 @@
 
 /** @type {Record<string, string>} */
 const TEXTS_BY_CODE = {
-  network: "Zimra is not reachable. Check your connection.",
-  invalid_credentials: "The handle or password is wrong.",
-  handle_taken: "That handle is taken. Choose another.",
-  forbidden: "You are not allowed to do that.",
-  blocked: "One of you has blocked the other, or the account is deleted.",
-  suspended: "Your account is suspended.",
-  not_found: "That is no longer available.",
-  cursor_expired: "This list has changed. Open it again.",
-  limit_exceeded: "You have reached the limit of members, follows or blocks.",
-  outside_coverage: "Zimra does not cover your location.",
-  rate_limited: "Too many attempts. Wait a moment, and try again.",
-  outcome_unknown: "That may not have been saved. Try again.",
+	network: "Zimra is not reachable. Check your connection.",
+	invalid_credentials: "The handle or password is wrong.",
+	handle_taken: "That handle is taken. Choose another.",
+	forbidden: "You are not allowed to do that.",
+	blocked: "One of you has blocked the other, or the account is deleted.",
+	suspended: "Your account is suspended.",
+	not_found: "That is no longer available.",
+	cursor_expired: "This list has changed. Open it again.",
+	limit_exceeded: "You have reached the limit of members, follows or blocks.",
+	outside_coverage: "Zimra does not cover your location.",
+	rate_limited: "Too many attempts. Wait a moment, and try again.",
+	outcome_unknown: "That may not have been saved. Try again.",
 };
 
 /** @type {Record<string, string>} Each key is a code and a field. */
 const TEXTS_BY_FIELD = {
-  "not_found handle": "Nobody has that handle.",
-  "forbidden role": "A group needs an admin. Make another member an admin first.",
-  "invalid_credentials password": "The password is wrong.",
-  "invalid_credentials current_password": "The current password is wrong.",
+	"not_found handle": "Nobody has that handle.",
+	"forbidden role": "A group needs an admin. Make another member an admin first.",
+	"invalid_credentials password": "The password is wrong.",
+	"invalid_credentials current_password": "The current password is wrong.",
 };
 
 /** @type {Record<string, string>} What a field that is invalid or too large must be. */
 const RULES_BY_FIELD = {
-  handle: "A handle has 3 to 30 letters from a to z, digits or underscores.",
-  password: "A password needs at least 8 characters, and at most about 1,000.",
-  display_name: "A name must be one short line of visible text.",
-  title: "A title must be one short line of visible text.",
-  bio: "The bio is too long.",
-  text: "The text is too long.",
-  member_ids: "Name at least one other person, and at most 1,023.",
+	handle: "A handle has 3 to 30 letters from a to z, digits or underscores.",
+	password: "A password needs at least 8 characters, and at most about 1,000.",
+	display_name: "A name must be one short line of visible text.",
+	title: "A title must be one short line of visible text.",
+	bio: "The bio is too long.",
+	text: "The text is too long.",
+	member_ids: "Name at least one other person, and at most 1,023.",
 };
 
 /** @param {Problem} problem */
 export function describeProblem({ code, field = "" }) {
-  const isInvalid = code === "invalid_request" || code === "too_large";
-  const text = isInvalid
-    ? (RULES_BY_FIELD[field] ?? "That is not possible.")
-    : (TEXTS_BY_FIELD[`${code} ${field}`] ?? TEXTS_BY_CODE[code]);
-  return text ?? "Zimra is busy. Try again in a moment.";
+	const isInvalid = code === "invalid_request" || code === "too_large";
+	const text = isInvalid
+		? (RULES_BY_FIELD[field] ?? "That is not possible.")
+		: (TEXTS_BY_FIELD[`${code} ${field}`] ?? TEXTS_BY_CODE[code]);
+	return text ?? "Zimra is busy. Try again in a moment.";
 }

@@ -32,20 +32,20 @@ const pendingLoads = new Map();
 
 /** Returns the conversations, most recently active first. */
 export function listConversations() {
-  const ranks = [...activityRanks].sort(([, first], [, second]) => second - first);
-  return ranks.flatMap(([conversationId]) => conversations.get(conversationId) ?? []);
+	const ranks = [...activityRanks].sort(([, first], [, second]) => second - first);
+	return ranks.flatMap(([conversationId]) => conversations.get(conversationId) ?? []);
 }
 
 /** Loads the first page, once. Whatever happens after it resolves arrives as an event. */
 export function loadInbox() {
-  return (firstPage ??= loadPage(""));
+	return (firstPage ??= loadPage(""));
 }
 
 /** Loads the other pages, because any conversation may be unread. */
 export async function loadOlderConversations() {
-  for (let page = await loadInbox(); page.next_cursor;) {
-    page = await loadPage(`&limit=${MAX_PAGE_ITEMS}&cursor=${page.next_cursor}`);
-  }
+	for (let page = await loadInbox(); page.next_cursor;) {
+		page = await loadPage(`&limit=${MAX_PAGE_ITEMS}&cursor=${page.next_cursor}`);
+	}
 }
 
 /**
@@ -53,22 +53,22 @@ export async function loadOlderConversations() {
  * @returns {Promise<SyncList<Conversation>>}
  */
 async function loadPage(query) {
-  const page = await loadResource(`/conversations?allow_unresolved=true${query}`);
-  for (const conversation of page.items) {
-    const id = conversation.conversation_id;
-    if (!activityRanks.has(id)) activityRanks.set(id, -activityRanks.size);
-    // Events keep a known conversation current, and the page may be older.
-    if (conversations.has(id)) continue;
-    if (conversation.kind === "unresolved") {
-      // Its numbers are null.
-      const numbers = { last_sequence: 0, read_sequence: 0, unread_count: 0 };
-      Object.assign(conversation, { kind: "unavailable" }, numbers);
-    }
-    conversations.set(id, conversation);
-    if (conversation.kind === "unavailable") loadConversation(id);
-  }
-  inboxChanged.emit();
-  return page;
+	const page = await loadResource(`/conversations?allow_unresolved=true${query}`);
+	for (const conversation of page.items) {
+		const id = conversation.conversation_id;
+		if (!activityRanks.has(id)) activityRanks.set(id, -activityRanks.size);
+		// Events keep a known conversation current, and the page may be older.
+		if (conversations.has(id)) continue;
+		if (conversation.kind === "unresolved") {
+			// Its numbers are null.
+			const numbers = { last_sequence: 0, read_sequence: 0, unread_count: 0 };
+			Object.assign(conversation, { kind: "unavailable" }, numbers);
+		}
+		conversations.set(id, conversation);
+		if (conversation.kind === "unavailable") loadConversation(id);
+	}
+	inboxChanged.emit();
+	return page;
 }
 
 /**
@@ -76,39 +76,39 @@ async function loadPage(query) {
  * @param {string} conversationId
  */
 export async function loadConversation(conversationId) {
-  const isPending = pendingLoads.has(conversationId);
-  pendingLoads.set(conversationId, true);
-  if (isPending) return;
-  try {
-    while (pendingLoads.get(conversationId)) {
-      pendingLoads.set(conversationId, false);
-      const isQueued = conversations.get(conversationId)?.kind === "unavailable";
-      mergeConversation(await loadInBackground(`/conversations/${conversationId}`, isQueued));
-      inboxChanged.emit();
-    }
-  } finally {
-    pendingLoads.delete(conversationId);
-  }
+	const isPending = pendingLoads.has(conversationId);
+	pendingLoads.set(conversationId, true);
+	if (isPending) return;
+	try {
+		while (pendingLoads.get(conversationId)) {
+			pendingLoads.set(conversationId, false);
+			const isQueued = conversations.get(conversationId)?.kind === "unavailable";
+			mergeConversation(await loadInBackground(`/conversations/${conversationId}`, isQueued));
+			inboxChanged.emit();
+		}
+	} finally {
+		pendingLoads.delete(conversationId);
+	}
 }
 
 /** Applies events for the life of the page, and resumes after the last one on every reconnect. */
 export async function followEvents() {
-  eventReceived.addListener(applyEvent);
-  joinStream((await loadInbox()).since_cursor);
+	eventReceived.addListener(applyEvent);
+	joinStream((await loadInbox()).since_cursor);
 }
 
 /** @param {StreamEvent} event */
 function applyEvent({ name, data }) {
-  const isJoin = name === "conversation" && !data.deleted_sequence;
-  if (name === "message" || isJoin) activityRanks.set(data.conversation_id, (newestRank += 1));
-  const conversation = conversations.get(data.conversation_id);
-  if (name === "message") messageReceived.emit(data);
-  if (data.deleted_sequence) messageDeleted.emit(data);
-  const isApplied =
-    conversation && (name === "read" ? applyRead : applyMessage)(conversation, data);
-  // Not awaited, so that one unreachable conversation delays no other.
-  if (!isApplied) loadConversation(data.conversation_id);
-  inboxChanged.emit();
+	const isJoin = name === "conversation" && !data.deleted_sequence;
+	if (name === "message" || isJoin) activityRanks.set(data.conversation_id, (newestRank += 1));
+	const conversation = conversations.get(data.conversation_id);
+	if (name === "message") messageReceived.emit(data);
+	if (data.deleted_sequence) messageDeleted.emit(data);
+	const isApplied =
+		conversation && (name === "read" ? applyRead : applyMessage)(conversation, data);
+	// Not awaited, so that one unreachable conversation delays no other.
+	if (!isApplied) loadConversation(data.conversation_id);
+	inboxChanged.emit();
 }
 
 /**
@@ -117,10 +117,10 @@ function applyEvent({ name, data }) {
  * @param {{sequence: number}} event
  */
 function applyRead(conversation, { sequence }) {
-  if (sequence <= conversation.read_sequence) return true;
-  if (sequence < conversation.last_sequence) return false;
-  Object.assign(conversation, { read_sequence: sequence, unread_count: 0 });
-  return true;
+	if (sequence <= conversation.read_sequence) return true;
+	if (sequence < conversation.last_sequence) return false;
+	Object.assign(conversation, { read_sequence: sequence, unread_count: 0 });
+	return true;
 }
 
 /**
@@ -129,13 +129,13 @@ function applyRead(conversation, { sequence }) {
  * @param {Message} message
  */
 function applyMessage(conversation, message) {
-  const { kind, sequence, sender_id } = message;
-  if (kind !== "text" || sequence > conversation.last_sequence + 1) return false;
-  if (sequence <= conversation.last_sequence) return true;
-  Object.assign(conversation, { last_message: message, last_sequence: sequence });
-  if (isOwnAccount(sender_id)) return applyRead(conversation, message);
-  if (sequence > conversation.read_sequence) conversation.unread_count += 1;
-  return true;
+	const { kind, sequence, sender_id } = message;
+	if (kind !== "text" || sequence > conversation.last_sequence + 1) return false;
+	if (sequence <= conversation.last_sequence) return true;
+	Object.assign(conversation, { last_message: message, last_sequence: sequence });
+	if (isOwnAccount(sender_id)) return applyRead(conversation, message);
+	if (sequence > conversation.read_sequence) conversation.unread_count += 1;
+	return true;
 }
 
 /**
@@ -143,13 +143,13 @@ function applyMessage(conversation, message) {
  * @param {Conversation} update
  */
 function mergeConversation(update) {
-  const { conversation_id, kind, title, peer, members } = update;
-  const known = conversations.get(conversation_id) ?? update;
-  const isOvertaken =
-    known.last_sequence > update.last_sequence || known.read_sequence > update.read_sequence;
-  conversations.set(
-    conversation_id,
-    isOvertaken ? { ...known, kind, title, peer, members } : update,
-  );
-  if (isOvertaken) waitForRetry(RELOAD_DELAY_MS).then(() => loadConversation(conversation_id));
+	const { conversation_id, kind, title, peer, members } = update;
+	const known = conversations.get(conversation_id) ?? update;
+	const isOvertaken =
+		known.last_sequence > update.last_sequence || known.read_sequence > update.read_sequence;
+	conversations.set(
+		conversation_id,
+		isOvertaken ? { ...known, kind, title, peer, members } : update,
+	);
+	if (isOvertaken) waitForRetry(RELOAD_DELAY_MS).then(() => loadConversation(conversation_id));
 }

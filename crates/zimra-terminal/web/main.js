@@ -4,10 +4,10 @@ import { ApiError, connectivityChanged, loadResource } from "./api.js";
 import { getElement, getScreenUrl, showToast } from "./dom.js";
 import { conversations, followEvents, inboxChanged, loadOlderConversations } from "./inbox.js";
 import {
-  listRefusedConversationIds,
-  migrateOutbox,
-  outboxChanged,
-  resumeOutbox,
+	listRefusedConversationIds,
+	migrateOutbox,
+	outboxChanged,
+	resumeOutbox,
 } from "./outbox.js";
 import { keepScrollPosition } from "./scroll.js";
 import { credentials, replaceCredentials, sessionSignal } from "./session.js";
@@ -25,67 +25,67 @@ import { renderThread } from "./views/thread.js";
 
 /** @type {Map<string, View>} */
 const VIEWS = new Map([
-  ["feed", renderFeed],
-  ["post", renderThread],
-  ["chats", renderChats],
-  ["chat", renderChat],
-  ["new-chat", renderNewChat],
-  ["members", renderMembers],
-  ["people", renderPeople],
-  ["profile", renderProfile],
-  ["settings", renderSettings],
+	["feed", renderFeed],
+	["post", renderThread],
+	["chats", renderChats],
+	["chat", renderChat],
+	["new-chat", renderNewChat],
+	["members", renderMembers],
+	["people", renderPeople],
+	["profile", renderProfile],
+	["settings", renderSettings],
 ]);
 
 let screenController = new AbortController();
 
 function showScreen() {
-  screenController.abort();
-  screenController = new AbortController();
-  // The pattern keeps a crafted link from steering an API call to another path.
-  const [, name = "feed", id = ""] = location.hash.match(/^#\/([\w-]+)(?:\/([\w-]+))?$/) ?? [];
-  const renderView = VIEWS.get(name) ?? renderFeed;
-  getElement("screen").replaceChildren(...renderView(screenController.signal, id));
-  keepScrollPosition(getScreenUrl(), screenController.signal);
-  const navigation = getElement("navigation");
-  navigation.hidden = name === "chat";
-  for (const link of navigation.querySelectorAll("a")) {
-    link.ariaCurrent = link.hash === getScreenUrl() ? "page" : null;
-  }
+	screenController.abort();
+	screenController = new AbortController();
+	// The pattern keeps a crafted link from steering an API call to another path.
+	const [, name = "feed", id = ""] = location.hash.match(/^#\/([\w-]+)(?:\/([\w-]+))?$/) ?? [];
+	const renderView = VIEWS.get(name) ?? renderFeed;
+	getElement("screen").replaceChildren(...renderView(screenController.signal, id));
+	keepScrollPosition(getScreenUrl(), screenController.signal);
+	const navigation = getElement("navigation");
+	navigation.hidden = name === "chat";
+	for (const link of navigation.querySelectorAll("a")) {
+		link.ariaCurrent = link.hash === getScreenUrl() ? "page" : null;
+	}
 }
 
 /** Also removes all that the previous user could see, without waiting for the terminal. */
 function showSignIn() {
-  screenController.abort();
-  document.title = "Zimra";
-  for (const id of ["navigation", "toast"]) getElement(id).hidden = true;
-  showConnectivity("online");
-  const form = renderSignIn();
-  // The reload that follows the end of a session would discard the user's input.
-  for (const control of form.elements) control.toggleAttribute("disabled", sessionSignal.aborted);
-  getElement("screen").replaceChildren(form);
+	screenController.abort();
+	document.title = "Zimra";
+	for (const id of ["navigation", "toast"]) getElement(id).hidden = true;
+	showConnectivity("online");
+	const form = renderSignIn();
+	// The reload that follows the end of a session would discard the user's input.
+	for (const control of form.elements) control.toggleAttribute("disabled", sessionSignal.aborted);
+	getElement("screen").replaceChildren(form);
 }
 
 /** The content security policy admits a script's URL only from the policy of this name. */
 function registerServiceWorker() {
-  const options = { createScriptURL: () => "/service-worker.js" };
-  const policy = globalThis.trustedTypes?.createPolicy("service-worker", options) ?? options;
-  // It fails while the terminal is unreachable. The next page tries again.
-  navigator.serviceWorker?.register(policy.createScriptURL("")).catch(() => {});
+	const options = { createScriptURL: () => "/service-worker.js" };
+	const policy = globalThis.trustedTypes?.createPolicy("service-worker", options) ?? options;
+	// It fails while the terminal is unreachable. The next page tries again.
+	navigator.serviceWorker?.register(policy.createScriptURL("")).catch(() => {});
 }
 
 /** @param {Connectivity} connectivity */
 function showConnectivity(connectivity) {
-  getElement("offline-banner").hidden = connectivity !== "offline";
-  getElement("suspension-banner").hidden = connectivity !== "suspended";
+	getElement("offline-banner").hidden = connectivity !== "offline";
+	getElement("suspension-banner").hidden = connectivity !== "suspended";
 }
 
 /** Counts the conversations that have an unread or a refused message. */
 function showUnreadCount() {
-  const unread = [...conversations.values()].filter(countUnreadMessages);
-  const unreadIds = unread.map(({ conversation_id }) => conversation_id);
-  const count = new Set([...unreadIds, ...listRefusedConversationIds()]).size;
-  getElement("unread-count").textContent = count ? String(count) : "";
-  document.title = count ? `(${count}) Zimra` : "Zimra";
+	const unread = [...conversations.values()].filter(countUnreadMessages);
+	const unreadIds = unread.map(({ conversation_id }) => conversation_id);
+	const count = new Set([...unreadIds, ...listRefusedConversationIds()]).size;
+	getElement("unread-count").textContent = count ? String(count) : "";
+	document.title = count ? `(${count}) Zimra` : "Zimra";
 }
 
 /**
@@ -93,33 +93,33 @@ function showUnreadCount() {
  * @param {Credentials} stored
  */
 async function refreshAccountId(stored) {
-  const { account_id, handle } = await loadResource("/accounts/me");
-  migrateOutbox(account_id, handle);
-  if (account_id !== stored.account_id) replaceCredentials({ ...stored, account_id });
+	const { account_id, handle } = await loadResource("/accounts/me");
+	migrateOutbox(account_id, handle);
+	if (account_id !== stored.account_id) replaceCredentials({ ...stored, account_id });
 }
 
 // Every failed action ends here, so no screen needs its own error display.
 addEventListener("unhandledrejection", (event) => {
-  const { name, code, message, isAccountDeleted } = event.reason;
-  if (code === "unauthenticated") handleRevocation(isAccountDeleted);
-  else if (name !== "AbortError") showToast(message);
-  // Any other error is a defect, which the console must show.
-  if (name === "AbortError" || event.reason instanceof ApiError) event.preventDefault();
+	const { name, code, message, isAccountDeleted } = event.reason;
+	if (code === "unauthenticated") handleRevocation(isAccountDeleted);
+	else if (name !== "AbortError") showToast(message);
+	// Any other error is a defect, which the console must show.
+	if (name === "AbortError" || event.reason instanceof ApiError) event.preventDefault();
 });
 
 registerServiceWorker();
 sendRevocations();
 if (credentials) {
-  sessionSignal.addEventListener("abort", showSignIn);
-  addEventListener("hashchange", showScreen, { signal: sessionSignal });
-  inboxChanged.addListener(showUnreadCount, sessionSignal);
-  outboxChanged.addListener(showUnreadCount, sessionSignal);
-  connectivityChanged.addListener(showConnectivity, sessionSignal);
-  showScreen();
-  resumeOutbox();
-  followEvents();
-  loadOlderConversations();
-  refreshAccountId(credentials);
+	sessionSignal.addEventListener("abort", showSignIn);
+	addEventListener("hashchange", showScreen, { signal: sessionSignal });
+	inboxChanged.addListener(showUnreadCount, sessionSignal);
+	outboxChanged.addListener(showUnreadCount, sessionSignal);
+	connectivityChanged.addListener(showConnectivity, sessionSignal);
+	showScreen();
+	resumeOutbox();
+	followEvents();
+	loadOlderConversations();
+	refreshAccountId(credentials);
 } else {
-  showSignIn();
+	showSignIn();
 }

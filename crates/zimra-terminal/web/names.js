@@ -14,7 +14,7 @@ const namesByAccountId = new Map();
 
 /** @param {Account} [account] Its names are empty if it is deleted, suspended or unreachable. */
 export function getDisplayName(account) {
-  return account?.display_name || "Unavailable account";
+	return account?.display_name || "Unavailable account";
 }
 
 /**
@@ -23,18 +23,18 @@ export function getDisplayName(account) {
  * @param {string} accountId
  */
 export function getMemberName(conversationId, accountId) {
-  if (isOwnAccount(accountId)) return "You";
-  const members = conversations.get(conversationId)?.members;
-  const member = members?.find(({ account_id }) => account_id === accountId);
-  if (member) return getDisplayName(member);
-  if (!namesByAccountId.has(accountId)) loadName(accountId);
-  return namesByAccountId.get(accountId) ?? LOADING_NAME;
+	if (isOwnAccount(accountId)) return "You";
+	const members = conversations.get(conversationId)?.members;
+	const member = members?.find(({ account_id }) => account_id === accountId);
+	if (member) return getDisplayName(member);
+	if (!namesByAccountId.has(accountId)) loadName(accountId);
+	return namesByAccountId.get(accountId) ?? LOADING_NAME;
 }
 
 /** @param {string} accountId */
 async function loadName(accountId) {
-  namesByAccountId.set(accountId, LOADING_NAME);
-  const account = await loadInBackground(`/accounts/${accountId}`).catch(ignoreNotFound);
-  namesByAccountId.set(accountId, getDisplayName(account));
-  nameLoaded.emit();
+	namesByAccountId.set(accountId, LOADING_NAME);
+	const account = await loadInBackground(`/accounts/${accountId}`).catch(ignoreNotFound);
+	namesByAccountId.set(accountId, getDisplayName(account));
+	nameLoaded.emit();
 }

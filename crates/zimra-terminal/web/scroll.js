@@ -15,10 +15,10 @@ const positionsByUrl = new Map();
  * @param {AbortSignal} signal
  */
 export function keepScrollPosition(url, signal) {
-  const area = getElement("screen").querySelector(".scroll-area");
-  if (!area) return;
-  restorePosition(url, area, signal);
-  signal.addEventListener("abort", () => savePosition(url, area));
+	const area = getElement("screen").querySelector(".scroll-area");
+	if (!area) return;
+	restorePosition(url, area, signal);
+	signal.addEventListener("abort", () => savePosition(url, area));
 }
 
 /**
@@ -26,13 +26,13 @@ export function keepScrollPosition(url, signal) {
  * @param {Element} area
  */
 function savePosition(url, area) {
-  const items = [...area.querySelectorAll("[id]")];
-  const item = items.find((item) => getTopPx(item) >= getTopPx(area));
-  positionsByUrl.delete(url);
-  if (!item || !area.scrollTop) return;
-  positionsByUrl.set(url, { itemId: item.id, topPx: getTopPx(item), itemCount: items.length });
-  const [oldestUrl] = positionsByUrl.keys();
-  if (positionsByUrl.size > MAX_POSITION_COUNT) positionsByUrl.delete(oldestUrl);
+	const items = [...area.querySelectorAll("[id]")];
+	const item = items.find((item) => getTopPx(item) >= getTopPx(area));
+	positionsByUrl.delete(url);
+	if (!item || !area.scrollTop) return;
+	positionsByUrl.set(url, { itemId: item.id, topPx: getTopPx(item), itemCount: items.length });
+	const [oldestUrl] = positionsByUrl.keys();
+	if (positionsByUrl.size > MAX_POSITION_COUNT) positionsByUrl.delete(oldestUrl);
 }
 
 /**
@@ -42,29 +42,29 @@ function savePosition(url, area) {
  * @param {AbortSignal} signal
  */
 function restorePosition(url, area, signal) {
-  const position = positionsByUrl.get(url);
-  if (!position) return;
-  const observer = new MutationObserver(() => {
-    const item = document.getElementById(position.itemId);
-    if (item) area.scrollTop += getTopPx(item) - position.topPx;
-    if (item && Math.abs(getTopPx(item) - position.topPx) < 1) return observer.disconnect();
-    const moreButton = /** @type {HTMLElement?} */ (area.querySelector(".more:not([hidden])"));
-    if (area.querySelectorAll("[id]").length <= position.itemCount) moreButton?.click();
-  });
-  observer.observe(area, { childList: true, subtree: true, attributeFilter: ["disabled"] });
-  signal.addEventListener("abort", () => observer.disconnect());
-  for (const type of ["wheel", "pointerdown", "keydown"]) {
-    addEventListener(type, () => observer.disconnect(), { signal, passive: true });
-  }
+	const position = positionsByUrl.get(url);
+	if (!position) return;
+	const observer = new MutationObserver(() => {
+		const item = document.getElementById(position.itemId);
+		if (item) area.scrollTop += getTopPx(item) - position.topPx;
+		if (item && Math.abs(getTopPx(item) - position.topPx) < 1) return observer.disconnect();
+		const moreButton = /** @type {HTMLElement?} */ (area.querySelector(".more:not([hidden])"));
+		if (area.querySelectorAll("[id]").length <= position.itemCount) moreButton?.click();
+	});
+	observer.observe(area, { childList: true, subtree: true, attributeFilter: ["disabled"] });
+	signal.addEventListener("abort", () => observer.disconnect());
+	for (const type of ["wheel", "pointerdown", "keydown"]) {
+		addEventListener(type, () => observer.disconnect(), { signal, passive: true });
+	}
 }
 
 /** @param {Element} element */
 function getTopPx(element) {
-  return element.getBoundingClientRect().top;
+	return element.getBoundingClientRect().top;
 }
 
 // Every link except Back opens its screen at the start.
 addEventListener("click", ({ target }) => {
-  const link = target instanceof Element && target.closest("a:not(.back)");
-  if (link instanceof HTMLAnchorElement) positionsByUrl.delete(link.hash);
+	const link = target instanceof Element && target.closest("a:not(.back)");
+	if (link instanceof HTMLAnchorElement) positionsByUrl.delete(link.hash);
 });

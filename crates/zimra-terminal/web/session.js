@@ -18,36 +18,36 @@ export const DRAFT_PREFIX = `zimra.draft.${credentials?.session_id}.`;
  * @param {string} [notice] The next `signOutNotice`.
  */
 export function replaceCredentials(value, notice = "") {
-  // A page that is obsolete must not sign out whoever signed in after it.
-  if (value || !isObsolete()) {
-    localStorage.setItem(NOTICE_KEY, notice);
-    localStorage.setItem(STORAGE_KEY, JSON.stringify(value));
-  }
-  endSession();
+	// A page that is obsolete must not sign out whoever signed in after it.
+	if (value || !isObsolete()) {
+		localStorage.setItem(NOTICE_KEY, notice);
+		localStorage.setItem(STORAGE_KEY, JSON.stringify(value));
+	}
+	endSession();
 }
 
 /** @param {string | undefined} accountId */
 export function isOwnAccount(accountId) {
-  return accountId === credentials?.account_id;
+	return accountId === credentials?.account_id;
 }
 
 function isObsolete() {
-  return localStorage.getItem(STORAGE_KEY) !== storedText;
+	return localStorage.getItem(STORAGE_KEY) !== storedText;
 }
 
 function endSession() {
-  controller.abort();
-  // A restore changes only the account id, and keeps the drafts.
-  if (!localStorage.getItem(STORAGE_KEY)?.includes(`${credentials?.token}`)) sessionStorage.clear();
-  location.replace("/");
+	controller.abort();
+	// A restore changes only the account id, and keeps the drafts.
+	if (!localStorage.getItem(STORAGE_KEY)?.includes(`${credentials?.token}`)) sessionStorage.clear();
+	location.replace("/");
 }
 
 // A session may have ended while this tab was at another address.
 for (const key of Object.keys(sessionStorage)) {
-  if (!key.startsWith(DRAFT_PREFIX)) sessionStorage.removeItem(key);
+	if (!key.startsWith(DRAFT_PREFIX)) sessionStorage.removeItem(key);
 }
 
 // Another tab signed in or out, or the page returned from the back/forward cache.
 for (const type of ["storage", "pageshow"]) {
-  addEventListener(type, () => isObsolete() && endSession());
+	addEventListener(type, () => isObsolete() && endSession());
 }

@@ -29,73 +29,73 @@ export const eventReceived = new Emitter();
 
 /** @param {string} since */
 export function joinStream(since) {
-  cursor = since;
-  addEventListener("pageshow", ({ persisted }) => persisted && openChannel());
-  addEventListener("pagehide", closeChannel);
-  sessionSignal.addEventListener("abort", closeChannel);
-  connectivityChanged.addListener((value) => (connectivity = value));
-  eventReceived.addListener(({ id }) => (cursor = id));
-  setInterval(() => sendAnnouncement(), HEARTBEAT_INTERVAL_MS);
-  openChannel();
+	cursor = since;
+	addEventListener("pageshow", ({ persisted }) => persisted && openChannel());
+	addEventListener("pagehide", closeChannel);
+	sessionSignal.addEventListener("abort", closeChannel);
+	connectivityChanged.addListener((value) => (connectivity = value));
+	eventReceived.addListener(({ id }) => (cursor = id));
+	setInterval(() => sendAnnouncement(), HEARTBEAT_INTERVAL_MS);
+	openChannel();
 }
 
 function openChannel() {
-  if (sessionSignal.aborted) return;
-  channel = new BroadcastChannel(`zimra.events.${credentials?.session_id}`);
-  channel.onmessage = handleAnnouncement;
-  leadStream();
+	if (sessionSignal.aborted) return;
+	channel = new BroadcastChannel(`zimra.events.${credentials?.session_id}`);
+	channel.onmessage = handleAnnouncement;
+	leadStream();
 }
 
 /** A broadcast would evict the page from the back/forward cache. */
 function closeChannel() {
-  if (leaderId) channel.postMessage({ tabId });
-  channel?.close();
-  setLeader("");
+	if (leaderId) channel.postMessage({ tabId });
+	channel?.close();
+	setLeader("");
 }
 
 /** @param {string} id */
 function setLeader(id) {
-  leaderId = id;
-  roleController.abort();
-  roleController = new AbortController();
-  return roleController.signal;
+	leaderId = id;
+	roleController.abort();
+	roleController = new AbortController();
+	return roleController.signal;
 }
 
 async function leadStream() {
-  const signal = setLeader(tabId);
-  sendAnnouncement();
-  while (!signal.aborted) {
-    try {
-      for await (const event of readEvents(cursor, signal)) {
-        if (signal.aborted) return;
-        sendAnnouncement(event);
-        eventReceived.emit(event);
-      }
-    } catch (error) {
-      if (signal.aborted) return;
-      if (error instanceof ApiError && error.code === "cursor_expired") return location.reload();
-      if (!(error instanceof ApiError && error.isRetryable)) throw error;
-      connectivityChanged.emit(error.code === "suspended" ? "suspended" : "offline");
-    }
-    await waitForRetry(MAX_RECONNECT_DELAY_MS * Math.random());
-  }
+	const signal = setLeader(tabId);
+	sendAnnouncement();
+	while (!signal.aborted) {
+		try {
+			for await (const event of readEvents(cursor, signal)) {
+				if (signal.aborted) return;
+				sendAnnouncement(event);
+				eventReceived.emit(event);
+			}
+		} catch (error) {
+			if (signal.aborted) return;
+			if (error instanceof ApiError && error.code === "cursor_expired") return location.reload();
+			if (!(error instanceof ApiError && error.isRetryable)) throw error;
+			connectivityChanged.emit(error.code === "suspended" ? "suspended" : "offline");
+		}
+		await waitForRetry(MAX_RECONNECT_DELAY_MS * Math.random());
+	}
 }
 
 /** @param {StreamEvent} [event] */
 function sendAnnouncement(event) {
-  if (leaderId === tabId) channel.postMessage({ tabId, cursor, connectivity, event });
+	if (leaderId === tabId) channel.postMessage({ tabId, cursor, connectivity, event });
 }
 
 /** @param {MessageEvent<Announcement>} message */
 function handleAnnouncement({ data }) {
-  if (data.cursor !== cursor && data.event?.id !== cursor) {
-    if (data.tabId === leaderId) leadStream();
-  } else if (leaderId === tabId && data.tabId < tabId) {
-    sendAnnouncement();
-  } else {
-    const timer = setTimeout(leadStream, LEADER_TIMEOUT_MS);
-    setLeader(data.tabId).addEventListener("abort", () => clearTimeout(timer));
-    connectivityChanged.emit(data.connectivity);
-    if (data.event && data.cursor === cursor) eventReceived.emit(data.event);
-  }
+	if (data.cursor !== cursor && data.event?.id !== cursor) {
+		if (data.tabId === leaderId) leadStream();
+	} else if (leaderId === tabId && data.tabId < tabId) {
+		sendAnnouncement();
+	} else {
+		const timer = setTimeout(leadStream, LEADER_TIMEOUT_MS);
+		setLeader(data.tabId).addEventListener("abort", () => clearTimeout(timer));
+		connectivityChanged.emit(data.connectivity);
+		if (data.event && data.cursor === cursor) eventReceived.emit(data.event);
+	}
 }

@@ -13,26 +13,26 @@ const pendingRevocations = new StoredMap("revocation");
 
 /** The token leaves this device at once. Its revocation is repeated until it is acknowledged. */
 export async function signOut() {
-  const question = "Your unsent posts and messages will be discarded. Sign out?";
-  if (!credentials || (listEntries().length && !confirm(question))) return;
-  const { session_id } = credentials;
-  const token = await deriveRevocationToken(credentials.token);
-  clearOutbox();
-  pendingRevocations.set(session_id, { session_id, token });
-  sendRevocations();
-  replaceCredentials(null);
+	const question = "Your unsent posts and messages will be discarded. Sign out?";
+	if (!credentials || (listEntries().length && !confirm(question))) return;
+	const { session_id } = credentials;
+	const token = await deriveRevocationToken(credentials.token);
+	clearOutbox();
+	pendingRevocations.set(session_id, { session_id, token });
+	sendRevocations();
+	replaceCredentials(null);
 }
 
 /** Sends the revocations that this page or an earlier one stored. */
 export function sendRevocations() {
-  pendingRevocations.values().forEach(async ({ session_id, token }) => {
-    const path = `/sessions/${session_id}`;
-    const sendRevocation = () => sendRequest("DELETE", path, { token, keepalive: true });
-    await retryCall(sendRevocation).catch((error) => {
-      if (error.code !== "unauthenticated") throw error;
-    });
-    pendingRevocations.delete(session_id);
-  });
+	pendingRevocations.values().forEach(async ({ session_id, token }) => {
+		const path = `/sessions/${session_id}`;
+		const sendRevocation = () => sendRequest("DELETE", path, { token, keepalive: true });
+		await retryCall(sendRevocation).catch((error) => {
+			if (error.code !== "unauthenticated") throw error;
+		});
+		pendingRevocations.delete(session_id);
+	});
 }
 
 /**
@@ -40,12 +40,12 @@ export function sendRevocations() {
  * @param {boolean} isAccountDeleted
  */
 export function handleRevocation(isAccountDeleted) {
-  if (isAccountDeleted) {
-    clearOutbox();
-    return replaceCredentials(null, "The account is deleted, and anything unsent is discarded.");
-  }
-  const notice = "You were signed out. Your unsent posts and messages are sent when you sign in.";
-  replaceCredentials(null, listEntries().length ? notice : "");
+	if (isAccountDeleted) {
+		clearOutbox();
+		return replaceCredentials(null, "The account is deleted, and anything unsent is discarded.");
+	}
+	const notice = "You were signed out. Your unsent posts and messages are sent when you sign in.";
+	replaceCredentials(null, listEntries().length ? notice : "");
 }
 
 /**
@@ -53,10 +53,10 @@ export function handleRevocation(isAccountDeleted) {
  * @param {string} token
  */
 async function deriveRevocationToken(token) {
-  const text = atob(token.replaceAll("-", "+").replaceAll("_", "/"));
-  const bytes = Uint8Array.from(text, (character) => character.charCodeAt(0));
-  const secret = bytes.subarray(TOKEN_PART_BYTES);
-  secret.set(new Uint8Array(await crypto.subtle.digest("SHA-256", secret), 0, TOKEN_PART_BYTES));
-  const base64 = btoa(String.fromCharCode(...bytes));
-  return base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+	const text = atob(token.replaceAll("-", "+").replaceAll("_", "/"));
+	const bytes = Uint8Array.from(text, (character) => character.charCodeAt(0));
+	const secret = bytes.subarray(TOKEN_PART_BYTES);
+	secret.set(new Uint8Array(await crypto.subtle.digest("SHA-256", secret), 0, TOKEN_PART_BYTES));
+	const base64 = btoa(String.fromCharCode(...bytes));
+	return base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 }

@@ -13,7 +13,7 @@ const skipsByConversationId = new StoredMap(`skipped.${credentials?.account_id}`
 
 /** @param {Conversation} conversation */
 export function countUnreadMessages({ conversation_id, read_sequence, unread_count }) {
-  return unread_count + listSkippedSequences(conversation_id, read_sequence).length;
+	return unread_count + listSkippedSequences(conversation_id, read_sequence).length;
 }
 
 /**
@@ -21,10 +21,10 @@ export function countUnreadMessages({ conversation_id, read_sequence, unread_cou
  * @param {string} conversationId
  */
 export async function loadReadSequence(conversationId) {
-  if (isDisplayed(conversationId)) return undefined;
-  // The send may succeed although this fails, for example if only the peer's cell is unreachable.
-  const conversation = await callApi("GET", `/conversations/${conversationId}`).catch(() => null);
-  return conversation?.read_sequence;
+	if (isDisplayed(conversationId)) return undefined;
+	// The send may succeed although this fails, for example if only the peer's cell is unreachable.
+	const conversation = await callApi("GET", `/conversations/${conversationId}`).catch(() => null);
+	return conversation?.read_sequence;
 }
 
 /**
@@ -32,24 +32,24 @@ export async function loadReadSequence(conversationId) {
  * @param {number[]} readSequences The read positions before the attempts to send it.
  */
 export async function recordSkippedMessages({ conversation_id: id, sequence }, readSequences) {
-  const earlierSequences = readSequences.filter((readSequence) => readSequence < sequence);
-  if (isDisplayed(id) || !earlierSequences.length) return;
-  let after = Math.max(...earlierSequences);
-  const sequences = listSkippedSequences(id, after);
-  skipsByConversationId.set(id, { sentSequence: sequence, sequences });
-  while (after + 1 < sequence) {
-    /** @type {List<Message> | undefined} */
-    const page = await findResource(`/conversations/${id}/messages?after=${after}`);
-    const skip = skipsByConversationId.get(id);
-    if (!skip || !page?.items.length) break;
-    for (const message of page.items) {
-      const isOthersText = message.kind === "text" && !isOwnAccount(message.sender_id);
-      if (isOthersText && message.sequence < sequence) skip.sequences.push(message.sequence);
-      after = message.sequence;
-    }
-    skipsByConversationId.set(id, skip);
-  }
-  inboxChanged.emit();
+	const earlierSequences = readSequences.filter((readSequence) => readSequence < sequence);
+	if (isDisplayed(id) || !earlierSequences.length) return;
+	let after = Math.max(...earlierSequences);
+	const sequences = listSkippedSequences(id, after);
+	skipsByConversationId.set(id, { sentSequence: sequence, sequences });
+	while (after + 1 < sequence) {
+		/** @type {List<Message> | undefined} */
+		const page = await findResource(`/conversations/${id}/messages?after=${after}`);
+		const skip = skipsByConversationId.get(id);
+		if (!skip || !page?.items.length) break;
+		for (const message of page.items) {
+			const isOthersText = message.kind === "text" && !isOwnAccount(message.sender_id);
+			if (isOthersText && message.sequence < sequence) skip.sequences.push(message.sequence);
+			after = message.sequence;
+		}
+		skipsByConversationId.set(id, skip);
+	}
+	inboxChanged.emit();
 }
 
 /**
@@ -57,10 +57,10 @@ export async function recordSkippedMessages({ conversation_id: id, sequence }, r
  * @param {number} shownSequence The last message on the screen.
  */
 export function clearSkippedMessages(conversationId, shownSequence) {
-  const skip = skipsByConversationId.get(conversationId);
-  if (!skip || shownSequence < skip.sentSequence) return;
-  skipsByConversationId.delete(conversationId);
-  inboxChanged.emit();
+	const skip = skipsByConversationId.get(conversationId);
+	if (!skip || shownSequence < skip.sentSequence) return;
+	skipsByConversationId.delete(conversationId);
+	inboxChanged.emit();
 }
 
 /**
@@ -69,19 +69,19 @@ export function clearSkippedMessages(conversationId, shownSequence) {
  * @param {number} readSequence
  */
 function listSkippedSequences(conversationId, readSequence) {
-  const skip = skipsByConversationId.get(conversationId);
-  if (!skip || readSequence > skip.sentSequence) return [];
-  return [...new Set(skip.sequences)].filter((sequence) => sequence <= readSequence);
+	const skip = skipsByConversationId.get(conversationId);
+	if (!skip || readSequence > skip.sentSequence) return [];
+	return [...new Set(skip.sequences)].filter((sequence) => sequence <= readSequence);
 }
 
 /** @param {string} conversationId */
 function isDisplayed(conversationId) {
-  return !document.hidden && location.hash === `#/chat/${conversationId}`;
+	return !document.hidden && location.hash === `#/chat/${conversationId}`;
 }
 
 messageDeleted.addListener(({ conversation_id, deleted_sequence }) => {
-  const skip = skipsByConversationId.get(conversation_id);
-  if (!skip) return;
-  const sequences = skip.sequences.filter((sequence) => sequence !== deleted_sequence);
-  skipsByConversationId.set(conversation_id, { ...skip, sequences });
+	const skip = skipsByConversationId.get(conversation_id);
+	if (!skip) return;
+	const sequences = skip.sequences.filter((sequence) => sequence !== deleted_sequence);
+	skipsByConversationId.set(conversation_id, { ...skip, sequences });
 });

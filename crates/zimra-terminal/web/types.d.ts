@@ -1,132 +1,132 @@
 // The parts of the HTTP API's results that the web client uses. Only the type checker reads this.
 
 interface Credentials {
-  account_id: string;
-  session_id: string;
-  token: string;
+	account_id: string;
+	session_id: string;
+	token: string;
 }
 
 interface Problem {
-  status: number;
-  code: string;
-  detail?: string;
-  field?: string;
-  retry_after_ms?: number;
+	status: number;
+	code: string;
+	detail?: string;
+	field?: string;
+	retry_after_ms?: number;
 }
 
 interface List<T> {
-  items: T[];
-  next_cursor: string | null;
+	items: T[];
+	next_cursor: string | null;
 }
 
 interface SyncList<T> extends List<T> {
-  since_cursor: string;
-  has_more: boolean;
+	since_cursor: string;
+	has_more: boolean;
 }
 
 interface Feed extends SyncList<Post> {
-  removed_post_ids: string[];
+	removed_post_ids: string[];
 }
 
 interface Account {
-  account_id: string;
-  handle: string;
-  display_name: string;
+	account_id: string;
+	handle: string;
+	display_name: string;
 }
 
 interface Profile extends Account {
-  bio: string;
-  follower_count: number;
-  following_count: number;
-  post_count: number;
-  following: boolean;
-  blocked: boolean;
+	bio: string;
+	follower_count: number;
+	following_count: number;
+	post_count: number;
+	following: boolean;
+	blocked: boolean;
 }
 
 interface Post {
-  post_id: string;
-  author: Account;
-  text: string;
-  reply_to: string | null;
-  created_at: string;
+	post_id: string;
+	author: Account;
+	text: string;
+	reply_to: string | null;
+	created_at: string;
 }
 
 interface Member extends Account {
-  role: "member" | "admin";
+	role: "member" | "admin";
 }
 
 interface Conversation {
-  conversation_id: string;
-  kind: "direct" | "group" | "unavailable" | "unresolved";
-  title?: string;
-  peer?: Account;
-  last_message: Message | null;
-  last_sequence: number;
-  read_sequence: number;
-  unread_count: number;
-  members?: Member[];
+	conversation_id: string;
+	kind: "direct" | "group" | "unavailable" | "unresolved";
+	title?: string;
+	peer?: Account;
+	last_message: Message | null;
+	last_sequence: number;
+	read_sequence: number;
+	unread_count: number;
+	members?: Member[];
 }
 
 interface Message {
-  conversation_id: string;
-  sequence: number;
-  kind: "text" | "deleted" | "member_added" | "member_removed" | "role_changed" | "title_changed";
-  sender_id: string;
-  text: string | null;
-  created_at: string;
-  idempotency_key?: string;
-  account_id?: string;
-  role?: string;
-  title?: string;
+	conversation_id: string;
+	sequence: number;
+	kind: "text" | "deleted" | "member_added" | "member_removed" | "role_changed" | "title_changed";
+	sender_id: string;
+	text: string | null;
+	created_at: string;
+	idempotency_key?: string;
+	account_id?: string;
+	role?: string;
+	title?: string;
 }
 
 /** A post or message that no satellite has acknowledged yet. */
 interface OutboxEntry {
-  key: string;
-  /** Orders the entries, whatever the device's clock does. Version 0.3.0 stored none. */
-  position?: number;
-  path: string;
-  body: { text: string; reply_to?: string };
-  /** For a message, the read positions that were known before each attempt. */
-  readSequences?: number[];
-  /** Whether the user retries it after a refusal of this key. */
-  isRetry?: boolean;
-  /** Whether its conversation or thread does not exist. */
-  isOrphan?: boolean;
-  /** Why the write was refused permanently. */
-  refusal?: string;
+	key: string;
+	/** Orders the entries, whatever the device's clock does. Version 0.3.0 stored none. */
+	position?: number;
+	path: string;
+	body: { text: string; reply_to?: string };
+	/** For a message, the read positions that were known before each attempt. */
+	readSequences?: number[];
+	/** Whether the user retries it after a refusal of this key. */
+	isRetry?: boolean;
+	/** Whether its conversation or thread does not exist. */
+	isOrphan?: boolean;
+	/** Why the write was refused permanently. */
+	refusal?: string;
 }
 
 interface StreamEvent {
-  /** The cursor after the event. */
-  id: string;
-  name: string;
-  data: any;
+	/** The cursor after the event. */
+	id: string;
+	name: string;
+	data: any;
 }
 
 /** What the tab that reads the event stream tells the others. */
 interface Announcement {
-  tabId: string;
-  /** A tab that is closing sends only its `tabId`. */
-  cursor?: string;
-  connectivity: Connectivity;
-  /** The event that follows `cursor`. */
-  event?: StreamEvent;
+	tabId: string;
+	/** A tab that is closing sends only its `tabId`. */
+	cursor?: string;
+	connectivity: Connectivity;
+	/** The event that follows `cursor`. */
+	event?: StreamEvent;
 }
 
 /** The messages of a conversation that the send `sentSequence` marked as read. */
 interface Skip {
-  sentSequence: number;
-  sequences: number[];
+	sentSequence: number;
+	sequences: number[];
 }
 
 interface RequestOptions {
-  body?: object;
-  key?: string;
-  /** Replaces the session's token. */
-  token?: string;
-  signal?: AbortSignal;
-  keepalive?: boolean;
+	body?: object;
+	key?: string;
+	/** Replaces the session's token. */
+	token?: string;
+	signal?: AbortSignal;
+	keepalive?: boolean;
 }
 
 /** Makes a write, and loads the profile again. */

@@ -7,12 +7,12 @@ import { listRefusedConversationIds, outboxChanged } from "../outbox.js";
 import { isOwnAccount } from "../session.js";
 import { countUnreadMessages } from "../skipped-messages.js";
 import {
-  renderAvatar,
-  renderButton,
-  renderHeader,
-  renderList,
-  renderScrollArea,
-  renderTime,
+	renderAvatar,
+	renderButton,
+	renderHeader,
+	renderList,
+	renderScrollArea,
+	renderTime,
 } from "./components.js";
 import { POSTS_PATH, renderPendingEntries } from "./posts.js";
 
@@ -20,58 +20,58 @@ const PAGE_ROW_COUNT = 20;
 
 /** @type {View} */
 export function renderChats(signal) {
-  const list = renderList("No chats yet.");
-  list.ariaBusy = "true";
-  let rowCount = PAGE_ROW_COUNT;
-  const moreButton = renderButton("Show more", "link more", () => {
-    rowCount += PAGE_ROW_COUNT;
-    updateRows();
-  });
-  const updateRows = () => {
-    const [sorted, refusedIds] = [listConversations(), listRefusedConversationIds()];
-    const rows = sorted
-      .slice(0, rowCount)
-      .map((item) => renderConversationRow(item, refusedIds.includes(item.conversation_id)));
-    list.ariaBusy = null;
-    list.replaceChildren(...rows);
-    if (sorted.length > rowCount) list.append(moreButton);
-  };
-  inboxChanged.addListener(updateRows, signal);
-  outboxChanged.addListener(updateRows, signal);
-  nameLoaded.addListener(updateRows, signal);
-  loadInbox().then(updateRows);
-  const action = createElement("a", { className: "link", href: "#/new-chat" }, "New chat");
-  const orphans = renderPendingEntries(signal, (it) => it.isOrphan && it.path !== POSTS_PATH);
-  return [renderHeader("Chats", { action }), renderScrollArea(orphans, list)];
+	const list = renderList("No chats yet.");
+	list.ariaBusy = "true";
+	let rowCount = PAGE_ROW_COUNT;
+	const moreButton = renderButton("Show more", "link more", () => {
+		rowCount += PAGE_ROW_COUNT;
+		updateRows();
+	});
+	const updateRows = () => {
+		const [sorted, refusedIds] = [listConversations(), listRefusedConversationIds()];
+		const rows = sorted
+			.slice(0, rowCount)
+			.map((item) => renderConversationRow(item, refusedIds.includes(item.conversation_id)));
+		list.ariaBusy = null;
+		list.replaceChildren(...rows);
+		if (sorted.length > rowCount) list.append(moreButton);
+	};
+	inboxChanged.addListener(updateRows, signal);
+	outboxChanged.addListener(updateRows, signal);
+	nameLoaded.addListener(updateRows, signal);
+	loadInbox().then(updateRows);
+	const action = createElement("a", { className: "link", href: "#/new-chat" }, "New chat");
+	const orphans = renderPendingEntries(signal, (it) => it.isOrphan && it.path !== POSTS_PATH);
+	return [renderHeader("Chats", { action }), renderScrollArea(orphans, list)];
 }
 
 /** @param {Conversation} conversation */
 export function getTitle(conversation) {
-  const { kind, peer, title } = conversation;
-  if (kind === "direct") return getDisplayName(peer);
-  return kind === "group" ? title || "Group" : "Loading…";
+	const { kind, peer, title } = conversation;
+	if (kind === "direct") return getDisplayName(peer);
+	return kind === "group" ? title || "Group" : "Loading…";
 }
 
 /** @param {Message} message */
 export function describeMessage({
-  conversation_id,
-  kind,
-  text,
-  sender_id,
-  account_id,
-  role,
-  title,
+	conversation_id,
+	kind,
+	text,
+	sender_id,
+	account_id,
+	role,
+	title,
 }) {
-  if (kind === "text") return text ?? "";
-  if (kind === "deleted") return "Message deleted";
-  const sender = isolateText(getMemberName(conversation_id, sender_id));
-  if (!account_id) return `${sender} changed the title to “${isolateText(title)}”`;
-  const member = isolateText(getMemberName(conversation_id, account_id));
-  if (kind === "role_changed")
-    return `${member} became ${role === "admin" ? "an admin" : "a member"}`;
-  const isAdded = kind === "member_added";
-  if (account_id === sender_id) return `${member} ${isAdded ? "joined" : "left"}`;
-  return `${sender} ${isAdded ? "added" : "removed"} ${isOwnAccount(account_id) ? "you" : member}`;
+	if (kind === "text") return text ?? "";
+	if (kind === "deleted") return "Message deleted";
+	const sender = isolateText(getMemberName(conversation_id, sender_id));
+	if (!account_id) return `${sender} changed the title to “${isolateText(title)}”`;
+	const member = isolateText(getMemberName(conversation_id, account_id));
+	if (kind === "role_changed")
+		return `${member} became ${role === "admin" ? "an admin" : "a member"}`;
+	const isAdded = kind === "member_added";
+	if (account_id === sender_id) return `${member} ${isAdded ? "joined" : "left"}`;
+	return `${sender} ${isAdded ? "added" : "removed"} ${isOwnAccount(account_id) ? "you" : member}`;
 }
 
 /**
@@ -79,7 +79,7 @@ export function describeMessage({
  * @param {string} [text]
  */
 function isolateText(text) {
-  return `\u2068${text}\u2069`;
+	return `\u2068${text}\u2069`;
 }
 
 /**
@@ -87,23 +87,23 @@ function isolateText(text) {
  * @param {boolean} hasRefusedMessage
  */
 function renderConversationRow(conversation, hasRefusedMessage) {
-  const { conversation_id, last_message, peer } = conversation;
-  const title = getTitle(conversation);
-  const emptyText =
-    conversation.last_sequence || conversation.kind === "unavailable" ? "" : "No messages yet";
-  const summary = createElement(
-    "span",
-    { className: "row-text" },
-    createElement("bdi", { className: "name" }, title),
-    createElement("small", {}, last_message ? describeMessage(last_message) : emptyText),
-  );
-  return createElement(
-    "a",
-    { id: `chat-${conversation_id}`, className: "row", href: `#/chat/${conversation_id}` },
-    renderAvatar(title, peer?.handle ?? title),
-    summary,
-    last_message && renderTime(last_message.created_at),
-    hasRefusedMessage && createElement("span", { className: "badge" }, "Not sent"),
-    createElement("span", { className: "badge" }, String(countUnreadMessages(conversation) || "")),
-  );
+	const { conversation_id, last_message, peer } = conversation;
+	const title = getTitle(conversation);
+	const emptyText =
+		conversation.last_sequence || conversation.kind === "unavailable" ? "" : "No messages yet";
+	const summary = createElement(
+		"span",
+		{ className: "row-text" },
+		createElement("bdi", { className: "name" }, title),
+		createElement("small", {}, last_message ? describeMessage(last_message) : emptyText),
+	);
+	return createElement(
+		"a",
+		{ id: `chat-${conversation_id}`, className: "row", href: `#/chat/${conversation_id}` },
+		renderAvatar(title, peer?.handle ?? title),
+		summary,
+		last_message && renderTime(last_message.created_at),
+		hasRefusedMessage && createElement("span", { className: "badge" }, "Not sent"),
+		createElement("span", { className: "badge" }, String(countUnreadMessages(conversation) || "")),
+	);
 }

@@ -13,14 +13,14 @@ const MAX_TEXT_BYTES = 16 * 1024;
  * @param {{backUrl?: string, action?: Node}} options
  */
 export function renderHeader(title, { backUrl, action } = {}) {
-  const back =
-    backUrl && createElement("a", { className: "back", href: backUrl, ariaLabel: "Back" });
-  return createElement("header", {}, back, createElement("h1", {}, title), action);
+	const back =
+		backUrl && createElement("a", { className: "back", href: backUrl, ariaLabel: "Back" });
+	return createElement("header", {}, back, createElement("h1", {}, title), action);
 }
 
 /** @param {...Node} children */
 export function renderScrollArea(...children) {
-  return createElement("div", { className: "scroll-area" }, ...children);
+	return createElement("div", { className: "scroll-area" }, ...children);
 }
 
 /**
@@ -28,9 +28,9 @@ export function renderScrollArea(...children) {
  * @param {string} emptyText
  */
 export function renderList(emptyText) {
-  const list = createElement("div", { className: "list" });
-  list.dataset.emptyText = emptyText;
-  return list;
+	const list = createElement("div", { className: "list" });
+	list.dataset.emptyText = emptyText;
+	return list;
 }
 
 /**
@@ -38,15 +38,15 @@ export function renderList(emptyText) {
  * @param {string} colourSeed
  */
 export function renderAvatar(name, colourSeed) {
-  const [initial] = new Intl.Segmenter().segment(name.trim());
-  const avatar = createElement(
-    "span",
-    { className: "avatar", ariaHidden: "true" },
-    initial?.segment,
-  );
-  const hue = [...colourSeed].reduce((hash, letter) => (hash * 31 + letter.charCodeAt(0)) % 360, 0);
-  avatar.style.setProperty("--hue", String(hue));
-  return avatar;
+	const [initial] = new Intl.Segmenter().segment(name.trim());
+	const avatar = createElement(
+		"span",
+		{ className: "avatar", ariaHidden: "true" },
+		initial?.segment,
+	);
+	const hue = [...colourSeed].reduce((hash, letter) => (hash * 31 + letter.charCodeAt(0)) % 360, 0);
+	avatar.style.setProperty("--hue", String(hue));
+	return avatar;
 }
 
 /**
@@ -54,14 +54,14 @@ export function renderAvatar(name, colourSeed) {
  * @param {...(Node | false)} trailing
  */
 export function renderAccountRow(account, ...trailing) {
-  const names = createElement(
-    "a",
-    { className: "row-text", href: `#/profile/${account.account_id}` },
-    createElement("bdi", { className: "name" }, getDisplayName(account)),
-    createElement("small", {}, account.handle && `@${account.handle}`),
-  );
-  const avatar = renderAvatar(account.display_name, account.handle);
-  return createElement("div", { className: "row" }, avatar, names, ...trailing);
+	const names = createElement(
+		"a",
+		{ className: "row-text", href: `#/profile/${account.account_id}` },
+		createElement("bdi", { className: "name" }, getDisplayName(account)),
+		createElement("small", {}, account.handle && `@${account.handle}`),
+	);
+	const avatar = renderAvatar(account.display_name, account.handle);
+	return createElement("div", { className: "row" }, avatar, names, ...trailing);
 }
 
 /**
@@ -70,8 +70,8 @@ export function renderAccountRow(account, ...trailing) {
  * @param {...(Node | false)} trailing
  */
 export function renderAccountItem(account, ...trailing) {
-  const id = `account-${account.account_id}`;
-  return Object.assign(renderAccountRow(account, ...trailing), { id });
+	const id = `account-${account.account_id}`;
+	return Object.assign(renderAccountRow(account, ...trailing), { id });
 }
 
 /**
@@ -80,33 +80,33 @@ export function renderAccountItem(account, ...trailing) {
  * @param {"/following" | "/blocks"} path
  */
 export function renderRelationItem(account, path) {
-  const button = renderButton(path === "/blocks" ? "Unblock" : "Unfollow", "link", async () => {
-    await callApi("DELETE", `${path}/${account.account_id}`);
-    button.parentElement?.remove();
-  });
-  return renderAccountItem(account, button);
+	const button = renderButton(path === "/blocks" ? "Unblock" : "Unfollow", "link", async () => {
+		await callApi("DELETE", `${path}/${account.account_id}`);
+		button.parentElement?.remove();
+	});
+	return renderAccountItem(account, button);
 }
 
 /** @param {string} text A user's text, in any script. */
 export function renderText(text) {
-  return createElement("p", { className: "text", dir: "auto" }, text);
+	return createElement("p", { className: "text", dir: "auto" }, text);
 }
 
 /** @param {string} dateTime */
 export function renderTime(dateTime) {
-  const time = new Date(dateTime);
-  const isToday = time.toDateString() === new Date().toDateString();
-  const text = time.toLocaleString([], isToday ? { timeStyle: "short" } : { dateStyle: "medium" });
-  return createElement("time", { dateTime, title: time.toLocaleString() }, text);
+	const time = new Date(dateTime);
+	const isToday = time.toDateString() === new Date().toDateString();
+	const text = time.toLocaleString([], isToday ? { timeStyle: "short" } : { dateStyle: "medium" });
+	return createElement("time", { dateTime, title: time.toLocaleString() }, text);
 }
 
 /** @param {OutboxEntry} entry */
 export function renderEntryStatus(entry) {
-  if (!entry.refusal) return createElement("small", {}, "Sending…");
-  const retry = renderButton("Retry", "link", () => retryEntry(entry));
-  const discard = renderButton("Discard", "link", () => removeEntry(entry.key));
-  const actions = createElement("footer", {}, retry, discard);
-  return createElement("small", {}, `Not sent. ${entry.refusal}`, actions);
+	if (!entry.refusal) return createElement("small", {}, "Sending…");
+	const retry = renderButton("Retry", "link", () => retryEntry(entry));
+	const discard = renderButton("Discard", "link", () => removeEntry(entry.key));
+	const actions = createElement("footer", {}, retry, discard);
+	return createElement("small", {}, `Not sent. ${entry.refusal}`, actions);
 }
 
 /**
@@ -116,12 +116,12 @@ export function renderEntryStatus(entry) {
  * @param {() => unknown} handleClick
  */
 export function renderButton(label, className, handleClick) {
-  const button = createElement("button", { type: "button", className }, label);
-  button.onclick = ({ detail: clickCount }) => {
-    // The first click of a double click may have put another button under the pointer.
-    if (clickCount <= 1) runDisabled(button, handleClick);
-  };
-  return button;
+	const button = createElement("button", { type: "button", className }, label);
+	button.onclick = ({ detail: clickCount }) => {
+		// The first click of a double click may have put another button under the pointer.
+		if (clickCount <= 1) runDisabled(button, handleClick);
+	};
+	return button;
 }
 
 /**
@@ -131,7 +131,7 @@ export function renderButton(label, className, handleClick) {
  * @param {() => unknown} handleClick
  */
 export function renderConfirmedButton(label, question, handleClick) {
-  return renderButton(label, "link", () => confirm(question) && handleClick());
+	return renderButton(label, "link", () => confirm(question) && handleClick());
 }
 
 /**
@@ -141,15 +141,15 @@ export function renderConfirmedButton(label, question, handleClick) {
  * @param {...Node} children
  */
 export function renderForm(className, handleSubmit, ...children) {
-  // Otherwise Back fills the fields with what was typed there, perhaps by the previous user.
-  const form = createElement("form", { className, autocomplete: "off" }, ...children);
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    const button = /** @type {HTMLButtonElement} */ (event.submitter);
-    const fields = [...new FormData(form, button)].map(([name, value]) => [name, String(value)]);
-    runDisabled(button, () => handleSubmit(Object.fromEntries(fields)));
-  };
-  return form;
+	// Otherwise Back fills the fields with what was typed there, perhaps by the previous user.
+	const form = createElement("form", { className, autocomplete: "off" }, ...children);
+	form.onsubmit = (event) => {
+		event.preventDefault();
+		const button = /** @type {HTMLButtonElement} */ (event.submitter);
+		const fields = [...new FormData(form, button)].map(([name, value]) => [name, String(value)]);
+		runDisabled(button, () => handleSubmit(Object.fromEntries(fields)));
+	};
+	return form;
 }
 
 /**
@@ -157,7 +157,7 @@ export function renderForm(className, handleSubmit, ...children) {
  * @param {Partial<HTMLInputElement>} properties
  */
 export function renderField(label, properties) {
-  return createElement("label", {}, label, createElement("input", properties));
+	return createElement("label", {}, label, createElement("input", properties));
 }
 
 /**
@@ -166,12 +166,12 @@ export function renderField(label, properties) {
  * @param {AutoFill} autocomplete
  */
 export function renderPasswordField(label, name, autocomplete) {
-  return renderField(label, { name, autocomplete, type: "password", required: true });
+	return renderField(label, { name, autocomplete, type: "password", required: true });
 }
 
 /** @param {string} label */
 export function renderSubmitButton(label) {
-  return createElement("button", { className: "primary" }, label);
+	return createElement("button", { className: "primary" }, label);
 }
 
 /**
@@ -182,31 +182,31 @@ export function renderSubmitButton(label) {
  * @param {(text: string) => void} handleText
  */
 export function renderComposer(placeholder, buttonLabel, handleText) {
-  const draftKey = DRAFT_PREFIX + getScreenUrl();
-  const input = createElement("textarea", {
-    value: sessionStorage.getItem(draftKey) ?? "",
-    oninput: () => sessionStorage.setItem(draftKey, input.value),
-    placeholder,
-    ariaLabel: placeholder,
-    dir: "auto",
-    rows: 1,
-  });
-  const button = renderSubmitButton(buttonLabel);
-  input.onkeydown = (event) => {
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-    event.preventDefault();
-    button.click();
-  };
-  const submitText = () => {
-    if (new Blob([input.value]).size > MAX_TEXT_BYTES) {
-      throw new RangeError("The text is too long. Send it in several parts.");
-    }
-    if (input.value.trim()) handleText(input.value);
-    input.value = "";
-    sessionStorage.removeItem(draftKey);
-    input.focus();
-  };
-  return renderForm("composer", submitText, input, button);
+	const draftKey = DRAFT_PREFIX + getScreenUrl();
+	const input = createElement("textarea", {
+		value: sessionStorage.getItem(draftKey) ?? "",
+		oninput: () => sessionStorage.setItem(draftKey, input.value),
+		placeholder,
+		ariaLabel: placeholder,
+		dir: "auto",
+		rows: 1,
+	});
+	const button = renderSubmitButton(buttonLabel);
+	input.onkeydown = (event) => {
+		if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+		event.preventDefault();
+		button.click();
+	};
+	const submitText = () => {
+		if (new Blob([input.value]).size > MAX_TEXT_BYTES) {
+			throw new RangeError("The text is too long. Send it in several parts.");
+		}
+		if (input.value.trim()) handleText(input.value);
+		input.value = "";
+		sessionStorage.removeItem(draftKey);
+		input.focus();
+	};
+	return renderForm("composer", submitText, input, button);
 }
 
 /**
@@ -218,19 +218,19 @@ export function renderComposer(placeholder, buttonLabel, handleText) {
  * @param {AbortSignal} signal
  */
 export async function appendPage(list, path, renderItem, signal) {
-  list.ariaBusy = "true";
-  /** @type {List<T> & {since_cursor?: string}} */
-  const page = await loadResource(path, signal).finally(() => (list.ariaBusy = null));
-  list.append(...page.items.map((item) => renderItem(item)));
-  if (page.next_cursor) {
-    const nextPath = `${path.split("?")[0]}?cursor=${page.next_cursor}`;
-    const button = renderButton("Show more", "link more", async () => {
-      await appendPage(list, nextPath, renderItem, signal);
-      button.remove();
-    });
-    list.append(button);
-  }
-  return page;
+	list.ariaBusy = "true";
+	/** @type {List<T> & {since_cursor?: string}} */
+	const page = await loadResource(path, signal).finally(() => (list.ariaBusy = null));
+	list.append(...page.items.map((item) => renderItem(item)));
+	if (page.next_cursor) {
+		const nextPath = `${path.split("?")[0]}?cursor=${page.next_cursor}`;
+		const button = renderButton("Show more", "link more", async () => {
+			await appendPage(list, nextPath, renderItem, signal);
+			button.remove();
+		});
+		list.append(button);
+	}
+	return page;
 }
 
 /**
@@ -238,10 +238,10 @@ export async function appendPage(list, path, renderItem, signal) {
  * @param {() => unknown} action
  */
 async function runDisabled(button, action) {
-  button.disabled = true;
-  try {
-    await action();
-  } finally {
-    button.disabled = false;
-  }
+	button.disabled = true;
+	try {
+		await action();
+	} finally {
+		button.disabled = false;
+	}
 }

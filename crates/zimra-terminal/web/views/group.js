@@ -6,15 +6,15 @@ import { conversations, inboxChanged, loadConversation } from "../inbox.js";
 import { getDisplayName } from "../names.js";
 import { isOwnAccount } from "../session.js";
 import {
-  renderAccountItem,
-  renderButton,
-  renderConfirmedButton,
-  renderField,
-  renderForm,
-  renderHeader,
-  renderList,
-  renderScrollArea,
-  renderSubmitButton,
+	renderAccountItem,
+	renderButton,
+	renderConfirmedButton,
+	renderField,
+	renderForm,
+	renderHeader,
+	renderList,
+	renderScrollArea,
+	renderSubmitButton,
 } from "./components.js";
 
 /**
@@ -23,74 +23,74 @@ import {
  * @param {AbortSignal} [signal]
  */
 export async function openConversation(body, signal) {
-  const key = generateKey();
-  const conversation = await retryCall(() => callApi("POST", "/conversations", body, key), signal);
-  location.assign(`#/chat/${conversation.conversation_id}`);
+	const key = generateKey();
+	const conversation = await retryCall(() => callApi("POST", "/conversations", body, key), signal);
+	location.assign(`#/chat/${conversation.conversation_id}`);
 }
 
 /** @type {View} */
 export function renderNewChat(signal) {
-  const form = renderForm(
-    "stack",
-    async ({ handles, title }) => {
-      const profiles = await Promise.all(
-        handles
-          .split(/[\s,]+/)
-          .filter(Boolean)
-          .map(lookUpHandle),
-      );
-      const member_ids = [...new Set(profiles.map((profile) => profile.account_id))];
-      await openConversation({ member_ids, title: title.trim() || undefined }, signal);
-    },
-    renderField("Handles", {
-      name: "handles",
-      placeholder: "amara, rafi",
-      required: true,
-      autocapitalize: "none",
-    }),
-    renderField("Group title (optional)", { name: "title", dir: "auto" }),
-    renderSubmitButton("Start chat"),
-  );
-  return [renderHeader("New chat", { backUrl: "#/chats" }), renderScrollArea(form)];
+	const form = renderForm(
+		"stack",
+		async ({ handles, title }) => {
+			const profiles = await Promise.all(
+				handles
+					.split(/[\s,]+/)
+					.filter(Boolean)
+					.map(lookUpHandle),
+			);
+			const member_ids = [...new Set(profiles.map((profile) => profile.account_id))];
+			await openConversation({ member_ids, title: title.trim() || undefined }, signal);
+		},
+		renderField("Handles", {
+			name: "handles",
+			placeholder: "amara, rafi",
+			required: true,
+			autocapitalize: "none",
+		}),
+		renderField("Group title (optional)", { name: "title", dir: "auto" }),
+		renderSubmitButton("Start chat"),
+	);
+	return [renderHeader("New chat", { backUrl: "#/chats" }), renderScrollArea(form)];
 }
 
 /** @type {View} */
 export function renderMembers(signal, conversationId) {
-  const path = `/conversations/${conversationId}`;
-  const list = renderList("You are no longer a member.");
-  list.ariaBusy = "true";
-  const titleForm = renderForm(
-    "inline",
-    (fields) => callApi("PATCH", path, fields).then(() => showToast("The group is renamed.")),
-    renderField("Title", { name: "title", dir: "auto" }),
-    renderSubmitButton("Rename"),
-  );
-  const memberForm = renderForm(
-    "inline",
-    async ({ handle }) => {
-      await callApi("PUT", `${path}/members/${(await lookUpHandle(handle)).account_id}`);
-      memberForm.reset();
-    },
-    renderField("Handle", { name: "handle", required: true, autocapitalize: "none" }),
-    renderSubmitButton("Add"),
-  );
-  const adminForms = createElement("div", { hidden: true }, titleForm, memberForm);
-  inboxChanged.addListener(() => {
-    const { kind, title = "", members } = conversations.get(conversationId) ?? {};
-    if (!members) return;
-    const ownMember = members.find(({ account_id }) => isOwnAccount(account_id));
-    const ownRole = kind === "group" ? ownMember?.role : undefined;
-    adminForms.hidden = ownRole !== "admin";
-    // Unlike `value`, this leaves what the user has typed.
-    titleForm.querySelector("input")?.setAttribute("value", title);
-    list.ariaBusy = null;
-    list.replaceChildren(...members.map((member) => renderMember(path, member, ownRole)));
-  }, signal);
-  loadConversation(conversationId);
-  return [
-    renderHeader("Members", { backUrl: `#/chat/${conversationId}` }),
-    renderScrollArea(adminForms, list),
-  ];
+	const path = `/conversations/${conversationId}`;
+	const list = renderList("You are no longer a member.");
+	list.ariaBusy = "true";
+	const titleForm = renderForm(
+		"inline",
+		(fields) => callApi("PATCH", path, fields).then(() => showToast("The group is renamed.")),
+		renderField("Title", { name: "title", dir: "auto" }),
+		renderSubmitButton("Rename"),
+	);
+	const memberForm = renderForm(
+		"inline",
+		async ({ handle }) => {
+			await callApi("PUT", `${path}/members/${(await lookUpHandle(handle)).account_id}`);
+			memberForm.reset();
+		},
+		renderField("Handle", { name: "handle", required: true, autocapitalize: "none" }),
+		renderSubmitButton("Add"),
+	);
+	const adminForms = createElement("div", { hidden: true }, titleForm, memberForm);
+	inboxChanged.addListener(() => {
+		const { kind, title = "", members } = conversations.get(conversationId) ?? {};
+		if (!members) return;
+		const ownMember = members.find(({ account_id }) => isOwnAccount(account_id));
+		const ownRole = kind === "group" ? ownMember?.role : undefined;
+		adminForms.hidden = ownRole !== "admin";
+		// Unlike `value`, this leaves what the user has typed.
+		titleForm.querySelector("input")?.setAttribute("value", title);
+		list.ariaBusy = null;
+		list.replaceChildren(...members.map((member) => renderMember(path, member, ownRole)));
+	}, signal);
+	loadConversation(conversationId);
+	return [
+		renderHeader("Members", { backUrl: `#/chat/${conversationId}` }),
+		renderScrollArea(adminForms, list),
+	];
 }
 
 /**
@@ -99,21 +99,21 @@ export function renderMembers(signal, conversationId) {
  * @param {Member["role"]} [ownRole] The user's role, if the conversation is a group.
  */
 function renderMember(conversationPath, member, ownRole) {
-  const path = `${conversationPath}/members/${member.account_id}`;
-  const [isOwn, isAdmin] = [isOwnAccount(member.account_id), member.role === "admin"];
-  const canManage = ownRole === "admin" && !isOwn;
-  const toggleRole = () => callApi("PUT", path, { role: isAdmin ? "member" : "admin" });
-  const removeMember = () => callApi("DELETE", path);
-  return renderAccountItem(
-    member,
-    isAdmin && createElement("small", {}, "Admin"),
-    canManage && renderButton(isAdmin ? "Demote" : "Make admin", "link", toggleRole),
-    canManage &&
-      renderConfirmedButton(
-        "Remove",
-        `Remove ${getDisplayName(member)} from the group?`,
-        removeMember,
-      ),
-    isOwn && !!ownRole && renderConfirmedButton("Leave", "Leave this group?", removeMember),
-  );
+	const path = `${conversationPath}/members/${member.account_id}`;
+	const [isOwn, isAdmin] = [isOwnAccount(member.account_id), member.role === "admin"];
+	const canManage = ownRole === "admin" && !isOwn;
+	const toggleRole = () => callApi("PUT", path, { role: isAdmin ? "member" : "admin" });
+	const removeMember = () => callApi("DELETE", path);
+	return renderAccountItem(
+		member,
+		isAdmin && createElement("small", {}, "Admin"),
+		canManage && renderButton(isAdmin ? "Demote" : "Make admin", "link", toggleRole),
+		canManage &&
+			renderConfirmedButton(
+				"Remove",
+				`Remove ${getDisplayName(member)} from the group?`,
+				removeMember,
+			),
+		isOwn && !!ownRole && renderConfirmedButton("Leave", "Leave this group?", removeMember),
+	);
 }

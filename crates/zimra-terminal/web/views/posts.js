@@ -5,11 +5,11 @@ import { Emitter, createElement } from "../dom.js";
 import { listEntries, outboxChanged } from "../outbox.js";
 import { isOwnAccount } from "../session.js";
 import {
-  renderAccountRow,
-  renderConfirmedButton,
-  renderEntryStatus,
-  renderText,
-  renderTime,
+	renderAccountRow,
+	renderConfirmedButton,
+	renderEntryStatus,
+	renderText,
+	renderTime,
 } from "./components.js";
 
 export const POSTS_PATH = "/posts";
@@ -19,7 +19,7 @@ export const postDeleted = new Emitter();
 
 /** @param {string} postId */
 export function findPostElement(postId) {
-  return document.getElementById(`post-${postId}`);
+	return document.getElementById(`post-${postId}`);
 }
 
 /**
@@ -27,10 +27,10 @@ export function findPostElement(postId) {
  * @param {Account} author
  */
 export function updateAuthor(element, author) {
-  if (element.querySelector(".name")?.textContent !== author.display_name) {
-    element.children[0].replaceWith(renderAccountRow(author, ...element.querySelectorAll("time")));
-  }
-  return element;
+	if (element.querySelector(".name")?.textContent !== author.display_name) {
+		element.children[0].replaceWith(renderAccountRow(author, ...element.querySelectorAll("time")));
+	}
+	return element;
 }
 
 /**
@@ -39,29 +39,29 @@ export function updateAuthor(element, author) {
  * @param {Post} post
  */
 export function renderPost(post) {
-  const element = findPostElement(post.post_id);
-  if (element) return updateAuthor(element, post.author);
-  const deletePost = async () => {
-    await callApi("DELETE", `/posts/${post.post_id}`);
-    findPostElement(post.post_id)?.remove();
-    postDeleted.emit();
-  };
-  const footer = createElement(
-    "footer",
-    {},
-    createElement("a", { className: "link", href: `#/post/${post.post_id}` }, "Replies"),
-    post.reply_to &&
-      createElement("a", { className: "link", href: `#/post/${post.reply_to}` }, "Original post"),
-    isOwnAccount(post.author.account_id) &&
-      renderConfirmedButton("Delete", "Delete this post?", deletePost),
-  );
-  return createElement(
-    "article",
-    { id: `post-${post.post_id}` },
-    renderAccountRow(post.author, renderTime(post.created_at)),
-    renderText(post.text),
-    footer,
-  );
+	const element = findPostElement(post.post_id);
+	if (element) return updateAuthor(element, post.author);
+	const deletePost = async () => {
+		await callApi("DELETE", `/posts/${post.post_id}`);
+		findPostElement(post.post_id)?.remove();
+		postDeleted.emit();
+	};
+	const footer = createElement(
+		"footer",
+		{},
+		createElement("a", { className: "link", href: `#/post/${post.post_id}` }, "Replies"),
+		post.reply_to &&
+			createElement("a", { className: "link", href: `#/post/${post.reply_to}` }, "Original post"),
+		isOwnAccount(post.author.account_id) &&
+			renderConfirmedButton("Delete", "Delete this post?", deletePost),
+	);
+	return createElement(
+		"article",
+		{ id: `post-${post.post_id}` },
+		renderAccountRow(post.author, renderTime(post.created_at)),
+		renderText(post.text),
+		footer,
+	);
 }
 
 /**
@@ -70,21 +70,21 @@ export function renderPost(post) {
  * @param {(entry: OutboxEntry) => unknown} isShown
  */
 export function renderPendingEntries(signal, isShown) {
-  const container = createElement("div");
-  const updateEntries = () => {
-    const articles = listEntries()
-      .filter(isShown)
-      .map((entry) =>
-        createElement(
-          "article",
-          { className: "pending" },
-          renderText(entry.body.text),
-          renderEntryStatus(entry),
-        ),
-      );
-    container.replaceChildren(...articles);
-  };
-  outboxChanged.addListener(updateEntries, signal);
-  updateEntries();
-  return container;
+	const container = createElement("div");
+	const updateEntries = () => {
+		const articles = listEntries()
+			.filter(isShown)
+			.map((entry) =>
+				createElement(
+					"article",
+					{ className: "pending" },
+					renderText(entry.body.text),
+					renderEntryStatus(entry),
+				),
+			);
+		container.replaceChildren(...articles);
+	};
+	outboxChanged.addListener(updateEntries, signal);
+	updateEntries();
+	return container;
 }

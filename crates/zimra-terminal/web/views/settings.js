@@ -4,14 +4,14 @@ import { callApi, generateKey } from "../api.js";
 import { createElement, showToast } from "../dom.js";
 import { handleRevocation } from "../sign-out.js";
 import {
-  appendPage,
-  renderForm,
-  renderHeader,
-  renderList,
-  renderPasswordField,
-  renderRelationItem,
-  renderScrollArea,
-  renderSubmitButton,
+	appendPage,
+	renderForm,
+	renderHeader,
+	renderList,
+	renderPasswordField,
+	renderRelationItem,
+	renderScrollArea,
+	renderSubmitButton,
 } from "./components.js";
 
 /**
@@ -22,19 +22,19 @@ let unresolvedChange;
 
 /** @type {View} */
 export function renderSettings(signal) {
-  const blocks = renderList("You have not blocked anyone.");
-  appendPage(blocks, "/blocks", (account) => renderRelationItem(account, "/blocks"), signal);
-  return [
-    renderHeader("Settings", { backUrl: "#/profile/me" }),
-    renderScrollArea(
-      createElement("h2", {}, "Password"),
-      renderPasswordForm(),
-      createElement("h2", {}, "Blocked accounts"),
-      blocks,
-      createElement("h2", {}, "Delete account"),
-      renderDeletionForm(),
-    ),
-  ];
+	const blocks = renderList("You have not blocked anyone.");
+	appendPage(blocks, "/blocks", (account) => renderRelationItem(account, "/blocks"), signal);
+	return [
+		renderHeader("Settings", { backUrl: "#/profile/me" }),
+		renderScrollArea(
+			createElement("h2", {}, "Password"),
+			renderPasswordForm(),
+			createElement("h2", {}, "Blocked accounts"),
+			blocks,
+			createElement("h2", {}, "Delete account"),
+			renderDeletionForm(),
+		),
+	];
 }
 
 /**
@@ -42,40 +42,40 @@ export function renderSettings(signal) {
  * @param {Record<string, string>} fields
  */
 async function changePassword(fields) {
-  const json = JSON.stringify(fields);
-  if (unresolvedChange?.json !== json) unresolvedChange = { json, key: generateKey() };
-  await callApi("PUT", "/accounts/me/password", fields, unresolvedChange.key).catch((error) => {
-    if (!error.isRetryable) unresolvedChange = undefined;
-    throw error;
-  });
-  unresolvedChange = undefined;
+	const json = JSON.stringify(fields);
+	if (unresolvedChange?.json !== json) unresolvedChange = { json, key: generateKey() };
+	await callApi("PUT", "/accounts/me/password", fields, unresolvedChange.key).catch((error) => {
+		if (!error.isRetryable) unresolvedChange = undefined;
+		throw error;
+	});
+	unresolvedChange = undefined;
 }
 
 function renderPasswordForm() {
-  const form = renderForm(
-    "stack",
-    async (fields) => {
-      await changePassword(fields);
-      form.reset();
-      showToast("Your password is changed, and your other devices are signed out.");
-    },
-    renderPasswordField("Current password", "current_password", "current-password"),
-    renderPasswordField("New password", "password", "new-password"),
-    renderSubmitButton("Change password"),
-  );
-  return form;
+	const form = renderForm(
+		"stack",
+		async (fields) => {
+			await changePassword(fields);
+			form.reset();
+			showToast("Your password is changed, and your other devices are signed out.");
+		},
+		renderPasswordField("Current password", "current_password", "current-password"),
+		renderPasswordField("New password", "password", "new-password"),
+		renderSubmitButton("Change password"),
+	);
+	return form;
 }
 
 function renderDeletionForm() {
-  return renderForm(
-    "stack",
-    async (fields) => {
-      if (!confirm("Delete your account? This cannot be undone.")) return;
-      await callApi("DELETE", "/accounts/me", fields);
-      handleRevocation(true);
-    },
-    createElement("small", {}, "This deletes your profile, posts and messages for everyone."),
-    renderPasswordField("Your password", "password", "current-password"),
-    createElement("button", {}, "Delete account"),
-  );
+	return renderForm(
+		"stack",
+		async (fields) => {
+			if (!confirm("Delete your account? This cannot be undone.")) return;
+			await callApi("DELETE", "/accounts/me", fields);
+			handleRevocation(true);
+		},
+		createElement("small", {}, "This deletes your profile, posts and messages for everyone."),
+		renderPasswordField("Your password", "password", "current-password"),
+		createElement("button", {}, "Delete account"),
+	);
 }

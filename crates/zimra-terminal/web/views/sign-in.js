@@ -6,21 +6,21 @@ import { replaceCredentials, signOutNotice } from "../session.js";
 import { renderField, renderForm, renderPasswordField } from "./components.js";
 
 export function renderSignIn() {
-  return renderForm(
-    "stack sign-in",
-    async ({ path, handle, password }) =>
-      replaceCredentials(await callApi("POST", path, { handle, password })),
-    createElement("img", { src: "/icon.svg", alt: "", width: 84, height: 84 }),
-    createElement("h1", {}, "Zimra"),
-    createElement("p", {}, signOutNotice || "Posts and chats, served by the satellite overhead."),
-    renderField("Handle", {
-      name: "handle",
-      required: true,
-      autocomplete: "username",
-      autocapitalize: "none",
-    }),
-    renderPasswordField("Password", "password", "current-password"),
-    createElement("button", { className: "primary", name: "path", value: "/sessions" }, "Sign in"),
-    createElement("button", { name: "path", value: "/accounts" }, "Create account"),
-  );
+	return renderForm(
+		"stack sign-in",
+		async ({ path, handle, password }) =>
+			replaceCredentials(await callApi("POST", path, { handle, password })),
+		createElement("img", { src: "/icon.svg", alt: "", width: 84, height: 84 }),
+		createElement("h1", {}, "Zimra"),
+		createElement("p", {}, signOutNotice || "Posts and chats, served by the satellite overhead."),
+		renderField("Handle", {
+			name: "handle",
+			required: true,
+			autocomplete: "username",
+			autocapitalize: "none",
+		}),
+		renderPasswordField("Password", "password", "current-password"),
+		createElement("button", { className: "primary", name: "path", value: "/sessions" }, "Sign in"),
+		createElement("button", { name: "path", value: "/accounts" }, "Create account"),
+	);
 }

@@ -1,0 +1,2 @@
+# Tabs keep the client within its size limit.
+useTabs: true
