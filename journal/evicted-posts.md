@@ -28,8 +28,6 @@ up to 101. A load of a sparse feed reads up to 200 cached bodies, and fetches de
 was timed.
 
 - With many sources the continuation has each one's latest posts, which are not exactly the newest overall.
-- It can show posts from before the follow, because the feed does not store where a follow began.
-- More than 200 deleted candidates of the only source still leave the feed empty.
 - An entry that is evicted between two pages of a sparse feed can appear in both.
 - The history checker assumed one order by arrival. It now drops that assumption for a reader who may have had 100
   hidden entries in a full ring.

@@ -25,7 +25,7 @@ An empty refresh compares one integer in a struct that it reads anyway, and its 
 ## Limits
 
 - A new display name raises the revision too, so it repeats the list once.
-- A post that has left the ring is not reported, nor one beyond the latest 20 whose entry a second follow replaced.
+- A post that has left the ring is not reported.
 - The cursor holds 29 bits of the digest, so one change in 500 million goes unnoticed until the next.
 - An older page's `since_cursor` has no digest: a post of the first page may have been removed during paging.
 

@@ -1,11 +1,18 @@
-# A feed has too few or too many posts
+# What can still be wrong in a feed
 
-**Open.** history-6 was found by a model tester of request histories on real processes, K11 and K12 while their features were built. Each test asserts the promise and is expected to fail. No fix was tried.
+**Open.** Parts of K11, K12 and K22, found by model developers while building the features.
 
-| Id | Symptom | Cause | Test |
-|---|---|---|---|
-| history-6 | A follow delivers nothing if the newest 20 posts are deleted. | `activate_source` counts numbers, not live posts. | `follow_delivers_the_latest_twenty_live_posts` |
-| K11 | A sparse feed stays empty although live posts exist, or shows posts that it never had. | `list_evicted_posts` counts deleted posts, and does not know where a follow began. | `feed_continues_with_live_posts_behind_any_number_of_deleted_ones`, `sparse_feed_continues_only_with_posts_that_it_had` |
-| K12 | `removed_post_ids` misses a post. | It lists only entries that are still in the ring. | `refresh_reports_a_deleted_post_whose_entry_a_second_follow_replaced` |
+**One post on two pages** (`entry_that_is_evicted_between_two_pages_is_on_one_of_them`, expected to fail). It needs a sparse feed, an entry that a follow
+delivered long after its post, and that entry's eviction between two pages. The second page cannot tell it from the posts that were displaced earlier:
+the ring forgets whose entry it overwrote, and the cursor's 64 bits are all used. Designs that were rejected, none of them built:
 
-One post on two pages (K11) and a collision of the removal digest (K12) have no test of their own.
+- Expire the cursor at every new entry. An active feed could then not be paged at all.
+- Order displaced posts by arrival. The cell has no time for them, and the documented order is by time.
+- Store each source's last eviction. That is one more write for every delivery of every post.
+
+**A collision of the removal digest** (`removal_digests_differ_for_all_revisions`, expected to fail). The cursor has 29 bits for it, so one change in 500 million is
+reported only with the next. A counter would be exact, but needs a stored number for each feed, which an empty refresh would have to look up. It was not built.
+
+**Posts behind an unreachable one** (`behind_an_unreachable_post`, expected to fail). The body is only in the author's cell. A page that went on would omit an item, which
+the documents forbid, and an empty page with the same cursor would make a client loop. Storing bodies in every follower's cell would fix it, and is a new design.
+Such a load also holds one admission permit of its own cell for up to 1.5 s.

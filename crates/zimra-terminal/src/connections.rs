@@ -158,6 +158,7 @@ impl Connections {
         let (request_count, mut count_receiver) = watch::channel(0);
         let state = Arc::new(StreamState::default());
         let service = service_fn(|request: Request<Incoming>| {
+            state.is_event_stream.store(false, Ordering::Relaxed);
             let mut request = request.map(Body::new);
             request.extensions_mut().insert(ConnectInfo(address));
             let has_http1_body = request.version() < Version::HTTP_2 && !request.is_end_stream();
@@ -327,6 +328,15 @@ mod tests {
         client.shutdown().await.unwrap();
         let response = read_response(&mut client).await;
         assert!(response.ends_with("text") && !response.contains("connection:"), "{response}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn half_closed_request_is_answered_after_the_head_of_an_event_stream() {
+        let (mut client, _) = connect_in_memory(b"HEAD /stream HTTP/1.1\r\n\r\n").await;
+        client.read_u8().await.unwrap();
+        client.write_all(b"POST / HTTP/1.1\r\nContent-Length: 4\r\n\r\ntext").await.unwrap();
+        client.shutdown().await.unwrap();
+        assert!(read_response(&mut client).await.ends_with("text"));
     }
 
     #[tokio::test(start_paused = true)]

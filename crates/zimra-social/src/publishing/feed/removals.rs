@@ -57,3 +57,25 @@ impl Feed {
         self.sources.set(slot, source.to_row());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use zimra_protocol::{AccountKey, CellId};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "two revisions have the same digest")]
+    fn removal_digests_differ_for_all_revisions() {
+        const CURSOR_DIGEST_BITS: u32 = 29;
+        let (author, mut digests) = (AccountKey { cell: CellId(1), index: 0 }, BTreeSet::new());
+        for revision in 1..1_000_000 {
+            let source =
+                Source { author, is_active: true, is_hidden: false, sequence: 1, revision };
+            let digest = source.hash_removals() % (1 << CURSOR_DIGEST_BITS);
+            assert!(digests.insert(digest), "two revisions have the same digest");
+        }
+    }
+}
