@@ -5,9 +5,6 @@
 | Id | Symptom | Cause | Test |
 |---|---|---|---|
 | L9 | A blocked account's message reaches a shared group. | Only direct conversations check blocks. | `block_stops_messages_in_a_shared_group` |
-| L9 | Latitude 58.01 is accepted. | The limit applies to the centre of the cell. | `coverage_ends_at_the_configured_latitude` |
 | K17 | A password from 0.3.0 in a mixed Unicode form matches only as typed. | A sign-in does not hash it again. | `password_that_was_stored_in_a_mixed_form_works_in_every_form_after_a_sign_in` |
-| K17 | `after` takes numbers beyond `int64`. | It is parsed as `u64`. | `sequence_number_beyond_the_schema_is_refused` |
-| review 9 | 101 headers get 431 with an empty body. | hyper answers before the router runs. | `request_with_too_many_headers_gets_a_problem_document` |
 
 A former member's `members: []` (L9) is no bug: a member reads from joining to leaving, and `list_roles` withholds the later members on purpose.
