@@ -99,8 +99,7 @@ export function ignoreNotFound(error) {
 }
 
 /**
- * Like `loadResource`, but retries run one at a time, because those for an unreachable cell would
- * occupy all connections.
+ * Like `loadResource`, but retries take turns, so that they never occupy all connections.
  * @param {string} path
  */
 export function loadInBackground(path, isQueued = false) {

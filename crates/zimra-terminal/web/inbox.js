@@ -60,7 +60,6 @@ async function loadPage(query) {
 		// Events keep a known conversation current, and the page may be older.
 		if (conversations.has(id)) continue;
 		if (conversation.kind === "unresolved") {
-			// Its numbers are null.
 			const numbers = { last_sequence: 0, read_sequence: 0, unread_count: 0 };
 			Object.assign(conversation, { kind: "unavailable" }, numbers);
 		}

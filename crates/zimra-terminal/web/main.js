@@ -53,7 +53,7 @@ function showScreen() {
 	}
 }
 
-/** Also removes all that the previous user could see, without waiting for the terminal. */
+/** Also removes all that the previous user could see, at once. */
 function showSignIn() {
 	screenController.abort();
 	document.title = "Zimra";

@@ -26,7 +26,6 @@ const flushingTargets = new Set();
 /**
  * Returns the entries for `path`, or all entries, oldest first.
  * @param {string} [path]
- * @returns {OutboxEntry[]}
  */
 export function listEntries(path) {
 	return entries

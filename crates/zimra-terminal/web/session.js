@@ -37,7 +37,7 @@ function isObsolete() {
 
 function endSession() {
 	controller.abort();
-	// A restore changes only the account id, and keeps the drafts.
+	// A restore keeps the token, and the drafts.
 	if (!localStorage.getItem(STORAGE_KEY)?.includes(`${credentials?.token}`)) sessionStorage.clear();
 	location.replace("/");
 }

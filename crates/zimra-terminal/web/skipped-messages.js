@@ -22,7 +22,7 @@ export function countUnreadMessages({ conversation_id, read_sequence, unread_cou
  */
 export async function loadReadSequence(conversationId) {
 	if (isDisplayed(conversationId)) return undefined;
-	// The send may succeed although this fails, for example if only the peer's cell is unreachable.
+	// The send may succeed although this fails, if only the peer's cell is unreachable.
 	const conversation = await callApi("GET", `/conversations/${conversationId}`).catch((error) => {
 		if (error.code === "network") throw error;
 	});

@@ -25,7 +25,7 @@ import {
 	renderButton,
 	renderComposer,
 	renderConfirmedButton,
-	renderEntryStatus,
+	renderEntry,
 	renderHeader,
 	renderText,
 	renderTime,
@@ -151,14 +151,7 @@ class Transcript {
 		// A message's event may arrive before its acknowledgement.
 		const bubbles = listEntries(this.path)
 			.filter((entry) => !isStored(entry))
-			.map((entry) =>
-				createElement(
-					"div",
-					{ className: "bubble own pending" },
-					renderText(entry.body.text),
-					renderEntryStatus(entry),
-				),
-			);
+			.map((entry) => renderEntry(entry, "div", "bubble own pending"));
 		this.#pending.replaceChildren(...bubbles);
 	}
 

@@ -100,8 +100,16 @@ export function renderTime(dateTime) {
 	return createElement("time", { dateTime, title: time.toLocaleString() }, text);
 }
 
+/**
+ * @param {OutboxEntry} entry
+ * @param {"article" | "div"} tag
+ */
+export function renderEntry(entry, tag, className = "pending") {
+	return createElement(tag, { className }, renderText(entry.body.text), renderStatus(entry));
+}
+
 /** @param {OutboxEntry} entry */
-export function renderEntryStatus(entry) {
+function renderStatus(entry) {
 	if (!entry.refusal) return createElement("small", {}, "Sending…");
 	const retry = renderButton("Retry", "link", () => retryEntry(entry));
 	const discard = renderButton("Discard", "link", () => removeEntry(entry.key));

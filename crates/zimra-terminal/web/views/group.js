@@ -33,12 +33,7 @@ export function renderNewChat(signal) {
 	const form = renderForm(
 		"stack",
 		async ({ handles, title }) => {
-			const profiles = await Promise.all(
-				handles
-					.split(/[\s,]+/)
-					.filter(Boolean)
-					.map(lookUpHandle),
-			);
+			const profiles = await Promise.all((handles.match(/[^\s,]+/g) ?? []).map(lookUpHandle));
 			const member_ids = [...new Set(profiles.map((profile) => profile.account_id))];
 			await openConversation({ member_ids, title: title.trim() || undefined }, signal);
 		},

@@ -7,7 +7,7 @@ import { isOwnAccount } from "../session.js";
 import {
 	renderAccountRow,
 	renderConfirmedButton,
-	renderEntryStatus,
+	renderEntry,
 	renderText,
 	renderTime,
 } from "./components.js";
@@ -72,17 +72,8 @@ export function renderPost(post) {
 export function renderPendingEntries(signal, isShown) {
 	const container = createElement("div");
 	const updateEntries = () => {
-		const articles = listEntries()
-			.filter(isShown)
-			.map((entry) =>
-				createElement(
-					"article",
-					{ className: "pending" },
-					renderText(entry.body.text),
-					renderEntryStatus(entry),
-				),
-			);
-		container.replaceChildren(...articles);
+		const entries = listEntries().filter(isShown);
+		container.replaceChildren(...entries.map((entry) => renderEntry(entry, "article")));
 	};
 	outboxChanged.addListener(updateEntries, signal);
 	updateEntries();

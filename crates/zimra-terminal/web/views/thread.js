@@ -53,7 +53,7 @@ export function renderThread(signal, postId) {
 	entryAcknowledged.addListener((result) => {
 		if ("post_id" in result && result.reply_to === postId) newReplies.append(renderPost(result));
 	}, signal);
-	// A reply's cell may be unreachable while the post's is not.
+	// Only the replies may be unreachable.
 	[refreshPost, refreshReplies].forEach(async (refresh) => {
 		postDeleted.addListener(refresh, signal);
 		for (; ; await waitForRefresh(signal)) await refresh();
