@@ -1,2 +1,4 @@
-# Tabs keep the client within its size limit.
+# These keep the client within its size limit.
 useTabs: true
+bracketSpacing: false
+arrowParens: avoid

@@ -1,8 +1,8 @@
 // Calls of the HTTP API, and their retry rule.
 
-import { Emitter } from "./dom.js";
-import { describeProblem } from "./errors.js";
-import { credentials, sessionSignal } from "./session.js";
+import {Emitter} from "./dom.js";
+import {describeProblem} from "./errors.js";
+import {credentials, sessionSignal} from "./session.js";
 
 const REQUEST_TIMEOUT_MS = 30_000;
 const MIN_BACKOFF_MS = 250;
@@ -32,7 +32,7 @@ export class ApiError extends Error {
 /** @type {(cause?: Error) => never} */
 export function throwNetworkError(cause) {
 	if (cause?.name !== "AbortError") connectivityChanged.emit("offline");
-	throw new ApiError({ status: 503, code: "network" });
+	throw new ApiError({status: 503, code: "network"});
 }
 
 /**
@@ -42,7 +42,7 @@ export function throwNetworkError(cause) {
  * @param {RequestOptions} options
  */
 export async function sendRequest(method, path, options) {
-	const { body, key, token = credentials?.token, signal, keepalive } = options;
+	const {body, key, token = credentials?.token, signal, keepalive} = options;
 	const headers = new Headers();
 	if (token) headers.set("Authorization", `Bearer ${token}`);
 	if (body) headers.set("Content-Type", "application/json");
@@ -71,7 +71,7 @@ export async function sendRequest(method, path, options) {
  * @param {string} [key]
  */
 export async function callApi(method, path, body, key) {
-	const response = await sendRequest(method, path, { body, key });
+	const response = await sendRequest(method, path, {body, key});
 	return response.status === 204 ? null : response.json().catch(throwNetworkError);
 }
 
@@ -112,7 +112,7 @@ export function loadInBackground(path, isQueued = false) {
  * @returns {Promise<Profile>}
  */
 export function lookUpHandle(handle) {
-	const query = new URLSearchParams({ handle: handle.trim().replace(/^@/, "") });
+	const query = new URLSearchParams({handle: handle.trim().replace(/^@/, "")});
 	return callApi("GET", `/accounts/lookup?${query}`);
 }
 
@@ -141,9 +141,9 @@ export async function retryCall(call, signal = sessionSignal) {
  * @param {number} delayMs
  */
 export function waitForRetry(delayMs) {
-	return new Promise((resolve) => {
+	return new Promise(resolve => {
 		setTimeout(resolve, delayMs);
-		addEventListener("online", resolve, { signal: AbortSignal.timeout(delayMs) });
+		addEventListener("online", resolve, {signal: AbortSignal.timeout(delayMs)});
 	});
 }
 

@@ -46,7 +46,7 @@ let toastTimer = 0;
 
 /** @param {string} text */
 export function showToast(text) {
-	const toast = Object.assign(getElement("toast"), { textContent: text, hidden: false });
+	const toast = Object.assign(getElement("toast"), {textContent: text, hidden: false});
 	clearTimeout(toastTimer);
 	toastTimer = setTimeout(() => toast.toggleAttribute("hidden", true), TOAST_DURATION_MS);
 }
@@ -70,6 +70,6 @@ export class Emitter {
 
 	/** @param {T} value */
 	emit(value) {
-		this.#listeners.forEach((listener) => listener(value));
+		this.#listeners.forEach(listener => listener(value));
 	}
 }

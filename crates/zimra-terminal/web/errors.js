@@ -36,7 +36,7 @@ const RULES_BY_FIELD = {
 };
 
 /** @param {Problem} problem */
-export function describeProblem({ code, field = "" }) {
+export function describeProblem({code, field = ""}) {
 	const isInvalid = code === "invalid_request" || code === "too_large";
 	const text = isInvalid
 		? (RULES_BY_FIELD[field] ?? "That is not possible.")

@@ -1,9 +1,9 @@
 // The user's conversations, kept current by the event stream.
 
-import { loadInBackground, loadResource, waitForRetry } from "./api.js";
-import { Emitter } from "./dom.js";
-import { isOwnAccount } from "./session.js";
-import { eventReceived, joinStream } from "./shared-stream.js";
+import {loadInBackground, loadResource, waitForRetry} from "./api.js";
+import {Emitter} from "./dom.js";
+import {isOwnAccount} from "./session.js";
+import {eventReceived, joinStream} from "./shared-stream.js";
 
 const RELOAD_DELAY_MS = 1000;
 const MAX_PAGE_ITEMS = 200;
@@ -60,8 +60,8 @@ async function loadPage(query) {
 		// Events keep a known conversation current, and the page may be older.
 		if (conversations.has(id)) continue;
 		if (conversation.kind === "unresolved") {
-			const numbers = { last_sequence: 0, read_sequence: 0, unread_count: 0 };
-			Object.assign(conversation, { kind: "unavailable" }, numbers);
+			const numbers = {last_sequence: 0, read_sequence: 0, unread_count: 0};
+			Object.assign(conversation, {kind: "unavailable"}, numbers);
 		}
 		conversations.set(id, conversation);
 		if (conversation.kind === "unavailable") loadConversation(id);
@@ -97,7 +97,7 @@ export async function followEvents() {
 }
 
 /** @param {StreamEvent} event */
-function applyEvent({ name, data }) {
+function applyEvent({name, data}) {
 	const isJoin = name === "conversation" && !data.deleted_sequence;
 	if (name === "message" || isJoin) activityRanks.set(data.conversation_id, (newestRank += 1));
 	const conversation = conversations.get(data.conversation_id);
@@ -115,10 +115,10 @@ function applyEvent({ name, data }) {
  * @param {Conversation} conversation
  * @param {{sequence: number}} event
  */
-function applyRead(conversation, { sequence }) {
+function applyRead(conversation, {sequence}) {
 	if (sequence <= conversation.read_sequence) return true;
 	if (sequence < conversation.last_sequence) return false;
-	Object.assign(conversation, { read_sequence: sequence, unread_count: 0 });
+	Object.assign(conversation, {read_sequence: sequence, unread_count: 0});
 	return true;
 }
 
@@ -128,10 +128,10 @@ function applyRead(conversation, { sequence }) {
  * @param {Message} message
  */
 function applyMessage(conversation, message) {
-	const { kind, sequence, sender_id } = message;
+	const {kind, sequence, sender_id} = message;
 	if (kind !== "text" || sequence > conversation.last_sequence + 1) return false;
 	if (sequence <= conversation.last_sequence) return true;
-	Object.assign(conversation, { last_message: message, last_sequence: sequence });
+	Object.assign(conversation, {last_message: message, last_sequence: sequence});
 	if (isOwnAccount(sender_id)) return applyRead(conversation, message);
 	if (sequence > conversation.read_sequence) conversation.unread_count += 1;
 	return true;
@@ -142,13 +142,10 @@ function applyMessage(conversation, message) {
  * @param {Conversation} update
  */
 function mergeConversation(update) {
-	const { conversation_id, kind, title, peer, members } = update;
+	const {conversation_id, kind, title, peer, members} = update;
 	const known = conversations.get(conversation_id) ?? update;
 	const isOvertaken =
 		known.last_sequence > update.last_sequence || known.read_sequence > update.read_sequence;
-	conversations.set(
-		conversation_id,
-		isOvertaken ? { ...known, kind, title, peer, members } : update,
-	);
+	conversations.set(conversation_id, isOvertaken ? {...known, kind, title, peer, members} : update);
 	if (isOvertaken) waitForRetry(RELOAD_DELAY_MS).then(() => loadConversation(conversation_id));
 }

@@ -1,27 +1,22 @@
 // Starts the web client, and shows the screen that the URL's fragment names.
 
-import { ApiError, connectivityChanged, loadResource } from "./api.js";
-import { getElement, getScreenUrl, showToast } from "./dom.js";
-import { conversations, followEvents, inboxChanged, loadOlderConversations } from "./inbox.js";
-import {
-	listRefusedConversationIds,
-	migrateOutbox,
-	outboxChanged,
-	resumeOutbox,
-} from "./outbox.js";
-import { keepScrollPosition } from "./scroll.js";
-import { credentials, replaceCredentials, sessionSignal } from "./session.js";
-import { handleRevocation, sendRevocations } from "./sign-out.js";
-import { countUnreadMessages } from "./skipped-messages.js";
-import { renderChat } from "./views/chat.js";
-import { renderChats } from "./views/chats.js";
-import { renderFeed } from "./views/feed.js";
-import { renderMembers, renderNewChat } from "./views/group.js";
-import { renderPeople } from "./views/people.js";
-import { renderProfile } from "./views/profile.js";
-import { renderSettings } from "./views/settings.js";
-import { renderSignIn } from "./views/sign-in.js";
-import { renderThread } from "./views/thread.js";
+import {ApiError, connectivityChanged, loadResource} from "./api.js";
+import {getElement, getScreenUrl, showToast} from "./dom.js";
+import {conversations, followEvents, inboxChanged, loadOlderConversations} from "./inbox.js";
+import {listRefusedConversationIds, migrateOutbox, outboxChanged, resumeOutbox} from "./outbox.js";
+import {keepScrollPosition} from "./scroll.js";
+import {credentials, replaceCredentials, sessionSignal} from "./session.js";
+import {handleRevocation, sendRevocations} from "./sign-out.js";
+import {countUnreadMessages} from "./skipped-messages.js";
+import {renderChat} from "./views/chat.js";
+import {renderChats} from "./views/chats.js";
+import {renderFeed} from "./views/feed.js";
+import {renderMembers, renderNewChat} from "./views/group.js";
+import {renderPeople} from "./views/people.js";
+import {renderProfile} from "./views/profile.js";
+import {renderSettings} from "./views/settings.js";
+import {renderSignIn} from "./views/sign-in.js";
+import {renderThread} from "./views/thread.js";
 
 /** @type {Map<string, View>} */
 const VIEWS = new Map([
@@ -67,7 +62,7 @@ function showSignIn() {
 
 /** The content security policy admits a script's URL only from the policy of this name. */
 function registerServiceWorker() {
-	const options = { createScriptURL: () => "/service-worker.js" };
+	const options = {createScriptURL: () => "/service-worker.js"};
 	const policy = globalThis.trustedTypes?.createPolicy("service-worker", options) ?? options;
 	// It fails while the terminal is unreachable. The next page tries again.
 	navigator.serviceWorker?.register(policy.createScriptURL("")).catch(() => {});
@@ -82,7 +77,7 @@ function showConnectivity(connectivity) {
 /** Counts the conversations that have an unread or a refused message. */
 function showUnreadCount() {
 	const unread = [...conversations.values()].filter(countUnreadMessages);
-	const unreadIds = unread.map(({ conversation_id }) => conversation_id);
+	const unreadIds = unread.map(({conversation_id}) => conversation_id);
 	const count = new Set([...unreadIds, ...listRefusedConversationIds()]).size;
 	getElement("unread-count").textContent = count ? String(count) : "";
 	document.title = count ? `(${count}) Zimra` : "Zimra";
@@ -93,14 +88,14 @@ function showUnreadCount() {
  * @param {Credentials} stored
  */
 async function refreshAccountId(stored) {
-	const { account_id, handle } = await loadResource("/accounts/me");
+	const {account_id, handle} = await loadResource("/accounts/me");
 	migrateOutbox(account_id, handle);
-	if (account_id !== stored.account_id) replaceCredentials({ ...stored, account_id });
+	if (account_id !== stored.account_id) replaceCredentials({...stored, account_id});
 }
 
 // Every failed action ends here, so no screen needs its own error display.
-addEventListener("unhandledrejection", (event) => {
-	const { name, code, message, isAccountDeleted } = event.reason;
+addEventListener("unhandledrejection", event => {
+	const {name, code, message, isAccountDeleted} = event.reason;
 	if (code === "unauthenticated") handleRevocation(isAccountDeleted);
 	else if (name !== "AbortError") showToast(message);
 	// Any other error is a defect, which the console must show.
@@ -111,7 +106,7 @@ registerServiceWorker();
 sendRevocations();
 if (credentials) {
 	sessionSignal.addEventListener("abort", showSignIn);
-	addEventListener("hashchange", showScreen, { signal: sessionSignal });
+	addEventListener("hashchange", showScreen, {signal: sessionSignal});
 	inboxChanged.addListener(showUnreadCount, sessionSignal);
 	outboxChanged.addListener(showUnreadCount, sessionSignal);
 	connectivityChanged.addListener(showConnectivity, sessionSignal);

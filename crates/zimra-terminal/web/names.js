@@ -1,9 +1,9 @@
 // The names of the accounts that a conversation mentions, including its former members.
 
-import { ignoreNotFound, loadInBackground } from "./api.js";
-import { Emitter } from "./dom.js";
-import { conversations } from "./inbox.js";
-import { isOwnAccount } from "./session.js";
+import {ignoreNotFound, loadInBackground} from "./api.js";
+import {Emitter} from "./dom.js";
+import {conversations} from "./inbox.js";
+import {isOwnAccount} from "./session.js";
 
 const LOADING_NAME = "…";
 
@@ -25,7 +25,7 @@ export function getDisplayName(account) {
 export function getMemberName(conversationId, accountId) {
 	if (isOwnAccount(accountId)) return "You";
 	const members = conversations.get(conversationId)?.members;
-	const member = members?.find(({ account_id }) => account_id === accountId);
+	const member = members?.find(({account_id}) => account_id === accountId);
 	if (member) return getDisplayName(member);
 	if (!namesByAccountId.has(accountId)) loadName(accountId);
 	return namesByAccountId.get(accountId) ?? LOADING_NAME;

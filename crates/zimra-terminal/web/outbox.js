@@ -4,11 +4,11 @@
 // acknowledged. So a reload, a lost reply or a second tab neither loses nor duplicates it. The
 // entries of one target are sent one at a time, by whichever tab has the target's lock.
 
-import { ApiError, callApi, findResource, generateKey, retryCall } from "./api.js";
-import { Emitter, showToast } from "./dom.js";
-import { credentials, sessionSignal } from "./session.js";
-import { loadReadSequence, recordSkippedMessages } from "./skipped-messages.js";
-import { StoredMap } from "./storage.js";
+import {ApiError, callApi, findResource, generateKey, retryCall} from "./api.js";
+import {Emitter, showToast} from "./dom.js";
+import {credentials, sessionSignal} from "./session.js";
+import {loadReadSequence, recordSkippedMessages} from "./skipped-messages.js";
+import {StoredMap} from "./storage.js";
 
 const STORAGE_NAME = `outbox.${credentials?.account_id}`;
 
@@ -30,13 +30,13 @@ const flushingTargets = new Set();
 export function listEntries(path) {
 	return entries
 		.values()
-		.filter((entry) => path === undefined || entry.path === path)
+		.filter(entry => path === undefined || entry.path === path)
 		.sort((first, second) => (first.position ?? 0) - (second.position ?? 0));
 }
 
 /** Returns the ids of the conversations that have a refused message. */
 export function listRefusedConversationIds() {
-	return listEntries().flatMap((entry) => (entry.refusal && getConversationId(entry)) ?? []);
+	return listEntries().flatMap(entry => (entry.refusal && getConversationId(entry)) ?? []);
 }
 
 /**
@@ -45,15 +45,15 @@ export function listRefusedConversationIds() {
  * @param {number[]} [readSequences]
  */
 export function enqueueWrite(path, body, readSequences) {
-	enqueueEntry({ key: generateKey(), path, body, readSequences });
+	enqueueEntry({key: generateKey(), path, body, readSequences});
 }
 
 /**
  * Keeps the key at first, because an attempt before the refusal may have been stored.
  * @param {OutboxEntry} entry
  */
-export function retryEntry({ key, path, body }) {
-	enqueueEntry({ key, path, body, isRetry: true });
+export function retryEntry({key, path, body}) {
+	enqueueEntry({key, path, body, isRetry: true});
 }
 
 /** @param {string} key */
@@ -73,21 +73,21 @@ export function clearOutbox() {
  * @param {string} handle
  */
 export function migrateOutbox(account_id, handle) {
-	const earlier = owners.values().filter((owner) => owner.handle === handle);
-	for (const id of [credentials?.account_id, ...earlier.map((owner) => owner.account_id)]) {
+	const earlier = owners.values().filter(owner => owner.handle === handle);
+	for (const id of [credentials?.account_id, ...earlier.map(owner => owner.account_id)]) {
 		if (id === account_id) continue;
-		const [source, destination] = [id, account_id].map((it) => new StoredMap(`outbox.${it}`));
-		source.values().forEach((entry) => destination.set(entry.key, entry));
+		const [source, destination] = [id, account_id].map(it => new StoredMap(`outbox.${it}`));
+		source.values().forEach(entry => destination.set(entry.key, entry));
 		source.clear();
 		owners.delete(`${id}`);
 	}
-	owners.set(account_id, { account_id, handle });
+	owners.set(account_id, {account_id, handle});
 	flushTargets();
 }
 
 /** Sends the entries that an earlier page left, and those that another tab leaves when it closes. */
 export function resumeOutbox() {
-	addEventListener("storage", flushTargets, { signal: sessionSignal });
+	addEventListener("storage", flushTargets, {signal: sessionSignal});
 	flushTargets();
 }
 
@@ -98,7 +98,7 @@ function flushTargets() {
 
 /** @param {OutboxEntry} entry */
 function enqueueEntry(entry) {
-	storeEntry({ ...entry, position: (listEntries().at(-1)?.position ?? 0) + 1 });
+	storeEntry({...entry, position: (listEntries().at(-1)?.position ?? 0) + 1});
 	flushTarget(entry);
 }
 
@@ -120,18 +120,18 @@ function updateEntry(entry) {
  * A target is a conversation, a thread or the user's posts. Each can be in another cell.
  * @param {OutboxEntry} entry
  */
-function getTarget({ path, body }) {
+function getTarget({path, body}) {
 	return body.reply_to ? `${path}/${body.reply_to}` : path;
 }
 
 /** @param {OutboxEntry} entry */
-function getConversationId({ path }) {
+function getConversationId({path}) {
 	return path.match(/^\/conversations\/(.+)\/messages$/)?.[1];
 }
 
 /** @param {string} target */
 function findUnsentEntry(target) {
-	return listEntries().find((entry) => !entry.refusal && getTarget(entry) === target);
+	return listEntries().find(entry => !entry.refusal && getTarget(entry) === target);
 }
 
 /** @param {OutboxEntry} entry */
@@ -166,10 +166,10 @@ async function sendNextEntry(target) {
 		if (!(error instanceof ApiError) || error.code === "unauthenticated") throw error;
 		if (entry.isRetry && entries.get(entry.key)) {
 			// The refusal is remembered for this key.
-			storeEntry({ ...entry, key: generateKey(), isRetry: false });
+			storeEntry({...entry, key: generateKey(), isRetry: false});
 			return removeEntry(entry.key);
 		}
-		updateEntry({ ...entry, refusal: error.message, isOrphan: error.code === "not_found" });
+		updateEntry({...entry, refusal: error.message, isOrphan: error.code === "not_found"});
 		// The entry itself may be on another screen.
 		showToast(`A ${getConversationId(entry) ? "message" : "post"} could not be sent.`);
 	}

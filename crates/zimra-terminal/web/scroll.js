@@ -2,7 +2,7 @@
 //
 // A position is an item and its offset, so items that arrived meanwhile do not shift it.
 
-import { getElement } from "./dom.js";
+import {getElement} from "./dom.js";
 
 const MAX_POSITION_COUNT = 100;
 
@@ -27,10 +27,10 @@ export function keepScrollPosition(url, signal) {
  */
 function savePosition(url, area) {
 	const items = [...area.querySelectorAll("[id]")];
-	const item = items.find((item) => getTopPx(item) >= getTopPx(area));
+	const item = items.find(item => getTopPx(item) >= getTopPx(area));
 	positionsByUrl.delete(url);
 	if (!item || !area.scrollTop) return;
-	positionsByUrl.set(url, { itemId: item.id, topPx: getTopPx(item), itemCount: items.length });
+	positionsByUrl.set(url, {itemId: item.id, topPx: getTopPx(item), itemCount: items.length});
 	const [oldestUrl] = positionsByUrl.keys();
 	if (positionsByUrl.size > MAX_POSITION_COUNT) positionsByUrl.delete(oldestUrl);
 }
@@ -51,10 +51,10 @@ function restorePosition(url, area, signal) {
 		const moreButton = /** @type {HTMLElement?} */ (area.querySelector(".more:not([hidden])"));
 		if (area.querySelectorAll("[id]").length <= position.itemCount) moreButton?.click();
 	});
-	observer.observe(area, { childList: true, subtree: true, attributeFilter: ["disabled"] });
+	observer.observe(area, {childList: true, subtree: true, attributeFilter: ["disabled"]});
 	signal.addEventListener("abort", () => observer.disconnect());
 	for (const type of ["wheel", "pointerdown", "keydown"]) {
-		addEventListener(type, () => observer.disconnect(), { signal, passive: true });
+		addEventListener(type, () => observer.disconnect(), {signal, passive: true});
 	}
 }
 
@@ -64,7 +64,7 @@ function getTopPx(element) {
 }
 
 // Every link except Back opens its screen at the start.
-addEventListener("click", ({ target }) => {
+addEventListener("click", ({target}) => {
 	const link = target instanceof Element && target.closest("a:not(.back)");
 	if (link instanceof HTMLAnchorElement) positionsByUrl.delete(link.hash);
 });

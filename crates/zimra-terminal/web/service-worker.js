@@ -9,7 +9,7 @@ const worker = /** @type {any} */ (self);
 worker.addEventListener("install", (/** @type {any} */ event) => event.waitUntil(cacheFiles()));
 worker.addEventListener("activate", (/** @type {any} */ event) => event.waitUntil(takeOverPages()));
 worker.addEventListener("fetch", (/** @type {any} */ event) => {
-	const { pathname } = new URL(event.request.url);
+	const {pathname} = new URL(event.request.url);
 	if (FILES.paths.includes(pathname)) event.respondWith(readFile(pathname));
 });
 
@@ -19,12 +19,12 @@ async function cacheFiles() {
 }
 
 async function takeOverPages() {
-	const oldVersions = (await caches.keys()).filter((version) => version !== FILES.version);
-	await Promise.all(oldVersions.map((version) => caches.delete(version)));
+	const oldVersions = (await caches.keys()).filter(version => version !== FILES.version);
+	await Promise.all(oldVersions.map(version => caches.delete(version)));
 	await worker.clients.claim();
 }
 
 /** @param {string} path */
 async function readFile(path) {
-	return (await caches.match(path, { cacheName: FILES.version })) ?? fetch(path);
+	return (await caches.match(path, {cacheName: FILES.version})) ?? fetch(path);
 }

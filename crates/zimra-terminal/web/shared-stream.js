@@ -4,10 +4,10 @@
 // follows one with a higher id once their cursors are equal. It applies only the event that directly
 // follows its own cursor, and otherwise leads again, so it neither skips nor repeats one.
 
-import { ApiError, connectivityChanged, generateKey, waitForRetry } from "./api.js";
-import { Emitter } from "./dom.js";
-import { readEvents } from "./event-stream.js";
-import { credentials, sessionSignal } from "./session.js";
+import {ApiError, connectivityChanged, generateKey, waitForRetry} from "./api.js";
+import {Emitter} from "./dom.js";
+import {readEvents} from "./event-stream.js";
+import {credentials, sessionSignal} from "./session.js";
 
 const MAX_RECONNECT_DELAY_MS = 3000;
 const HEARTBEAT_INTERVAL_MS = 1000;
@@ -30,11 +30,11 @@ export const eventReceived = new Emitter();
 /** @param {string} since */
 export function joinStream(since) {
 	cursor = since;
-	addEventListener("pageshow", ({ persisted }) => persisted && openChannel());
+	addEventListener("pageshow", ({persisted}) => persisted && openChannel());
 	addEventListener("pagehide", closeChannel);
 	sessionSignal.addEventListener("abort", closeChannel);
-	connectivityChanged.addListener((value) => (connectivity = value));
-	eventReceived.addListener(({ id }) => (cursor = id));
+	connectivityChanged.addListener(value => (connectivity = value));
+	eventReceived.addListener(({id}) => (cursor = id));
 	setInterval(() => sendAnnouncement(), HEARTBEAT_INTERVAL_MS);
 	openChannel();
 }
@@ -48,7 +48,7 @@ function openChannel() {
 
 /** A broadcast would evict the page from the back/forward cache. */
 function closeChannel() {
-	if (leaderId) channel.postMessage({ tabId });
+	if (leaderId) channel.postMessage({tabId});
 	channel?.close();
 	setLeader("");
 }
@@ -83,11 +83,11 @@ async function leadStream() {
 
 /** @param {StreamEvent} [event] */
 function sendAnnouncement(event) {
-	if (leaderId === tabId) channel.postMessage({ tabId, cursor, connectivity, event });
+	if (leaderId === tabId) channel.postMessage({tabId, cursor, connectivity, event});
 }
 
 /** @param {MessageEvent<Announcement>} message */
-function handleAnnouncement({ data }) {
+function handleAnnouncement({data}) {
 	if (data.cursor !== cursor && data.event?.id !== cursor) {
 		if (data.tabId === leaderId) leadStream();
 	} else if (leaderId === tabId && data.tabId < tabId) {

@@ -1,9 +1,9 @@
 // The end of a session: what becomes of its token and of its unsent entries.
 
-import { retryCall, sendRequest } from "./api.js";
-import { clearOutbox, listEntries } from "./outbox.js";
-import { credentials, replaceCredentials } from "./session.js";
-import { StoredMap } from "./storage.js";
+import {retryCall, sendRequest} from "./api.js";
+import {clearOutbox, listEntries} from "./outbox.js";
+import {credentials, replaceCredentials} from "./session.js";
+import {StoredMap} from "./storage.js";
 
 /** A token is a session id and a secret, each of this length. */
 const TOKEN_PART_BYTES = 16;
@@ -15,20 +15,20 @@ const pendingRevocations = new StoredMap("revocation");
 export async function signOut() {
 	const question = "Your unsent posts and messages will be discarded. Sign out?";
 	if (!credentials || (listEntries().length && !confirm(question))) return;
-	const { session_id } = credentials;
+	const {session_id} = credentials;
 	const token = await deriveRevocationToken(credentials.token);
 	clearOutbox();
-	pendingRevocations.set(session_id, { session_id, token });
+	pendingRevocations.set(session_id, {session_id, token});
 	sendRevocations();
 	replaceCredentials(null);
 }
 
 /** Sends the revocations that this page or an earlier one stored. */
 export function sendRevocations() {
-	pendingRevocations.values().forEach(async ({ session_id, token }) => {
+	pendingRevocations.values().forEach(async ({session_id, token}) => {
 		const path = `/sessions/${session_id}`;
-		const sendRevocation = () => sendRequest("DELETE", path, { token, keepalive: true });
-		await retryCall(sendRevocation).catch((error) => {
+		const sendRevocation = () => sendRequest("DELETE", path, {token, keepalive: true});
+		await retryCall(sendRevocation).catch(error => {
 			if (error.code !== "unauthenticated") throw error;
 		});
 		pendingRevocations.delete(session_id);
@@ -54,7 +54,7 @@ export function handleRevocation(isAccountDeleted) {
  */
 async function deriveRevocationToken(token) {
 	const text = atob(token.replaceAll("-", "+").replaceAll("_", "/"));
-	const bytes = Uint8Array.from(text, (character) => character.charCodeAt(0));
+	const bytes = Uint8Array.from(text, character => character.charCodeAt(0));
 	const secret = bytes.subarray(TOKEN_PART_BYTES);
 	secret.set(new Uint8Array(await crypto.subtle.digest("SHA-256", secret), 0, TOKEN_PART_BYTES));
 	const base64 = btoa(String.fromCharCode(...bytes));

@@ -3,16 +3,16 @@
 // A send raises the read position to its own number. If it is stored after the user has left the
 // conversation, this browser counts the messages that it passed as unread until they are shown.
 
-import { callApi, findResource } from "./api.js";
-import { inboxChanged, messageDeleted } from "./inbox.js";
-import { credentials, isOwnAccount } from "./session.js";
-import { StoredMap } from "./storage.js";
+import {callApi, findResource} from "./api.js";
+import {inboxChanged, messageDeleted} from "./inbox.js";
+import {credentials, isOwnAccount} from "./session.js";
+import {StoredMap} from "./storage.js";
 
 /** @type {StoredMap<Skip>} */
 const skipsByConversationId = new StoredMap(`skipped.${credentials?.account_id}`);
 
 /** @param {Conversation} conversation */
-export function countUnreadMessages({ conversation_id, read_sequence, unread_count }) {
+export function countUnreadMessages({conversation_id, read_sequence, unread_count}) {
 	return unread_count + listSkippedSequences(conversation_id, read_sequence).length;
 }
 
@@ -23,7 +23,7 @@ export function countUnreadMessages({ conversation_id, read_sequence, unread_cou
 export async function loadReadSequence(conversationId) {
 	if (isDisplayed(conversationId)) return undefined;
 	// The send may succeed although this fails, if only the peer's cell is unreachable.
-	const conversation = await callApi("GET", `/conversations/${conversationId}`).catch((error) => {
+	const conversation = await callApi("GET", `/conversations/${conversationId}`).catch(error => {
 		if (error.code === "network") throw error;
 	});
 	return conversation?.read_sequence;
@@ -33,12 +33,12 @@ export async function loadReadSequence(conversationId) {
  * @param {Message} sent
  * @param {number[]} readSequences The read positions before the attempts to send it.
  */
-export async function recordSkippedMessages({ conversation_id: id, sequence }, readSequences) {
-	const earlierSequences = readSequences.filter((readSequence) => readSequence < sequence);
+export async function recordSkippedMessages({conversation_id: id, sequence}, readSequences) {
+	const earlierSequences = readSequences.filter(readSequence => readSequence < sequence);
 	if (isDisplayed(id) || !earlierSequences.length) return;
 	let after = Math.max(...earlierSequences);
 	const sequences = listSkippedSequences(id, after);
-	skipsByConversationId.set(id, { sentSequence: sequence, sequences });
+	skipsByConversationId.set(id, {sentSequence: sequence, sequences});
 	while (after + 1 < sequence) {
 		/** @type {List<Message> | undefined} */
 		const page = await findResource(`/conversations/${id}/messages?after=${after}`);
@@ -73,7 +73,7 @@ export function clearSkippedMessages(conversationId, shownSequence) {
 function listSkippedSequences(conversationId, readSequence) {
 	const skip = skipsByConversationId.get(conversationId);
 	if (!skip || readSequence > skip.sentSequence) return [];
-	return [...new Set(skip.sequences)].filter((sequence) => sequence <= readSequence);
+	return [...new Set(skip.sequences)].filter(sequence => sequence <= readSequence);
 }
 
 /** @param {string} conversationId */
@@ -81,9 +81,9 @@ function isDisplayed(conversationId) {
 	return !document.hidden && location.hash === `#/chat/${conversationId}`;
 }
 
-messageDeleted.addListener(({ conversation_id, deleted_sequence }) => {
+messageDeleted.addListener(({conversation_id, deleted_sequence}) => {
 	const skip = skipsByConversationId.get(conversation_id);
 	if (!skip) return;
-	const sequences = skip.sequences.filter((sequence) => sequence !== deleted_sequence);
-	skipsByConversationId.set(conversation_id, { ...skip, sequences });
+	const sequences = skip.sequences.filter(sequence => sequence !== deleted_sequence);
+	skipsByConversationId.set(conversation_id, {...skip, sequences});
 });

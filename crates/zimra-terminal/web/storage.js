@@ -34,18 +34,18 @@ export class StoredMap {
 	}
 
 	clear() {
-		this.#listKeys().forEach((key) => this.delete(key));
+		this.#listKeys().forEach(key => this.delete(key));
 	}
 
 	/** Returns the values in the order of their keys. */
 	values() {
-		return this.#listKeys().flatMap((key) => this.get(key) ?? []);
+		return this.#listKeys().flatMap(key => this.get(key) ?? []);
 	}
 
 	#listKeys() {
 		return Object.keys(localStorage)
-			.filter((name) => name.startsWith(this.#prefix))
-			.map((name) => name.slice(this.#prefix.length))
+			.filter(name => name.startsWith(this.#prefix))
+			.map(name => name.slice(this.#prefix.length))
 			.sort();
 	}
 }

@@ -86,7 +86,7 @@ interface OutboxEntry {
 	/** Orders the entries, whatever the device's clock does. Version 0.3.0 stored none. */
 	position?: number;
 	path: string;
-	body: { text: string; reply_to?: string };
+	body: {text: string; reply_to?: string};
 	/** For a message, the read positions that were known before each attempt. */
 	readSequences?: number[];
 	/** Whether the user retries it after a refusal of this key. */
@@ -138,7 +138,7 @@ type Connectivity = "online" | "offline" | "suspended";
 type View = (signal: AbortSignal, id: string) => Node[];
 
 /** What the terminal prepends to the service worker. */
-declare const FILES: { version: string; paths: string[] };
+declare const FILES: {version: string; paths: string[]};
 
-type UrlPolicy = { createScriptURL: (url: string) => string };
-declare var trustedTypes: { createPolicy(name: string, rules: UrlPolicy): UrlPolicy } | undefined;
+type UrlPolicy = {createScriptURL: (url: string) => string};
+declare var trustedTypes: {createPolicy(name: string, rules: UrlPolicy): UrlPolicy} | undefined;

@@ -1,7 +1,7 @@
 // One conversation. Messages are shown in sequence order, whichever way and however often they arrive.
 
-import { callApi, loadResource, retryCall } from "../api.js";
-import { createElement } from "../dom.js";
+import {callApi, loadResource, retryCall} from "../api.js";
+import {createElement} from "../dom.js";
 import {
 	conversations,
 	inboxChanged,
@@ -10,7 +10,7 @@ import {
 	messageDeleted,
 	messageReceived,
 } from "../inbox.js";
-import { getMemberName, nameLoaded } from "../names.js";
+import {getMemberName, nameLoaded} from "../names.js";
 import {
 	enqueueWrite,
 	entryAcknowledged,
@@ -18,9 +18,9 @@ import {
 	outboxChanged,
 	removeEntry,
 } from "../outbox.js";
-import { isOwnAccount } from "../session.js";
-import { clearSkippedMessages } from "../skipped-messages.js";
-import { describeMessage, getTitle } from "./chats.js";
+import {isOwnAccount} from "../session.js";
+import {clearSkippedMessages} from "../skipped-messages.js";
+import {describeMessage, getTitle} from "./chats.js";
 import {
 	renderButton,
 	renderComposer,
@@ -38,18 +38,18 @@ const MARK_READ_INTERVAL_MS = 1000;
 export function renderChat(signal, conversationId) {
 	const transcript = new Transcript(conversationId, signal);
 	const title = createElement("bdi");
-	const composer = renderComposer("Message", "Send", (text) => {
+	const composer = renderComposer("Message", "Send", text => {
 		const readSequence = conversations.get(conversationId)?.read_sequence;
 		const readSequences =
 			readSequence === undefined ? [] : [readSequence, transcript.getLastSequence()];
-		enqueueWrite(transcript.path, { text }, readSequences);
+		enqueueWrite(transcript.path, {text}, readSequences);
 		transcript.element.scrollTop = 0;
 	});
 	const updateConversation = () => {
 		const conversation = conversations.get(conversationId);
 		title.textContent = conversation ? getTitle(conversation) : "";
 		const members = conversation?.members;
-		composer.hidden = !!members && !members.some(({ account_id }) => isOwnAccount(account_id));
+		composer.hidden = !!members && !members.some(({account_id}) => isOwnAccount(account_id));
 	};
 	inboxChanged.addListener(updateConversation, signal);
 	updateConversation();
@@ -60,10 +60,10 @@ export function renderChat(signal, conversationId) {
 	);
 	const action = createElement(
 		"a",
-		{ className: "link", href: `#/members/${conversationId}` },
+		{className: "link", href: `#/members/${conversationId}`},
 		"Members",
 	);
-	return [renderHeader(title, { backUrl: "#/chats", action }), transcript.element, composer];
+	return [renderHeader(title, {backUrl: "#/chats", action}), transcript.element, composer];
 }
 
 /** The stored messages of a conversation, followed by those in the outbox. */
@@ -78,8 +78,8 @@ class Transcript {
 	 * @type {Set<number>}
 	 */
 	#deletedSequences = new Set();
-	#log = createElement("div", { className: "messages", role: "log" });
-	#pending = createElement("div", { className: "messages" });
+	#log = createElement("div", {className: "messages", role: "log"});
+	#pending = createElement("div", {className: "messages"});
 	#olderButton = renderButton("Show earlier messages", "link more", () => this.loadOlderMessages());
 	#olderQuery = "";
 	/** @type {Member[] | undefined} */
@@ -97,15 +97,15 @@ class Transcript {
 		this.#olderButton.hidden = true;
 		this.path = `/conversations/${conversationId}/messages`;
 		const content = createElement("div", {}, this.#olderButton, this.#log, this.#pending);
-		this.element = createElement("div", { className: "scroll-area transcript" }, content);
-		messageReceived.addListener((message) => this.#insertMessage(message), signal);
-		entryAcknowledged.addListener((result) => {
+		this.element = createElement("div", {className: "scroll-area transcript"}, content);
+		messageReceived.addListener(message => this.#insertMessage(message), signal);
+		entryAcknowledged.addListener(result => {
 			if ("sequence" in result) this.#insertMessage(result);
 		}, signal);
-		messageDeleted.addListener(({ conversation_id, deleted_sequence }) => {
+		messageDeleted.addListener(({conversation_id, deleted_sequence}) => {
 			if (conversation_id !== conversationId) return;
 			this.#deletedSequences.add(deleted_sequence);
-			const message = this.#messages.find(({ sequence }) => sequence === deleted_sequence);
+			const message = this.#messages.find(({sequence}) => sequence === deleted_sequence);
 			if (message) this.#insertMessage(message);
 		}, signal);
 		outboxChanged.addListener(() => this.#updatePending(), signal);
@@ -121,7 +121,7 @@ class Transcript {
 	async loadOlderMessages() {
 		/** @type {List<Message>} */
 		const page = await loadResource(this.path + this.#olderQuery, this.#signal);
-		page.items.forEach((message) => this.#insertMessage(message));
+		page.items.forEach(message => this.#insertMessage(message));
 		this.#olderQuery = `?cursor=${page.next_cursor}`;
 		this.#olderButton.hidden = !page.next_cursor;
 	}
@@ -130,9 +130,9 @@ class Transcript {
 	#insertMessage(message) {
 		if (message.conversation_id !== this.#conversationId) return;
 		if (this.#deletedSequences.has(message.sequence)) {
-			message = { ...message, kind: "deleted", text: null };
+			message = {...message, kind: "deleted", text: null};
 		}
-		const index = this.#messages.findLastIndex(({ sequence }) => sequence < message.sequence) + 1;
+		const index = this.#messages.findLastIndex(({sequence}) => sequence < message.sequence) + 1;
 		if (this.#messages[index]?.sequence !== message.sequence) {
 			this.#messages.splice(index, 0, message);
 			this.#log.insertBefore(renderMessage(message), this.#log.children.item(index));
@@ -145,13 +145,13 @@ class Transcript {
 
 	#updatePending() {
 		/** @param {OutboxEntry} entry */
-		const isStored = ({ key }) => this.#messages.some((it) => it.idempotency_key === key);
-		const misreported = listEntries(this.path).find((entry) => entry.refusal && isStored(entry));
+		const isStored = ({key}) => this.#messages.some(it => it.idempotency_key === key);
+		const misreported = listEntries(this.path).find(entry => entry.refusal && isStored(entry));
 		if (misreported) return removeEntry(misreported.key);
 		// A message's event may arrive before its acknowledgement.
 		const bubbles = listEntries(this.path)
-			.filter((entry) => !isStored(entry))
-			.map((entry) => renderEntry(entry, "div", "bubble own pending"));
+			.filter(entry => !isStored(entry))
+			.map(entry => renderEntry(entry, "div", "bubble own pending"));
 		this.#pending.replaceChildren(...bubbles);
 	}
 
@@ -169,19 +169,19 @@ class Transcript {
 
 /** @param {Message} message */
 function renderMessage(message) {
-	const { conversation_id, sender_id, sequence } = message;
+	const {conversation_id, sender_id, sequence} = message;
 	const id = `message-${sequence}`;
 	const text = renderText(describeMessage(message));
-	if (message.kind !== "text") return createElement("div", { id, className: "notice" }, text);
+	if (message.kind !== "text") return createElement("div", {id, className: "notice"}, text);
 	const isOwn = isOwnAccount(sender_id);
 	const deleteMessage = () =>
 		callApi("DELETE", `/conversations/${conversation_id}/messages/${sequence}`);
 	const needsName = !isOwn && conversations.get(conversation_id)?.kind === "group";
 	return createElement(
 		"div",
-		{ id, className: isOwn ? "bubble own" : "bubble" },
+		{id, className: isOwn ? "bubble own" : "bubble"},
 		needsName &&
-			createElement("bdi", { className: "name" }, getMemberName(conversation_id, sender_id)),
+			createElement("bdi", {className: "name"}, getMemberName(conversation_id, sender_id)),
 		text,
 		createElement(
 			"footer",
@@ -207,7 +207,7 @@ function trackReadPosition(conversationId, getLastSequence, signal) {
 		clearSkippedMessages(conversationId, sequence);
 		if (sequence <= Math.max(sentSequence, conversation.read_sequence)) return;
 		sentSequence = sequence;
-		retryCall(() => callApi("PUT", `/conversations/${conversationId}/read`, { sequence }));
+		retryCall(() => callApi("PUT", `/conversations/${conversationId}/read`, {sequence}));
 	};
 	const timer = setInterval(markRead, MARK_READ_INTERVAL_MS);
 	signal.addEventListener("abort", () => {

@@ -1,11 +1,11 @@
 // The list of conversations.
 
-import { createElement } from "../dom.js";
-import { inboxChanged, listConversations, loadInbox } from "../inbox.js";
-import { getDisplayName, getMemberName, nameLoaded } from "../names.js";
-import { listRefusedConversationIds, outboxChanged } from "../outbox.js";
-import { isOwnAccount } from "../session.js";
-import { countUnreadMessages } from "../skipped-messages.js";
+import {createElement} from "../dom.js";
+import {inboxChanged, listConversations, loadInbox} from "../inbox.js";
+import {getDisplayName, getMemberName, nameLoaded} from "../names.js";
+import {listRefusedConversationIds, outboxChanged} from "../outbox.js";
+import {isOwnAccount} from "../session.js";
+import {countUnreadMessages} from "../skipped-messages.js";
 import {
 	renderAvatar,
 	renderButton,
@@ -14,7 +14,7 @@ import {
 	renderScrollArea,
 	renderTime,
 } from "./components.js";
-import { POSTS_PATH, renderPendingEntries } from "./posts.js";
+import {POSTS_PATH, renderPendingEntries} from "./posts.js";
 
 const PAGE_ROW_COUNT = 20;
 
@@ -31,7 +31,7 @@ export function renderChats(signal) {
 		const [sorted, refusedIds] = [listConversations(), listRefusedConversationIds()];
 		const rows = sorted
 			.slice(0, rowCount)
-			.map((item) => renderConversationRow(item, refusedIds.includes(item.conversation_id)));
+			.map(item => renderConversationRow(item, refusedIds.includes(item.conversation_id)));
 		list.ariaBusy = null;
 		list.replaceChildren(...rows);
 		if (sorted.length > rowCount) list.append(moreButton);
@@ -40,28 +40,20 @@ export function renderChats(signal) {
 	outboxChanged.addListener(updateRows, signal);
 	nameLoaded.addListener(updateRows, signal);
 	loadInbox().then(updateRows);
-	const action = createElement("a", { className: "link", href: "#/new-chat" }, "New chat");
-	const orphans = renderPendingEntries(signal, (it) => it.isOrphan && it.path !== POSTS_PATH);
-	return [renderHeader("Chats", { action }), renderScrollArea(orphans, list)];
+	const action = createElement("a", {className: "link", href: "#/new-chat"}, "New chat");
+	const orphans = renderPendingEntries(signal, it => it.isOrphan && it.path !== POSTS_PATH);
+	return [renderHeader("Chats", {action}), renderScrollArea(orphans, list)];
 }
 
 /** @param {Conversation} conversation */
 export function getTitle(conversation) {
-	const { kind, peer, title } = conversation;
+	const {kind, peer, title} = conversation;
 	if (kind === "direct") return getDisplayName(peer);
 	return kind === "group" ? title || "Group" : "Loading…";
 }
 
 /** @param {Message} message */
-export function describeMessage({
-	conversation_id,
-	kind,
-	text,
-	sender_id,
-	account_id,
-	role,
-	title,
-}) {
+export function describeMessage({conversation_id, kind, text, sender_id, account_id, role, title}) {
 	if (kind === "text") return text ?? "";
 	if (kind === "deleted") return "Message deleted";
 	const sender = isolateText(getMemberName(conversation_id, sender_id));
@@ -87,23 +79,23 @@ function isolateText(text) {
  * @param {boolean} hasRefusedMessage
  */
 function renderConversationRow(conversation, hasRefusedMessage) {
-	const { conversation_id, last_message, peer } = conversation;
+	const {conversation_id, last_message, peer} = conversation;
 	const title = getTitle(conversation);
 	const emptyText =
 		conversation.last_sequence || conversation.kind === "unavailable" ? "" : "No messages yet";
 	const summary = createElement(
 		"span",
-		{ className: "row-text" },
-		createElement("bdi", { className: "name" }, title),
+		{className: "row-text"},
+		createElement("bdi", {className: "name"}, title),
 		createElement("small", {}, last_message ? describeMessage(last_message) : emptyText),
 	);
 	return createElement(
 		"a",
-		{ id: `chat-${conversation_id}`, className: "row", href: `#/chat/${conversation_id}` },
+		{id: `chat-${conversation_id}`, className: "row", href: `#/chat/${conversation_id}`},
 		renderAvatar(title, peer?.handle ?? title),
 		summary,
 		last_message && renderTime(last_message.created_at),
-		hasRefusedMessage && createElement("span", { className: "badge" }, "Not sent"),
-		createElement("span", { className: "badge" }, String(countUnreadMessages(conversation) || "")),
+		hasRefusedMessage && createElement("span", {className: "badge"}, "Not sent"),
+		createElement("span", {className: "badge"}, String(countUnreadMessages(conversation) || "")),
 	);
 }

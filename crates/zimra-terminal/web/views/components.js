@@ -1,10 +1,10 @@
 // The elements that several screens share.
 
-import { callApi, loadResource } from "../api.js";
-import { createElement, getScreenUrl } from "../dom.js";
-import { getDisplayName } from "../names.js";
-import { removeEntry, retryEntry } from "../outbox.js";
-import { DRAFT_PREFIX } from "../session.js";
+import {callApi, loadResource} from "../api.js";
+import {createElement, getScreenUrl} from "../dom.js";
+import {getDisplayName} from "../names.js";
+import {removeEntry, retryEntry} from "../outbox.js";
+import {DRAFT_PREFIX} from "../session.js";
 
 const MAX_TEXT_BYTES = 16 * 1024;
 
@@ -12,15 +12,14 @@ const MAX_TEXT_BYTES = 16 * 1024;
  * @param {Node | string} title
  * @param {{backUrl?: string, action?: Node}} options
  */
-export function renderHeader(title, { backUrl, action } = {}) {
-	const back =
-		backUrl && createElement("a", { className: "back", href: backUrl, ariaLabel: "Back" });
+export function renderHeader(title, {backUrl, action} = {}) {
+	const back = backUrl && createElement("a", {className: "back", href: backUrl, ariaLabel: "Back"});
 	return createElement("header", {}, back, createElement("h1", {}, title), action);
 }
 
 /** @param {...Node} children */
 export function renderScrollArea(...children) {
-	return createElement("div", { className: "scroll-area" }, ...children);
+	return createElement("div", {className: "scroll-area"}, ...children);
 }
 
 /**
@@ -28,7 +27,7 @@ export function renderScrollArea(...children) {
  * @param {string} emptyText
  */
 export function renderList(emptyText) {
-	const list = createElement("div", { className: "list" });
+	const list = createElement("div", {className: "list"});
 	list.dataset.emptyText = emptyText;
 	return list;
 }
@@ -39,11 +38,7 @@ export function renderList(emptyText) {
  */
 export function renderAvatar(name, colourSeed) {
 	const [initial] = new Intl.Segmenter().segment(name.trim());
-	const avatar = createElement(
-		"span",
-		{ className: "avatar", ariaHidden: "true" },
-		initial?.segment,
-	);
+	const avatar = createElement("span", {className: "avatar", ariaHidden: "true"}, initial?.segment);
 	const hue = [...colourSeed].reduce((hash, letter) => (hash * 31 + letter.charCodeAt(0)) % 360, 0);
 	avatar.style.setProperty("--hue", String(hue));
 	return avatar;
@@ -56,12 +51,12 @@ export function renderAvatar(name, colourSeed) {
 export function renderAccountRow(account, ...trailing) {
 	const names = createElement(
 		"a",
-		{ className: "row-text", href: `#/profile/${account.account_id}` },
-		createElement("bdi", { className: "name" }, getDisplayName(account)),
+		{className: "row-text", href: `#/profile/${account.account_id}`},
+		createElement("bdi", {className: "name"}, getDisplayName(account)),
 		createElement("small", {}, account.handle && `@${account.handle}`),
 	);
 	const avatar = renderAvatar(account.display_name, account.handle);
-	return createElement("div", { className: "row" }, avatar, names, ...trailing);
+	return createElement("div", {className: "row"}, avatar, names, ...trailing);
 }
 
 /**
@@ -71,7 +66,7 @@ export function renderAccountRow(account, ...trailing) {
  */
 export function renderAccountItem(account, ...trailing) {
 	const id = `account-${account.account_id}`;
-	return Object.assign(renderAccountRow(account, ...trailing), { id });
+	return Object.assign(renderAccountRow(account, ...trailing), {id});
 }
 
 /**
@@ -89,15 +84,15 @@ export function renderRelationItem(account, path) {
 
 /** @param {string} text A user's text, in any script. */
 export function renderText(text) {
-	return createElement("p", { className: "text", dir: "auto" }, text);
+	return createElement("p", {className: "text", dir: "auto"}, text);
 }
 
 /** @param {string} dateTime */
 export function renderTime(dateTime) {
 	const time = new Date(dateTime);
 	const isToday = time.toDateString() === new Date().toDateString();
-	const text = time.toLocaleString([], isToday ? { timeStyle: "short" } : { dateStyle: "medium" });
-	return createElement("time", { dateTime, title: time.toLocaleString() }, text);
+	const text = time.toLocaleString([], isToday ? {timeStyle: "short"} : {dateStyle: "medium"});
+	return createElement("time", {dateTime, title: time.toLocaleString()}, text);
 }
 
 /**
@@ -105,7 +100,7 @@ export function renderTime(dateTime) {
  * @param {"article" | "div"} tag
  */
 export function renderEntry(entry, tag, className = "pending") {
-	return createElement(tag, { className }, renderText(entry.body.text), renderStatus(entry));
+	return createElement(tag, {className}, renderText(entry.body.text), renderStatus(entry));
 }
 
 /** @param {OutboxEntry} entry */
@@ -124,8 +119,8 @@ function renderStatus(entry) {
  * @param {() => unknown} handleClick
  */
 export function renderButton(label, className, handleClick) {
-	const button = createElement("button", { type: "button", className }, label);
-	button.onclick = ({ detail: clickCount }) => {
+	const button = createElement("button", {type: "button", className}, label);
+	button.onclick = ({detail: clickCount}) => {
 		// The first click of a double click may have put another button under the pointer.
 		if (clickCount <= 1) runDisabled(button, handleClick);
 	};
@@ -150,8 +145,8 @@ export function renderConfirmedButton(label, question, handleClick) {
  */
 export function renderForm(className, handleSubmit, ...children) {
 	// Otherwise Back fills the fields with what was typed there, perhaps by the previous user.
-	const form = createElement("form", { className, autocomplete: "off" }, ...children);
-	form.onsubmit = (event) => {
+	const form = createElement("form", {className, autocomplete: "off"}, ...children);
+	form.onsubmit = event => {
 		event.preventDefault();
 		const button = /** @type {HTMLButtonElement} */ (event.submitter);
 		const fields = [...new FormData(form, button)].map(([name, value]) => [name, String(value)]);
@@ -174,12 +169,12 @@ export function renderField(label, properties) {
  * @param {AutoFill} autocomplete
  */
 export function renderPasswordField(label, name, autocomplete) {
-	return renderField(label, { name, autocomplete, type: "password", required: true });
+	return renderField(label, {name, autocomplete, type: "password", required: true});
 }
 
 /** @param {string} label */
 export function renderSubmitButton(label) {
-	return createElement("button", { className: "primary" }, label);
+	return createElement("button", {className: "primary"}, label);
 }
 
 /**
@@ -200,7 +195,7 @@ export function renderComposer(placeholder, buttonLabel, handleText) {
 		rows: 1,
 	});
 	const button = renderSubmitButton(buttonLabel);
-	input.onkeydown = (event) => {
+	input.onkeydown = event => {
 		if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
 		event.preventDefault();
 		button.click();
@@ -229,7 +224,7 @@ export async function appendPage(list, path, renderItem, signal) {
 	list.ariaBusy = "true";
 	/** @type {List<T> & {since_cursor?: string}} */
 	const page = await loadResource(path, signal).finally(() => (list.ariaBusy = null));
-	list.append(...page.items.map((item) => renderItem(item)));
+	list.append(...page.items.map(item => renderItem(item)));
 	if (page.next_cursor) {
 		const nextPath = `${path.split("?")[0]}?cursor=${page.next_cursor}`;
 		const button = renderButton("Show more", "link more", async () => {

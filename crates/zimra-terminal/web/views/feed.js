@@ -1,8 +1,8 @@
 // The feed.
 
-import { callApi, retryCall, waitForRefresh } from "../api.js";
-import { updateChildren } from "../dom.js";
-import { enqueueWrite, entryAcknowledged } from "../outbox.js";
+import {callApi, retryCall, waitForRefresh} from "../api.js";
+import {updateChildren} from "../dom.js";
+import {enqueueWrite, entryAcknowledged} from "../outbox.js";
 import {
 	renderButton,
 	renderComposer,
@@ -10,7 +10,7 @@ import {
 	renderList,
 	renderScrollArea,
 } from "./components.js";
-import { POSTS_PATH, findPostElement, renderPendingEntries, renderPost } from "./posts.js";
+import {POSTS_PATH, findPostElement, renderPendingEntries, renderPost} from "./posts.js";
 
 const PAGE_POST_COUNT = 20;
 /** `removed_post_ids` covers this many entries. */
@@ -20,14 +20,14 @@ const FEED_ENTRY_COUNT = 200;
 export function renderFeed(signal) {
 	const feed = new FeedList(signal);
 	feed.followFeed();
-	const composer = renderComposer("What is happening?", "Post", (text) =>
-		enqueueWrite(POSTS_PATH, { text }),
+	const composer = renderComposer("What is happening?", "Post", text =>
+		enqueueWrite(POSTS_PATH, {text}),
 	);
 	return [
 		renderHeader("Feed"),
 		renderScrollArea(
 			composer,
-			renderPendingEntries(signal, ({ path }) => path === POSTS_PATH),
+			renderPendingEntries(signal, ({path}) => path === POSTS_PATH),
 			feed.element,
 		),
 	];
@@ -49,7 +49,7 @@ class FeedList {
 	/** @param {AbortSignal} signal */
 	constructor(signal) {
 		this.#signal = signal;
-		entryAcknowledged.addListener((result) => {
+		entryAcknowledged.addListener(result => {
 			if ("post_id" in result) this.element.prepend(renderPost(result));
 		}, signal);
 	}
@@ -71,7 +71,7 @@ class FeedList {
 	 */
 	#runStep(step) {
 		const attemptStep = () =>
-			step.call(this).catch((error) => {
+			step.call(this).catch(error => {
 				if (error.code !== "cursor_expired") throw error;
 				return this.#reloadPosts();
 			});
@@ -84,8 +84,8 @@ class FeedList {
 	async #applyChanges() {
 		for (let hasMore = true; hasMore;) {
 			const page = await this.#loadPage(`since=${this.#since}`);
-			const { items, removed_post_ids, since_cursor } = page;
-			removed_post_ids.forEach((id) => findPostElement(id)?.remove());
+			const {items, removed_post_ids, since_cursor} = page;
+			removed_post_ids.forEach(id => findPostElement(id)?.remove());
 			this.element.prepend(...items.map(renderPost));
 			// Every removal changes the cursor. Without hidden entries, the feed has all shown posts.
 			const isOnlyArrival = items.length > 0 && !removed_post_ids.length;
@@ -95,7 +95,7 @@ class FeedList {
 		}
 		if (!this.#needsReload) return;
 		// An unreachable cell can fail an older page, which must not delay the next refresh.
-		await this.#reloadPosts().catch((error) => {
+		await this.#reloadPosts().catch(error => {
 			if (!error.isRetryable) throw error;
 		});
 	}
@@ -105,13 +105,13 @@ class FeedList {
 		const previousPosts = new Set(this.#listPosts());
 		const query = `limit=${Math.min(Math.max(previousPosts.size, PAGE_POST_COUNT), FEED_ENTRY_COUNT)}`;
 		let page = await this.#loadPage(query);
-		const { items, since_cursor } = page;
+		const {items, since_cursor} = page;
 		while (page.next_cursor && items.length < previousPosts.size) {
 			page = await this.#loadPage(`${query}&cursor=${page.next_cursor}`);
 			items.push(...page.items);
 		}
 		[this.#since, this.#olderCursor, this.#needsReload] = [since_cursor, page.next_cursor, false];
-		const acknowledgedPosts = this.#listPosts().filter((post) => !previousPosts.has(post));
+		const acknowledgedPosts = this.#listPosts().filter(post => !previousPosts.has(post));
 		this.#showPosts([...acknowledgedPosts, ...items.map(renderPost)]);
 	}
 

@@ -1,10 +1,10 @@
 // Starting a conversation, and managing its members.
 
-import { callApi, generateKey, lookUpHandle, retryCall } from "../api.js";
-import { createElement, showToast } from "../dom.js";
-import { conversations, inboxChanged, loadConversation } from "../inbox.js";
-import { getDisplayName } from "../names.js";
-import { isOwnAccount } from "../session.js";
+import {callApi, generateKey, lookUpHandle, retryCall} from "../api.js";
+import {createElement, showToast} from "../dom.js";
+import {conversations, inboxChanged, loadConversation} from "../inbox.js";
+import {getDisplayName} from "../names.js";
+import {isOwnAccount} from "../session.js";
 import {
 	renderAccountItem,
 	renderButton,
@@ -32,10 +32,10 @@ export async function openConversation(body, signal) {
 export function renderNewChat(signal) {
 	const form = renderForm(
 		"stack",
-		async ({ handles, title }) => {
+		async ({handles, title}) => {
 			const profiles = await Promise.all((handles.match(/[^\s,]+/g) ?? []).map(lookUpHandle));
-			const member_ids = [...new Set(profiles.map((profile) => profile.account_id))];
-			await openConversation({ member_ids, title: title.trim() || undefined }, signal);
+			const member_ids = [...new Set(profiles.map(profile => profile.account_id))];
+			await openConversation({member_ids, title: title.trim() || undefined}, signal);
 		},
 		renderField("Handles", {
 			name: "handles",
@@ -43,10 +43,10 @@ export function renderNewChat(signal) {
 			required: true,
 			autocapitalize: "none",
 		}),
-		renderField("Group title (optional)", { name: "title", dir: "auto" }),
+		renderField("Group title (optional)", {name: "title", dir: "auto"}),
 		renderSubmitButton("Start chat"),
 	);
-	return [renderHeader("New chat", { backUrl: "#/chats" }), renderScrollArea(form)];
+	return [renderHeader("New chat", {backUrl: "#/chats"}), renderScrollArea(form)];
 }
 
 /** @type {View} */
@@ -56,34 +56,34 @@ export function renderMembers(signal, conversationId) {
 	list.ariaBusy = "true";
 	const titleForm = renderForm(
 		"inline",
-		(fields) => callApi("PATCH", path, fields).then(() => showToast("The group is renamed.")),
-		renderField("Title", { name: "title", dir: "auto" }),
+		fields => callApi("PATCH", path, fields).then(() => showToast("The group is renamed.")),
+		renderField("Title", {name: "title", dir: "auto"}),
 		renderSubmitButton("Rename"),
 	);
 	const memberForm = renderForm(
 		"inline",
-		async ({ handle }) => {
+		async ({handle}) => {
 			await callApi("PUT", `${path}/members/${(await lookUpHandle(handle)).account_id}`);
 			memberForm.reset();
 		},
-		renderField("Handle", { name: "handle", required: true, autocapitalize: "none" }),
+		renderField("Handle", {name: "handle", required: true, autocapitalize: "none"}),
 		renderSubmitButton("Add"),
 	);
-	const adminForms = createElement("div", { hidden: true }, titleForm, memberForm);
+	const adminForms = createElement("div", {hidden: true}, titleForm, memberForm);
 	inboxChanged.addListener(() => {
-		const { kind, title = "", members } = conversations.get(conversationId) ?? {};
+		const {kind, title = "", members} = conversations.get(conversationId) ?? {};
 		if (!members) return;
-		const ownMember = members.find(({ account_id }) => isOwnAccount(account_id));
+		const ownMember = members.find(({account_id}) => isOwnAccount(account_id));
 		const ownRole = kind === "group" ? ownMember?.role : undefined;
 		adminForms.hidden = ownRole !== "admin";
 		// Unlike `value`, this leaves what the user has typed.
 		titleForm.querySelector("input")?.setAttribute("value", title);
 		list.ariaBusy = null;
-		list.replaceChildren(...members.map((member) => renderMember(path, member, ownRole)));
+		list.replaceChildren(...members.map(member => renderMember(path, member, ownRole)));
 	}, signal);
 	loadConversation(conversationId);
 	return [
-		renderHeader("Members", { backUrl: `#/chat/${conversationId}` }),
+		renderHeader("Members", {backUrl: `#/chat/${conversationId}`}),
 		renderScrollArea(adminForms, list),
 	];
 }
@@ -97,7 +97,7 @@ function renderMember(conversationPath, member, ownRole) {
 	const path = `${conversationPath}/members/${member.account_id}`;
 	const [isOwn, isAdmin] = [isOwnAccount(member.account_id), member.role === "admin"];
 	const canManage = ownRole === "admin" && !isOwn;
-	const toggleRole = () => callApi("PUT", path, { role: isAdmin ? "member" : "admin" });
+	const toggleRole = () => callApi("PUT", path, {role: isAdmin ? "member" : "admin"});
 	const removeMember = () => callApi("DELETE", path);
 	return renderAccountItem(
 		member,

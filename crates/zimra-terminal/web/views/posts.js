@@ -1,9 +1,9 @@
 // The elements of posts, which the feed, a thread and a profile share.
 
-import { callApi } from "../api.js";
-import { Emitter, createElement } from "../dom.js";
-import { listEntries, outboxChanged } from "../outbox.js";
-import { isOwnAccount } from "../session.js";
+import {callApi} from "../api.js";
+import {Emitter, createElement} from "../dom.js";
+import {listEntries, outboxChanged} from "../outbox.js";
+import {isOwnAccount} from "../session.js";
 import {
 	renderAccountRow,
 	renderConfirmedButton,
@@ -49,15 +49,15 @@ export function renderPost(post) {
 	const footer = createElement(
 		"footer",
 		{},
-		createElement("a", { className: "link", href: `#/post/${post.post_id}` }, "Replies"),
+		createElement("a", {className: "link", href: `#/post/${post.post_id}`}, "Replies"),
 		post.reply_to &&
-			createElement("a", { className: "link", href: `#/post/${post.reply_to}` }, "Original post"),
+			createElement("a", {className: "link", href: `#/post/${post.reply_to}`}, "Original post"),
 		isOwnAccount(post.author.account_id) &&
 			renderConfirmedButton("Delete", "Delete this post?", deletePost),
 	);
 	return createElement(
 		"article",
-		{ id: `post-${post.post_id}` },
+		{id: `post-${post.post_id}`},
 		renderAccountRow(post.author, renderTime(post.created_at)),
 		renderText(post.text),
 		footer,
@@ -73,7 +73,7 @@ export function renderPendingEntries(signal, isShown) {
 	const container = createElement("div");
 	const updateEntries = () => {
 		const entries = listEntries().filter(isShown);
-		container.replaceChildren(...entries.map((entry) => renderEntry(entry, "article")));
+		container.replaceChildren(...entries.map(entry => renderEntry(entry, "article")));
 	};
 	outboxChanged.addListener(updateEntries, signal);
 	updateEntries();

@@ -1,10 +1,10 @@
 // An account's profile and posts.
 
-import { callApi, findResource, ignoreNotFound } from "../api.js";
-import { createElement } from "../dom.js";
-import { entryAcknowledged } from "../outbox.js";
-import { isOwnAccount } from "../session.js";
-import { signOut } from "../sign-out.js";
+import {callApi, findResource, ignoreNotFound} from "../api.js";
+import {createElement} from "../dom.js";
+import {entryAcknowledged} from "../outbox.js";
+import {isOwnAccount} from "../session.js";
+import {signOut} from "../sign-out.js";
 import {
 	appendPage,
 	renderAccountRow,
@@ -17,14 +17,14 @@ import {
 	renderSubmitButton,
 	renderText,
 } from "./components.js";
-import { postDeleted, renderPost, updateAuthor } from "./posts.js";
-import { openConversation } from "./group.js";
+import {postDeleted, renderPost, updateAuthor} from "./posts.js";
+import {openConversation} from "./group.js";
 
 /** @type {View} */
 export function renderProfile(signal, accountId) {
 	const isOwn = accountId === "me" || isOwnAccount(accountId);
-	const summary = createElement("div", { className: "stack" });
-	const card = createElement("section", { className: "stack profile" });
+	const summary = createElement("div", {className: "stack"});
+	const card = createElement("section", {className: "stack profile"});
 	let loadCount = 0;
 	const loadSummary = async () => {
 		const loadNumber = (loadCount += 1);
@@ -36,7 +36,7 @@ export function renderProfile(signal, accountId) {
 				renderText(profile.bio),
 				renderCounts(profile),
 			);
-			posts.querySelectorAll("article").forEach((element) => updateAuthor(element, profile));
+			posts.querySelectorAll("article").forEach(element => updateAuthor(element, profile));
 		}
 		return profile;
 	};
@@ -52,7 +52,7 @@ export function renderProfile(signal, accountId) {
 	const area = renderScrollArea(card, createElement("h2", {}, "Posts"), posts);
 	// Unlike `loadCard`, this leaves what the user has typed.
 	postDeleted.addListener(loadSummary, signal);
-	entryAcknowledged.addListener((result) => {
+	entryAcknowledged.addListener(result => {
 		if (!isOwn || !("post_id" in result)) return;
 		posts.prepend(renderPost(result));
 		loadSummary();
@@ -61,7 +61,7 @@ export function renderProfile(signal, accountId) {
 	appendPage(posts, `/accounts/${accountId}/posts`, renderPost, signal).catch(ignoreNotFound);
 	// Sign out must not wait for an answer from the terminal.
 	const action = isOwn ? renderButton("Sign out", "link", signOut) : undefined;
-	return [renderHeader("Profile", { action }), area];
+	return [renderHeader("Profile", {action}), area];
 }
 
 /** @param {Profile} profile */
@@ -74,7 +74,7 @@ function renderCounts(profile) {
 	const items = Object.entries(counts).map(([label, count]) =>
 		createElement("small", {}, `${label} `, createElement("strong", {}, count.toLocaleString())),
 	);
-	return createElement("div", { className: "actions" }, ...items);
+	return createElement("div", {className: "actions"}, ...items);
 }
 
 /**
@@ -82,15 +82,15 @@ function renderCounts(profile) {
  * @param {ChangeProfile} changeProfile
  * @param {AbortSignal} signal
  */
-function renderRelations({ account_id, following, blocked }, changeProfile, signal) {
+function renderRelations({account_id, following, blocked}, changeProfile, signal) {
 	const toggleFollow = () =>
 		changeProfile(following ? "DELETE" : "PUT", `/following/${account_id}`);
 	const toggleBlock = () => changeProfile(blocked ? "DELETE" : "PUT", `/blocks/${account_id}`);
 	return createElement(
 		"div",
-		{ className: "actions" },
+		{className: "actions"},
 		renderButton(following ? "Unfollow" : "Follow", following ? "" : "primary", toggleFollow),
-		renderButton("Message", "", () => openConversation({ member_ids: [account_id] }, signal)),
+		renderButton("Message", "", () => openConversation({member_ids: [account_id]}, signal)),
 		renderButton(blocked ? "Unblock" : "Block", "link", toggleBlock),
 	);
 }
@@ -100,25 +100,25 @@ function renderRelations({ account_id, following, blocked }, changeProfile, sign
  * @param {ChangeProfile} changeProfile
  */
 function renderEditor(profile, changeProfile) {
-	const bioInput = createElement("textarea", { name: "bio", value: profile.bio, dir: "auto" });
+	const bioInput = createElement("textarea", {name: "bio", value: profile.bio, dir: "auto"});
 	/** @type {Record<string, string>} The input has normalized the bio's line breaks. */
-	const initialFields = { display_name: profile.display_name, bio: bioInput.value };
+	const initialFields = {display_name: profile.display_name, bio: bioInput.value};
 	return renderForm(
 		"stack",
-		(fields) => {
+		fields => {
 			// Another device may have changed the other fields.
 			const changes = Object.entries(fields).filter(([name, text]) => text !== initialFields[name]);
 			// A request that fails may still be saved, so the next one has these fields too.
 			changes.forEach(([name]) => delete initialFields[name]);
 			return changeProfile("PATCH", "/accounts/me", Object.fromEntries(changes));
 		},
-		renderField("Name", { name: "display_name", value: profile.display_name, dir: "auto" }),
+		renderField("Name", {name: "display_name", value: profile.display_name, dir: "auto"}),
 		createElement("label", {}, "Bio", bioInput),
 		createElement(
 			"div",
-			{ className: "actions" },
+			{className: "actions"},
 			renderSubmitButton("Save"),
-			createElement("a", { className: "link", href: "#/settings" }, "Settings"),
+			createElement("a", {className: "link", href: "#/settings"}, "Settings"),
 		),
 	);
 }

@@ -1,8 +1,8 @@
 // The account's blocks, password and deletion.
 
-import { callApi, generateKey } from "../api.js";
-import { createElement, showToast } from "../dom.js";
-import { handleRevocation } from "../sign-out.js";
+import {callApi, generateKey} from "../api.js";
+import {createElement, showToast} from "../dom.js";
+import {handleRevocation} from "../sign-out.js";
 import {
 	appendPage,
 	renderForm,
@@ -23,9 +23,9 @@ let unresolvedChange;
 /** @type {View} */
 export function renderSettings(signal) {
 	const blocks = renderList("You have not blocked anyone.");
-	appendPage(blocks, "/blocks", (account) => renderRelationItem(account, "/blocks"), signal);
+	appendPage(blocks, "/blocks", account => renderRelationItem(account, "/blocks"), signal);
 	return [
-		renderHeader("Settings", { backUrl: "#/profile/me" }),
+		renderHeader("Settings", {backUrl: "#/profile/me"}),
 		renderScrollArea(
 			createElement("h2", {}, "Password"),
 			renderPasswordForm(),
@@ -43,8 +43,8 @@ export function renderSettings(signal) {
  */
 async function changePassword(fields) {
 	const json = JSON.stringify(fields);
-	if (unresolvedChange?.json !== json) unresolvedChange = { json, key: generateKey() };
-	await callApi("PUT", "/accounts/me/password", fields, unresolvedChange.key).catch((error) => {
+	if (unresolvedChange?.json !== json) unresolvedChange = {json, key: generateKey()};
+	await callApi("PUT", "/accounts/me/password", fields, unresolvedChange.key).catch(error => {
 		if (!error.isRetryable) unresolvedChange = undefined;
 		throw error;
 	});
@@ -54,7 +54,7 @@ async function changePassword(fields) {
 function renderPasswordForm() {
 	const form = renderForm(
 		"stack",
-		async (fields) => {
+		async fields => {
 			await changePassword(fields);
 			form.reset();
 			showToast("Your password is changed, and your other devices are signed out.");
@@ -69,7 +69,7 @@ function renderPasswordForm() {
 function renderDeletionForm() {
 	return renderForm(
 		"stack",
-		async (fields) => {
+		async fields => {
 			if (!confirm("Delete your account? This cannot be undone.")) return;
 			await callApi("DELETE", "/accounts/me", fields);
 			handleRevocation(true);

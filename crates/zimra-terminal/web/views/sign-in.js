@@ -1,16 +1,16 @@
 // The screen for signing in and signing up.
 
-import { callApi } from "../api.js";
-import { createElement } from "../dom.js";
-import { replaceCredentials, signOutNotice } from "../session.js";
-import { renderField, renderForm, renderPasswordField } from "./components.js";
+import {callApi} from "../api.js";
+import {createElement} from "../dom.js";
+import {replaceCredentials, signOutNotice} from "../session.js";
+import {renderField, renderForm, renderPasswordField} from "./components.js";
 
 export function renderSignIn() {
 	return renderForm(
 		"stack sign-in",
-		async ({ path, handle, password }) =>
-			replaceCredentials(await callApi("POST", path, { handle, password })),
-		createElement("img", { src: "/icon.svg", alt: "", width: 84, height: 84 }),
+		async ({path, handle, password}) =>
+			replaceCredentials(await callApi("POST", path, {handle, password})),
+		createElement("img", {src: "/icon.svg", alt: "", width: 84, height: 84}),
 		createElement("h1", {}, "Zimra"),
 		createElement("p", {}, signOutNotice || "Posts and chats, served by the satellite overhead."),
 		renderField("Handle", {
@@ -20,7 +20,7 @@ export function renderSignIn() {
 			autocapitalize: "none",
 		}),
 		renderPasswordField("Password", "password", "current-password"),
-		createElement("button", { className: "primary", name: "path", value: "/sessions" }, "Sign in"),
-		createElement("button", { name: "path", value: "/accounts" }, "Create account"),
+		createElement("button", {className: "primary", name: "path", value: "/sessions"}, "Sign in"),
+		createElement("button", {name: "path", value: "/accounts"}, "Create account"),
 	);
 }

@@ -1,8 +1,8 @@
 // A post with its replies.
 
-import { findResource, waitForRefresh } from "../api.js";
-import { createElement, updateChildren } from "../dom.js";
-import { enqueueWrite, entryAcknowledged } from "../outbox.js";
+import {findResource, waitForRefresh} from "../api.js";
+import {createElement, updateChildren} from "../dom.js";
+import {enqueueWrite, entryAcknowledged} from "../outbox.js";
 import {
 	renderButton,
 	renderComposer,
@@ -10,7 +10,7 @@ import {
 	renderList,
 	renderScrollArea,
 } from "./components.js";
-import { POSTS_PATH, postDeleted, renderPendingEntries, renderPost } from "./posts.js";
+import {POSTS_PATH, postDeleted, renderPendingEntries, renderPost} from "./posts.js";
 
 /** @type {View} */
 export function renderThread(signal, postId) {
@@ -18,11 +18,11 @@ export function renderThread(signal, postId) {
 	const replies = renderList("No replies yet.");
 	parent.ariaBusy = replies.ariaBusy = "true";
 	// The user's new replies wait here until a loaded page has them.
-	const newReplies = createElement("div", { className: "new-replies" });
+	const newReplies = createElement("div", {className: "new-replies"});
 	const heading = createElement("h2", {}, "Replies");
-	const section = createElement("section", { hidden: true }, heading, replies, newReplies);
-	const composer = renderComposer("Write a reply", "Reply", (text) =>
-		enqueueWrite(POSTS_PATH, { text, reply_to: postId }),
+	const section = createElement("section", {hidden: true}, heading, replies, newReplies);
+	const composer = renderComposer("Write a reply", "Reply", text =>
+		enqueueWrite(POSTS_PATH, {text, reply_to: postId}),
 	);
 	let pageCount = 1;
 	let [postLoadCount, loadCount] = [0, 0];
@@ -40,9 +40,9 @@ export function renderThread(signal, postId) {
 	};
 	const refreshReplies = async () => {
 		const loadNumber = (loadCount += 1);
-		const [{ items, next_cursor }] = await Promise.all([
+		const [{items, next_cursor}] = await Promise.all([
 			loadReplies(postId, pageCount, signal),
-			...[...newReplies.children].map(async (reply) => {
+			...[...newReplies.children].map(async reply => {
 				if (!(await findResource(reply.id.replace("post-", "/posts/"), signal))) reply.remove();
 			}),
 		]);
@@ -50,20 +50,20 @@ export function renderThread(signal, postId) {
 		replies.ariaBusy = null;
 		updateChildren(replies, [...items.map(renderPost), ...(next_cursor ? [moreButton] : [])]);
 	};
-	entryAcknowledged.addListener((result) => {
+	entryAcknowledged.addListener(result => {
 		if ("post_id" in result && result.reply_to === postId) newReplies.append(renderPost(result));
 	}, signal);
 	// Only the replies may be unreachable.
-	[refreshPost, refreshReplies].forEach(async (refresh) => {
+	[refreshPost, refreshReplies].forEach(async refresh => {
 		postDeleted.addListener(refresh, signal);
 		for (; ; await waitForRefresh(signal)) await refresh();
 	});
 	return [
-		renderHeader("Post", { backUrl: "#/feed" }),
+		renderHeader("Post", {backUrl: "#/feed"}),
 		renderScrollArea(
 			parent,
 			section,
-			renderPendingEntries(signal, ({ body }) => body.reply_to === postId),
+			renderPendingEntries(signal, ({body}) => body.reply_to === postId),
 		),
 		composer,
 	];
@@ -77,7 +77,7 @@ export function renderThread(signal, postId) {
  */
 async function loadReplies(postId, pageCount, signal) {
 	/** @type {List<Post>} */
-	const replies = { items: [], next_cursor: null };
+	const replies = {items: [], next_cursor: null};
 	do {
 		const query = replies.next_cursor ? `?cursor=${replies.next_cursor}` : "";
 		const page = await findResource(`/posts/${postId}/replies${query}`, signal);
