@@ -1,12 +1,16 @@
-# A repeat has another result, or a second effect
+# A repeat had another result
 
-**Open.** Found by model testers of the clients and of upgrades on real processes; K9 by the audit; L5 and parts of L6 by reading. Each test asserts the promise and is expected to fail. No fix was tried.
+Found by model testers of the clients and of upgrades on real processes; L6 partly by reading. Each test failed before its fix.
 
-| Id | Symptom | Cause | Test |
-|---|---|---|---|
-| clients-2 | One hedged sign-in opens two sessions, which can sign a device out. | Each execution draws its own token secret, and ignores the key. | `repeated_sign_in_opens_one_session` |
-| L5 | A late `OpenSession` lists a revoked session again, under a new id. | It is deduplicated only against live sessions. | `late_copy_of_the_call_of_a_sign_in_restores_no_revoked_session` |
-| K9 | A late copy undoes a block after 16,384 writes, or a removal after 1,024 changes. | `RecentWrites` takes a forgotten key for a new one. | `late_copy_of_an_unblock_undoes_no_block_after_many_writes`, `late_copy_of_an_addition_undoes_no_removal_after_many_changes` |
-| clients-3 | A reused key with another `current_password` gets 204 and changes nothing. | The fingerprint covers only the new password. | `password_change_with_a_reused_key_and_another_current_password_conflicts` |
-| operator-9, L6 | A repeat gets 409 or 400 after the upgrade from 0.3.0, or after a change of `[password_hash]`. | The fingerprint depends on the Unicode form and the cost. Names are validated before the key is looked up. | `password_change_that_was_stored_without_normalization_can_be_repeated`, `password_change_can_be_repeated_after_a_change_of_the_hash_cost`, `name_that_was_stored_without_validation_can_be_repeated` |
-| L6 | A concurrent copy of a group creation gets 429. A throttled source's repeated sign-up gets 409. | A copy is a repeat only after the first has committed. `repeat_sign_up` maps `RateLimited` to `HandleTaken`. | `concurrent_copies_of_a_group_creation_take_one_token_of_the_rate_limit`, `repeated_sign_up_of_a_throttled_source_is_not_refused_for_good` |
+| Id | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| clients-3 | A reused key with another `current_password` got 204 and changed nothing. | The fingerprint covered only the new password. | It covers both. | `password_change_with_a_reused_key_and_another_current_password_conflicts` |
+| operator-9, L6 | A repeated password change got 409 after the upgrade from 0.3.0, or after a change of `[password_hash]`. | The fingerprint depends on the Unicode form and the cost. | A conflict is tried again in the earlier formats, and at the cost of the stored hash. | `password_change_that_was_stored_without_normalization_can_be_repeated`, `password_change_can_be_repeated_after_a_change_of_the_hash_cost` |
+| operator-9 | A repeat with a name that 0.3.0 had accepted got 400. | Names were validated before the key was looked up. | Only a new write is validated. | `name_that_was_stored_without_validation_can_be_repeated`, `title_that_was_stored_without_validation_can_be_repeated` |
+| L6 | A concurrent copy of a group creation got 429. | A copy is a repeat only after the first has committed. | A refusal first waits for the commands in flight. | `concurrent_copies_of_a_group_creation_take_one_token_of_the_rate_limit` |
+| L6 | A throttled source's repeated sign-up got 409. | `RateLimited` was mapped to `HandleTaken`. | It gets 429, unless the handle was free during the request. | `repeated_sign_up_of_a_throttled_source_is_not_refused_for_good` |
+
+The cost of a password change is not stored apart from its hash. So its repeat still gets 409, and changes nothing, if both the configured cost and the
+password have changed since.
+
+**Cost.** Up to six more Argon2id hashes for a password change with a reused key, which counts as a wrong password. A throttled source gets 429 instead of 409 for a taken handle.

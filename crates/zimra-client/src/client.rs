@@ -164,6 +164,10 @@ impl Client {
         &self,
         mut request: Request,
     ) -> (Result<Response, Error>, RetryTrace) {
+        if let Operation::Account(AccountRequest::SignUp { .. }) = request.operation {
+            // The attempts of this call share one token, and the application's retry gets a fresh one.
+            request.idempotency_key = None;
+        }
         let key = (request.operation.is_write())
             .then(|| request.idempotency_key.get_or_insert_with(generate_key).clone());
         let reply = self.submit_request(request).await;

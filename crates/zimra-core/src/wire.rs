@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{ConversationRequest, Operation, PostRequest, Request, Response};
+use zimra_protocol::api::{Request, Response};
 use zimra_protocol::{
     CellId, Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, Priority, SatelliteId,
     WorkClass, WorkerAddress,
@@ -149,8 +149,8 @@ pub(crate) struct CallTraits {
     pub(crate) is_read: bool,
     /// Whether one attempt could change users' data after another was refused.
     pub(crate) may_write_after_refusal: bool,
-    /// Whether the call appends to a stream, which stores its refusals.
-    pub(crate) is_append: bool,
+    /// Whether the call is a client's write with a key, whose refusals a cell stores.
+    pub(crate) has_key: bool,
 }
 
 impl CallTraits {
@@ -165,7 +165,7 @@ impl CallTraits {
     pub(crate) fn is_refusal_final(self, code: ErrorCode) -> bool {
         !self.may_write_after_refusal
             || code == ErrorCode::IdempotencyConflict
-            || self.is_append && matches!(code, ErrorCode::Blocked | ErrorCode::NotFound)
+            || self.has_key && !self.may_refuse_repeat(code) && code != ErrorCode::Internal
     }
 }
 
@@ -185,17 +185,15 @@ pub(crate) enum HolderCall {
 impl HolderCall {
     pub(crate) fn get_traits(&self) -> CallTraits {
         match self {
-            Self::Client { request: Request { operation, .. }, .. } => CallTraits {
-                request_class: Some(operation.get_work_class()),
-                is_read: !operation.is_write(),
-                may_write_after_refusal: operation.is_write(),
-                is_append: matches!(
-                    operation,
-                    Operation::Conversation(ConversationRequest::SendMessage { .. })
-                        | Operation::Post(PostRequest::CreatePost { .. })
-                ),
-                ..CallTraits::default()
-            },
+            Self::Client { request: Request { operation, idempotency_key, .. }, .. } => {
+                CallTraits {
+                    request_class: Some(operation.get_work_class()),
+                    is_read: !operation.is_write(),
+                    may_write_after_refusal: operation.is_write(),
+                    has_key: idempotency_key.is_some(),
+                    ..CallTraits::default()
+                }
+            }
             Self::Cell(call) => CallTraits {
                 is_optional: matches!(call, CellCall::Outbox(_)),
                 may_write_after_refusal: call.may_write_after_refusal(),

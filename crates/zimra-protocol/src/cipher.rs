@@ -26,6 +26,7 @@ const SESSION_TAG: u8 = 2;
 const POST_TAG: u8 = 3;
 const DIRECT_TAG: u8 = 4;
 const GROUP_TAG: u8 = 5;
+const SECRET_TAG: u8 = 15;
 
 /// The list that a cursor belongs to. The discriminants are type tags, so they never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +75,11 @@ impl IdCipher {
     /// Returns the id that an account had before any restore, as the secret input of stored hashes.
     pub fn encrypt_original_account(&self, account: AccountKey) -> AccountId {
         AccountId(self.apply_generation(ACCOUNT_TAG, self.encrypt_account(account).0))
+    }
+
+    /// Returns a secret of an account that no id reveals and no restore changes.
+    pub fn derive_secret(&self, account: AccountKey) -> [u8; 16] {
+        self.apply_generation(SECRET_TAG, self.encrypt(SECRET_TAG, account, 0))
     }
 
     /// Returns the key of an account id that this cluster issued.

@@ -65,7 +65,7 @@ impl CellCall {
     /// Returns whether a copy of this call could be accepted after another was refused. A cell
     /// stores its refusals of writes that have a key.
     pub fn may_write_after_refusal(&self) -> bool {
-        matches!(self, Self::Messaging(messaging::CellCall::ChangeGroup(it)) if it.write.is_none())
+        matches!(self, Self::Messaging(messaging::CellCall::CommitChange(it)) if it.key.is_none())
     }
 
     /// Returns how long the handler usually waits for other satellites, if it has to.

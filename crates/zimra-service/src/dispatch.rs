@@ -86,6 +86,9 @@ impl Service {
             && let Some(session) = self.shared.cipher.decrypt_session(token.session_id)
         {
             archive::check_write_capacity(self, session.account)?;
+            if accounts::has_suspension(self, session.account) {
+                Box::pin(accounts::check_suspension(self, session.account, request)).await?;
+            }
         }
         match &request.operation {
             Operation::Account(operation) => {
@@ -201,6 +204,7 @@ impl Service {
     /// Starts the background work of `cell` at the first readable moment of a lease.
     pub fn handle_lease_acquired(&self, cell: CellId) {
         clock::handle_lease_acquired(self, cell);
+        accounts::load_buckets(self, cell);
         messaging::handle_lease_acquired(self, cell);
         publishing::handle_lease_acquired(self, cell);
         outbox::handle_lease_acquired(self, cell);

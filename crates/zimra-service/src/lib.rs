@@ -28,6 +28,7 @@ mod reachability;
 mod records;
 mod reply_lists;
 mod reply_window;
+mod results;
 mod service;
 mod steps;
 #[cfg(test)]

@@ -8,12 +8,13 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{CellId, Error, ErrorCode, Priority};
-use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, StreamKey};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, IdempotencyKey};
+use zimra_social::streams::{Append, AppendOutcome, Body, Record, RecordId, StreamKey};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use crate::Service;
 use crate::archive::{self, ArchiveRead, IndexMatch};
+use crate::service::require_output;
 
 /// The result of a write, or of the first write with the same idempotency key.
 #[derive(Clone, Debug)]
@@ -48,14 +49,15 @@ impl Service {
         C: TypedRequest<Command, Outcome, Output = AppendOutcome>,
     {
         archive::check_append_capacity(self, stream)?;
-        let mut checked_sequence = 0;
+        let (mut checked_sequence, mut refusal_query) = (0, None);
         loop {
-            let command =
-                build_command(Append { stream, record: record.clone(), checked_sequence });
-            let (outcome, receipt) = self
-                .propose_with_receipt(stream.get_home_cell(), command, Priority::Interactive)
-                .await?;
-            match outcome {
+            let build_entry = || {
+                build_command(Append { stream, record: record.clone(), checked_sequence }).into()
+            };
+            let cell = stream.get_home_cell();
+            let (outcome, receipt) =
+                self.propose_until_applied(cell, &mut refusal_query, build_entry).await?;
+            match require_output(C::extract_output(outcome))? {
                 AppendOutcome::Appended(sequence) => {
                     return Ok(StoredRecord { sequence, record, receipt });
                 }
@@ -94,6 +96,18 @@ impl Service {
             (Some((sequence, Some(record))), _) => KeyLookup::Found(sequence, record),
             (_, last_sequence) => KeyLookup::AbsentThrough(last_sequence),
         })
+    }
+
+    /// Returns whether a record of `sender` in `stream` has `key`.
+    pub(crate) async fn has_record_key(
+        &self,
+        stream: StreamKey,
+        sender: AccountKey,
+        key: &IdempotencyKey,
+    ) -> Result<bool, Error> {
+        let (idempotency_key, created_at) = (Some(key.clone()), self.host.get_time().wall);
+        let probe = Record { sender, idempotency_key, created_at, body: Body::Tombstone([0; 16]) };
+        Ok(matches!(self.look_up_key(stream, &probe).await?, KeyLookup::Found(..)))
     }
 
     /// Returns the newest match for the sender and key of `retry`, and the last sequence number that

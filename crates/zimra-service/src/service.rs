@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use serde::Serialize;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, MonotonicTime,
-    Priority, WorkerAddress,
+    CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, MonotonicTime, Priority,
+    WorkerAddress,
 };
-use zimra_social::{Command, KeyedWrite, Outcome, TypedRequest};
+use zimra_social::{Command, Outcome, TypedRequest};
 
 use crate::handoff_flush::HandoffTimes;
 use crate::reachability::UnreachableCells;
@@ -106,20 +105,6 @@ impl Service {
         self.propose_with_receipt(cell, command, Priority::Interactive).map_ok(|(output, _)| output)
     }
 
-    /// Like [`Self::propose_command`], for a request of `sender` that the cell's state can refuse. If
-    /// the request has a key, `identity` is as for [`KeyedWrite::new`], and a refusal is stored.
-    pub(crate) async fn propose_write<C: TypedRequest<Command, Outcome>>(
-        &self,
-        cell: CellId,
-        sender: AccountKey,
-        identity: Option<impl Serialize>,
-        command: C,
-    ) -> Result<C::Output, Error> {
-        let Some(identity) = identity else { return self.propose_command(cell, command).await };
-        let write = KeyedWrite::new(sender, &identity, self.host.get_time().wall, command);
-        self.propose_command(cell, write).await
-    }
-
     /// Like [`Self::propose_command`], for a command whose commit no request waits for.
     pub(crate) fn propose_in_background<C: TypedRequest<Command, Outcome>>(
         &self,
@@ -130,7 +115,7 @@ impl Service {
     }
 
     /// Like [`Self::propose_command`], with a receipt.
-    pub(crate) fn propose_with_receipt<C: TypedRequest<Command, Outcome>>(
+    fn propose_with_receipt<C: TypedRequest<Command, Outcome>>(
         &self,
         cell: CellId,
         command: C,
@@ -206,7 +191,7 @@ impl Service {
     }
 }
 
-fn require_output<T>(output: Option<T>) -> Result<T, Error> {
+pub(crate) fn require_output<T>(output: Option<T>) -> Result<T, Error> {
     output
         .ok_or_else(|| Error::new(ErrorCode::Internal, "the reply type does not match the request"))
 }

@@ -6,8 +6,8 @@ use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation}
 use zimra_protocol::{ConversationKey, Error, Timestamp, codec};
 
 use crate::{
-    AdvanceClock, KeyedWrite, SetRules, TypedRequest, accounts, messaging, outbox, publishing,
-    streams,
+    AdvanceClock, KeyedWrite, RecordedWrite, SetRules, TypedRequest, accounts, messaging, outbox,
+    publishing, streams,
 };
 
 /// An entry of a cell's log.
@@ -26,6 +26,7 @@ pub enum Command {
     AdvanceClock(AdvanceClock),
     Import(ImportBatch),
     SetRules(SetRules),
+    Recorded(RecordedWrite),
 }
 
 /// An [`ImportBatch`] as versions up to 0.3.0 logged it. Only replay uses it.
@@ -74,6 +75,10 @@ pub enum Outcome {
     Skipped,
     ClockAdvanced,
     RulesSet,
+    /// An earlier copy of the request was applied.
+    Repeated,
+    /// Nothing was applied, because the archive may hold the result of an earlier copy.
+    NeedsArchiveCheck(Box<streams::ResultQuery>),
     /// The command violates a rule of its module.
     Refused(Error),
 }

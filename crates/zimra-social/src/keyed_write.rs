@@ -1,8 +1,5 @@
-//! [`KeyedWrite`]: makes the refusal of a command hold for every later copy of its request.
-//!
-//! A command's own fingerprint is recorded only when it succeeds. Without this wrapper, a copy of a
-//! refused follow or group change that arrives after an unblock would take effect, and could undo a
-//! later write.
+//! [`KeyedWrite`]: what versions up to 0.4.0 logged instead of a [`crate::RecordedWrite`]. It keeps a
+//! refusal for a few minutes. Only replay uses it.
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::codec::Encoded;
@@ -10,7 +7,7 @@ use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, Error, ErrorCode, Timestamp};
 
 use crate::streams::{Body, Record, StreamId};
-use crate::{CellState, Command, Effects, Outcome, Rules, TypedRequest};
+use crate::{CellState, Command, Effects, Outcome};
 
 /// The command of a request that has an idempotency key, but appends no record with that key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,17 +31,12 @@ impl KeyedWrite {
         state: &mut CellState,
         effects: &mut Effects,
     ) -> Result<Outcome, Error> {
-        let command = state.require_command(self.command.decode());
-        if matches!(command, Command::Keyed(_)) {
-            return Err(Error::new(ErrorCode::Internal, "the wrapped command is invalid"));
-        }
+        let command = state.unwrap_command(&self.command)?;
         let clock = state.clock;
         state.streams.refusals.check_earlier_copies(StreamId::NONE, &self.request, clock)?;
         state.dispatch_command(command, effects).inspect_err(|error| {
             // The write that used the key first keeps refusing this one.
-            let is_conflict = error.code == ErrorCode::IdempotencyConflict;
-            let is_retry_signal = clock.get_rules() >= Rules::V0_5 && error.code.is_retryable();
-            if !is_conflict && !is_retry_signal {
+            if error.code != ErrorCode::IdempotencyConflict {
                 state.streams.refusals.insert_refusal(
                     StreamId::NONE,
                     &self.request,
@@ -59,13 +51,5 @@ impl KeyedWrite {
 impl<C: Into<Command>> From<KeyedWrite<C>> for Command {
     fn from(KeyedWrite { request, command }: KeyedWrite<C>) -> Self {
         Self::Keyed(KeyedWrite { request, command: Encoded::new(&command.into()) })
-    }
-}
-
-impl<C: TypedRequest<Command, Outcome>> TypedRequest<Command, Outcome> for KeyedWrite<C> {
-    type Output = C::Output;
-
-    fn extract_output(outcome: Outcome) -> Option<C::Output> {
-        C::extract_output(outcome)
     }
 }

@@ -71,7 +71,10 @@ impl Gaps {
             StreamKey::Conversation(_) => recovery_count * MESSAGES_PER_RECOVERY,
             StreamKey::Posts(_) => recovery_count << POST_NUMBER_BITS,
             // In the archive the newest record wins, and a reply list's cursor has the recovery count.
-            StreamKey::Replies(_) | StreamKey::Changes(_) | StreamKey::ReplyHeaders(_) => 0,
+            StreamKey::Replies(_)
+            | StreamKey::Changes(_)
+            | StreamKey::ReplyHeaders(_)
+            | StreamKey::Results(..) => 0,
         }
     }
 

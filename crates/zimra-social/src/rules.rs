@@ -49,5 +49,6 @@ pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules, effect
         state.clock.rules = Some(rules);
         accounts::restart_erasures(state, effects);
         state.messaging.inboxes.require_recounts();
+        accounts::track_sign_ups(state);
     }
 }

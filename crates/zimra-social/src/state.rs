@@ -1,17 +1,20 @@
 //! [`CellState`]: the replicated state of one cell, and the dispatch of commands to its modules.
 
 use bytes::Bytes;
-use zimra_protocol::codec::{self, DecodeError};
-use zimra_protocol::{CellId, Error, GroupId, StateMachine};
+use zimra_protocol::codec::{self, DecodeError, Encoded};
+use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 
-use crate::accounts::{self, Accounts, Erasures, SignInLimits};
+use crate::accounts::{self, AccountLimit, Accounts, Erasures, SignInLimits, TokenBucket};
 use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
 use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, FollowHistories, Publishing};
 use crate::streams::Streams;
-use crate::{Applied, CellClock, Command, Effect, Effects, Outcome, clock, recovery, rules};
+use crate::{
+    Applied, CellClock, Command, Effect, Effects, Outcome, Table, clock, recorded_write, recovery,
+    rules,
+};
 
 /// Marks the chunks of [`crate::Gaps`], and is no format version. They come first, because a table
 /// by account index stores no keys.
@@ -41,6 +44,10 @@ pub struct CellState {
     pub erasures: Erasures,
     /// What the follows of each feed skipped and replaced.
     pub follow_histories: FollowHistories,
+    /// The indexes of the accounts that may not own their handles.
+    pub unfinished_sign_ups: Table<u32, ()>,
+    /// By account index, the rate limits that a holder has found in heavy use.
+    pub saved_buckets: Table<(u32, AccountLimit), TokenBucket>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -75,6 +82,8 @@ checkpoint_fields!(CellState {
     messaging.unsettled_records,
     messaging.peer_revisions,
     follow_histories,
+    unfinished_sign_ups,
+    saved_buckets,
 });
 
 impl CellState {
@@ -92,6 +101,8 @@ impl CellState {
             sign_in_limits: SignInLimits::default(),
             erasures: Erasures::default(),
             follow_histories: FollowHistories::default(),
+            unfinished_sign_ups: Table::default(),
+            saved_buckets: Table::default(),
         }
     }
 
@@ -105,7 +116,8 @@ impl CellState {
         let get_end = |state: &Self, class| state.outbox.get_queue(class).get_end_position();
         let previous_ends = DeliveryClass::ALL.map(|class| (class, get_end(self, class)));
         let mut effects = Effects::new();
-        let outcome = self.dispatch_command(command, &mut effects).unwrap_or_else(Outcome::Refused);
+        let outcome = recorded_write::apply_entry(self, command, &mut effects)
+            .unwrap_or_else(Outcome::Refused);
         messaging::archive_full_logs(self, &effects);
         for (class, previous_end) in previous_ends {
             if get_end(self, class) != previous_end {
@@ -117,10 +129,20 @@ impl CellState {
 
     /// Stops the satellite if a committed command does not decode. A replica that skipped it would
     /// differ from those that applied it.
-    pub(crate) fn require_command(&self, command: Result<Command, DecodeError>) -> Command {
+    fn require_command(&self, command: Result<Command, DecodeError>) -> Command {
         command.unwrap_or_else(|error| {
             panic!("a committed command of cell {:?} does not decode: {error}", self.cell)
         })
+    }
+
+    /// Decodes the command within another. The nesting has one level, which bounds the recursion.
+    pub(crate) fn unwrap_command(&self, command: &Encoded<Command>) -> Result<Command, Error> {
+        match self.require_command(command.decode()) {
+            Command::Keyed(_) | Command::Recorded(_) => {
+                Err(Error::new(ErrorCode::Internal, "the wrapped command is invalid"))
+            }
+            command => Ok(command),
+        }
     }
 
     pub(crate) fn dispatch_command(
@@ -158,6 +180,7 @@ impl CellState {
                 Ok(Outcome::Skipped)
             }
             Command::Keyed(write) => write.apply_command(self, effects),
+            Command::Recorded(write) => write.apply_command(self, effects),
             Command::AdvanceClock(command) => {
                 clock::advance_clock(self, command);
                 Ok(Outcome::ClockAdvanced)

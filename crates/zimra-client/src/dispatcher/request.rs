@@ -265,8 +265,7 @@ impl PendingRequest {
             context.suspect_if_stalled(earlier.satellite, satellite, Work::Requests);
         }
         let is_ambiguous = self.may_be_saved_by_other_attempt();
-        let result =
-            result.map_err(|error| if is_ambiguous { qualify_refusal(error) } else { error });
+        let result = result.map_err(|error| qualify_refusal(error, is_ambiguous));
         self.reply.send((result, self.trace)).ok();
     }
 
@@ -308,14 +307,22 @@ impl PendingRequest {
     }
 }
 
-/// Permissions and limits change over time, so such a refusal says nothing about another attempt.
-fn qualify_refusal(error: Error) -> Error {
+/// Returns the result of a write of which one attempt has failed with `error`. If `is_ambiguous`, another
+/// is unanswered. Permissions, limits and handles change over time, so that one may have another result.
+fn qualify_refusal(error: Error, is_ambiguous: bool) -> Error {
     use ErrorCode::{Blocked, Forbidden, LimitExceeded, NotFound, Suspended, Unauthenticated};
-    match error.code {
-        Unauthenticated | Forbidden | Blocked | Suspended | NotFound | LimitExceeded => {
-            let detail = format!("one attempt was not confirmed, and another failed with {error}");
-            Error::new(ErrorCode::OutcomeUnknown, detail)
-        }
-        _ => error,
+    let is_handle_unknown =
+        error.code == ErrorCode::InvalidCredentials && error.field.as_deref() == Some("handle");
+    // The application is not told whether the handle or the password was wrong.
+    let error = if is_handle_unknown { Error { field: None, ..error } } else { error };
+    let may_change = is_handle_unknown
+        || matches!(
+            error.code,
+            Unauthenticated | Forbidden | Blocked | Suspended | NotFound | LimitExceeded
+        );
+    if is_ambiguous && may_change {
+        let detail = format!("one attempt was not confirmed, and another failed with {error}");
+        return Error::new(ErrorCode::OutcomeUnknown, detail);
     }
+    error
 }

@@ -5,8 +5,9 @@ use std::cell::Ref;
 use zimra_protocol::api::{AccountRequest, Operation, Request};
 use zimra_protocol::{CellId, Error, ErrorCode, SessionId, SessionKey, Token};
 use zimra_social::CellState;
-use zimra_social::accounts::TokenHash;
+use zimra_social::accounts::{AccountLimit, TokenHash};
 
+use super::take_account_token;
 use crate::Service;
 
 pub(crate) fn find_home_cell(
@@ -81,8 +82,7 @@ pub(crate) fn admit_request(service: &Service, request: &Request) -> Result<Sess
     let is_revocation =
         matches!(request.operation, Operation::Account(AccountRequest::RevokeSession { .. }));
     if request.operation.is_write() && !is_revocation {
-        let (limit, now) = (service.cluster.limits.account_writes, service.host.get_time());
-        service.accounts.writes.take_token(session.account, limit, now.monotonic)?;
+        take_account_token(service, session.account, AccountLimit::Writes)?;
     }
     Ok(session)
 }

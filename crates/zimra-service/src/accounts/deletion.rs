@@ -11,10 +11,11 @@ use zimra_protocol::api::{Password, Request};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, MonotonicTime};
 use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
 
-use super::passwords::{get_confirmation_hash, identify_confirmation, verify_password};
+use super::passwords::{get_confirmation_hash, hash_confirmation, verify_password};
 use super::{admit_request, decrypt_session};
 use crate::Service;
 use crate::messaging::EraseSender;
+use crate::results::WriteRequest;
 use crate::steps::STEP_ITEM_COUNT;
 
 /// A cell erases no more of a deleted account while this many erasures wait for the archive.
@@ -46,14 +47,17 @@ pub(super) async fn delete_account(
         return Ok(());
     }
     let session = admit_request(service, request)?;
-    let check =
+    let (check, _) =
         verify_password(service, password, get_confirmation_hash(service, session)?).await?;
     let key = request.idempotency_key.as_ref();
-    let identity = identify_confirmation(service, session, key, password).await?;
+    let identity =
+        (session.number, hash_confirmation(service, session.account, key, password).await?);
     let AccountKey { cell, index } = session.account;
     service.advance_clock(cell);
     let command = DeleteAccount { index, session_number: session.number, check };
-    service.propose_write(cell, session.account, identity, command).await
+    service
+        .propose_write(WriteRequest::new(session.account, key.zip(Some(identity))), command)
+        .await
 }
 
 /// Returns whether the session of `request` has already deleted its account.

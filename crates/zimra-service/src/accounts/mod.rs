@@ -1,5 +1,6 @@
 //! The handlers of account requests, and the authentication of all requests.
 
+mod account_limits;
 mod authentication;
 mod deletion;
 mod passwords;
@@ -7,34 +8,40 @@ mod profiles;
 mod rate_limiter;
 mod sessions;
 mod sign_up_limit;
+mod suspension;
 #[cfg(test)]
 mod tests;
+mod unfinished_sign_ups;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{AccountRequest, AccountSummary, Profile, Request, Response};
 use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey};
 use zimra_social::accounts::{
-    CreateAccount, Effect, OpenSession, PasswordHash, SetSuspended, SourceHash, WriteFingerprint,
+    AccountLimit, CreateAccount, Effect, NormalizePassword, PasswordHash, SetSuspended, SourceHash,
+    WriteFingerprint,
 };
 use zimra_social::define_requests;
 
+pub(crate) use account_limits::{load_buckets, take_account_token};
 pub(crate) use authentication::{
     admit_request, authenticate_request, check_session, decrypt_session, find_home_cell,
 };
 pub(crate) use deletion::{
     check_erasure_backlog, erase_accounts, handle_lease_released, list_metrics,
 };
-pub(crate) use rate_limiter::RateLimiter;
-use sessions::SignInSource;
+use rate_limiter::RateLimiter;
+use sessions::{CommitSignIn, SignInSource};
 use sign_up_limit::{CountSignUp, SignUpBuckets};
+pub(crate) use suspension::{check_suspension, has_suspension};
+pub(crate) use unfinished_sign_ups::finish_sign_ups;
 
 use crate::account_versions::AccountVersion;
 use crate::{Service, messaging};
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
-    writes: RateLimiter<AccountKey>,
+    buckets: RateLimiter<(AccountKey, AccountLimit)>,
     sign_ups: SignUpBuckets,
     failing_erasures: deletion::FailingErasures,
 }
@@ -58,7 +65,8 @@ pub struct IsDeleted(pub(crate) u32);
 define_requests! {
     Accounts: CellCall -> CellReply {
         CreateAccount -> u32,
-        OpenSession -> u32,
+        CommitSignIn -> u32,
+        NormalizePassword -> (),
         SetSuspended -> (),
         GetPasswordHash -> PasswordHash,
         GetProfile -> Box<(Option<Profile>, AccountVersion)>,
@@ -77,9 +85,11 @@ pub(crate) async fn handle_cell_call(
         CellCall::CreateAccount(command) => {
             CellReply::CreateAccount(service.propose_command(cell, command.clone()).await?)
         }
-        CellCall::OpenSession(command) => {
-            service.advance_clock(cell);
-            CellReply::OpenSession(service.propose_command(cell, command.clone()).await?)
+        CellCall::CommitSignIn(call) => {
+            CellReply::CommitSignIn(sessions::commit_sign_in(service, cell, call).await?)
+        }
+        CellCall::NormalizePassword(command) => {
+            CellReply::NormalizePassword(service.propose_command(cell, command.clone()).await?)
         }
         CellCall::SetSuspended(command) => {
             CellReply::SetSuspended(service.propose_command(cell, command.clone()).await?)
@@ -131,15 +141,16 @@ pub(crate) async fn handle_request(
 ) -> Result<Response, Error> {
     let admit_session = || admit_request(service, request);
     let key = request.idempotency_key.as_ref();
+    key.filter(|_| request.token.is_none()).map(IdempotencyKey::validate).transpose()?;
     match operation {
         AccountRequest::SignUp { handle, password, latitude, longitude, source } => {
             let cell = sessions::select_home_cell(service, *latitude, *longitude)?;
-            let source = SignInSource { terminal, client: *source };
+            let source = SignInSource { key, terminal, client: *source };
             let credentials = sessions::sign_up(service, source, handle, password, cell);
             credentials.await.map(Response::Credentials)
         }
         AccountRequest::SignIn { handle, password, source } => {
-            let source = SignInSource { terminal, client: *source };
+            let source = SignInSource { key, terminal, client: *source };
             sessions::sign_in(service, source, handle, password).await.map(Response::Credentials)
         }
         AccountRequest::ListSessions => {

@@ -18,6 +18,7 @@ use zimra_social::accounts::{
 
 use super::rate_limiter::to_bucket_rate;
 use crate::Service;
+use crate::results::{KeyScope, WriteRequest};
 
 /// Returns `password` in NFC, or an error if that has an invalid length.
 pub(super) fn normalize_new_password(password: &Password) -> Result<Password, Error> {
@@ -38,21 +39,34 @@ pub(super) async fn hash_password(
 ) -> Result<PasswordHash, Error> {
     let PasswordHashConfig { memory_kib, iteration_count } = service.cluster.password_hash;
     let parameters = PasswordHash { memory_kib, iteration_count, salt, output: [0; 32] };
+    compute_hash(service, password, parameters).await
+}
+
+/// Hashes `password` with the salt and cost of `parameters`.
+async fn compute_hash(
+    service: &Service,
+    password: Password,
+    parameters: PasswordHash,
+) -> Result<PasswordHash, Error> {
     let job =
         service.run_job(JobPool::PasswordHash, move || compute_output(&password.0, parameters));
     Ok(PasswordHash { output: job.await??, ..parameters })
 }
 
-/// Compares `password` with `expected`. The state machine acts on the result.
+/// Compares `password` with `expected`. The state machine acts on the result. It also returns the
+/// hash of `password` in NFC, with the salt and cost of `expected`.
 pub(super) async fn verify_password(
     service: &Service,
     password: &Password,
     expected: PasswordHash,
-) -> Result<PasswordCheck, Error> {
+) -> Result<(PasswordCheck, PasswordHash), Error> {
     let password = password.clone();
-    let job =
-        service.run_job(JobPool::PasswordHash, move || is_any_form_correct(&password.0, expected));
-    Ok(create_check(service, job.await??.then_some(expected.salt)))
+    let job = service.run_job(JobPool::PasswordHash, move || compare_forms(&password.0, expected));
+    let (is_correct, output) = job.await??;
+    Ok((
+        create_check(service, is_correct.then_some(expected.salt)),
+        PasswordHash { output, ..expected },
+    ))
 }
 
 pub(super) fn create_check(service: &Service, matched_salt: Option<[u8; 16]>) -> PasswordCheck {
@@ -73,17 +87,17 @@ fn compute_output(password: &str, parameters: PasswordHash) -> Result<[u8; 32], 
     Ok(output)
 }
 
-/// Versions up to 0.3.0 hashed a password as it was sent, so a stored hash can be of any form.
-fn is_any_form_correct(password: &str, expected: PasswordHash) -> Result<bool, Error> {
-    let forms = [password.nfc().collect(), password.to_owned(), password.nfd().collect()];
-    for (index, form) in forms.iter().enumerate() {
-        if !forms[..index].contains(form)
-            && compute_output(form, expected)?.ct_eq(&expected.output).into()
-        {
-            return Ok(true);
-        }
+/// Returns whether `password` is correct, and its output in NFC. Versions up to 0.3.0 hashed a password
+/// as it was sent, so a stored hash can be of any form.
+fn compare_forms(password: &str, expected: PasswordHash) -> Result<(bool, [u8; 32]), Error> {
+    let mut forms = vec![password.nfc().collect(), password.to_owned(), password.nfd().collect()];
+    forms.dedup();
+    let normalized_output = compute_output(&forms[0], expected)?;
+    let mut is_correct = normalized_output.ct_eq(&expected.output).into();
+    for form in &forms[1..] {
+        is_correct = is_correct || compute_output(form, expected)?.ct_eq(&expected.output).into();
     }
-    Ok(false)
+    Ok((is_correct, normalized_output))
 }
 
 /// Returns the hash for a sign-in from `source`. A throttled one is refused here, before any hashing.
@@ -132,17 +146,65 @@ fn derive_salt(service: &Service, account: AccountKey, key: Option<&IdempotencyK
 
 /// Returns what the cell remembers of a request that it refuses for a wrong `password`. That password
 /// may be the right one when a late copy arrives. The same `key` with another one is a new request.
-pub(super) async fn identify_confirmation(
+pub(super) async fn hash_confirmation(
     service: &Service,
-    session: SessionKey,
+    account: AccountKey,
     key: Option<&IdempotencyKey>,
     password: &Password,
-) -> Result<Option<(u32, PasswordHash)>, Error> {
-    if key.is_none() {
-        return Ok(None);
+) -> Result<PasswordHash, Error> {
+    hash_password(service, password.clone(), derive_salt(service, account, key)).await
+}
+
+/// A change of the password as its request has it.
+struct PasswordChange<'a> {
+    account: AccountKey,
+    key: &'a IdempotencyKey,
+    current_password: &'a Password,
+    password: &'a Password,
+}
+
+impl PasswordChange<'_> {
+    /// Returns the fingerprint, which covers both passwords. `new_hash` is that of the new one.
+    ///
+    /// The first copy may have had the cost of `stored_hash`. Versions up to 0.4.0 also covered only
+    /// the new password, and those up to 0.3.0 hashed it as it was sent.
+    async fn compute_fingerprint(
+        &self,
+        service: &Service,
+        new_hash: PasswordHash,
+        stored_hash: PasswordHash,
+    ) -> Result<WriteFingerprint, Error> {
+        let Self { account, key, current_password, password } = *self;
+        let check_key = |write| -> Result<_, Error> {
+            let state = service.host.read_cell(account.cell)?;
+            Ok(state.accounts.is_repeated_write(account.index, Some(write)))
+        };
+        let confirmation = compute_hash(service, current_password.clone(), new_hash).await?;
+        let write = KeyScope::Password.build_fingerprint(key, &(new_hash, confirmation));
+        if check_key(write)?.is_ok() {
+            return Ok(write);
+        }
+        let stored_cost =
+            PasswordHash { salt: new_hash.salt, output: new_hash.output, ..stored_hash };
+        let mut costs = vec![new_hash, stored_cost];
+        costs.dedup();
+        for cost in costs {
+            let [normalized, as_sent, confirmation] =
+                [normalize_new_password(password)?, password.clone(), current_password.clone()]
+                    .map(|password| compute_hash(service, password, cost));
+            let normalized = normalized.await?;
+            for candidate in [
+                KeyScope::Password.build_fingerprint(key, &(normalized, confirmation.await?)),
+                KeyScope::Password.build_fingerprint(key, &normalized),
+                KeyScope::Password.build_fingerprint(key, &as_sent.await?),
+            ] {
+                if check_key(candidate)? == Ok(true) {
+                    return Ok(candidate);
+                }
+            }
+        }
+        Ok(write)
     }
-    let salt = derive_salt(service, session.account, key);
-    Ok(Some((session.number, hash_password(service, password.clone(), salt).await?)))
 }
 
 pub(super) async fn change_password(
@@ -152,14 +214,18 @@ pub(super) async fn change_password(
     current_password: &Password,
     password: &Password,
 ) -> Result<(), Error> {
-    let password = normalize_new_password(password)?;
+    let normalized = normalize_new_password(password)?;
     let SessionKey { account, number: session_number } = session;
-    let current_hash = get_confirmation_hash(service, session)?;
-    let password = hash_password(service, password, derive_salt(service, account, key)).await?;
-    let identity = identify_confirmation(service, session, key, current_password).await?;
-    let check = verify_password(service, current_password, current_hash).await?;
-    let write = key.map(|key| WriteFingerprint::new(key, &"password", &password));
-    let command = ChangePassword { index: account.index, session_number, check, password, write };
+    let stored_hash = get_confirmation_hash(service, session)?;
+    let new_hash = hash_password(service, normalized, derive_salt(service, account, key)).await?;
+    let write = match key.map(|key| PasswordChange { account, key, current_password, password }) {
+        Some(change) => Some(change.compute_fingerprint(service, new_hash, stored_hash).await?),
+        None => None,
+    };
+    let (check, _) = verify_password(service, current_password, stored_hash).await?;
+    let command =
+        ChangePassword { index: account.index, session_number, check, password: new_hash, write };
     service.advance_clock(account.cell);
-    service.propose_write(account.cell, account, identity.zip(write), command).await
+    let identity = key.map(|key| (key, (session_number, write)));
+    service.propose_change(WriteRequest::new(account, identity), command).await
 }

@@ -4,11 +4,12 @@ use zimra_protocol::api::{AccountSummary, Profile};
 use zimra_protocol::limits::MAX_BIO_BYTES;
 use zimra_protocol::{AccountId, AccountKey, Error, IdempotencyKey};
 use zimra_social::CellState;
-use zimra_social::accounts::{Account, UpdateProfile, WriteFingerprint, create_not_found_error};
+use zimra_social::accounts::{Account, UpdateProfile, create_not_found_error};
 
 use super::GetProfile;
 use crate::Service;
 use crate::names::normalize_name;
+use crate::results::{KeyScope, WriteRequest};
 use crate::validation::{check_size, normalize_handle};
 
 impl Service {
@@ -94,15 +95,22 @@ pub(super) async fn update_profile(
     display_name: Option<&str>,
     bio: Option<&str>,
 ) -> Result<Profile, Error> {
-    let display_name = display_name.map(|name| normalize_name("display_name", name)).transpose()?;
+    let display_name = display_name.map(str::trim);
+    let write = key.map(|key| KeyScope::Profile.build_fingerprint(key, &(display_name, bio)));
+    // An earlier version may have stored this very write.
+    if service.host.read_cell(caller.cell)?.accounts.is_repeated_write(caller.index, write)
+        != Ok(true)
+    {
+        normalize_name("display_name", display_name.unwrap_or_default())?;
+    }
     check_size("bio", bio.unwrap_or_default(), MAX_BIO_BYTES)?;
     let command = UpdateProfile {
         index: caller.index,
         display_name: display_name.map(str::to_owned),
         bio: bio.map(str::to_owned),
-        write: key.map(|key| WriteFingerprint::new(key, &"profile", &(display_name, bio))),
+        write,
         now: service.host.get_time().wall,
     };
-    service.propose_command(caller.cell, command).await?;
+    service.propose_change(WriteRequest::new(caller, key.zip(write)), command).await?;
     get_profile(service, caller, caller).await.map_err(Error::into_unknown_outcome)
 }

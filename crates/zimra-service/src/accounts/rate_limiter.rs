@@ -20,13 +20,13 @@ impl<K> Default for RateLimiter<K> {
 }
 
 impl<K: Eq + Hash> RateLimiter<K> {
-    /// Takes a token from the bucket of `key`, or returns `RateLimited` with a retry delay.
+    /// Takes a token from the bucket of `key`, and returns the bucket, or else `RateLimited` with a retry delay.
     pub(crate) fn take_token(
         &self,
         key: K,
         limit: RateLimit,
         now: MonotonicTime,
-    ) -> Result<(), Error> {
+    ) -> Result<TokenBucket, Error> {
         let mut buckets = self.buckets.borrow_mut();
         if buckets.len() == buckets.capacity() {
             buckets.retain(|_, bucket| !bucket.is_full(now.0));
@@ -35,7 +35,12 @@ impl<K: Eq + Hash> RateLimiter<K> {
             buckets.shrink_to(4 * spare_count);
             buckets.reserve(spare_count);
         }
-        buckets.entry(key).or_default().take_token(to_bucket_rate(limit), now.0)
+        let bucket = buckets.entry(key).or_default();
+        bucket.take_token(to_bucket_rate(limit), now.0).map(|()| *bucket)
+    }
+
+    pub(super) fn set_bucket(&self, key: K, bucket: TokenBucket) {
+        self.buckets.borrow_mut().insert(key, bucket);
     }
 }
 

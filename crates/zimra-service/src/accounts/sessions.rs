@@ -1,33 +1,50 @@
 //! Sign-up, sign-in, and the listing and revocation of sessions.
 //!
 //! A sign-up commits the account before it claims the handle, so a handle never names a missing
-//! account. One that is interrupted in between, or loses the handle, leaves an unreachable account.
+//! account. The account's cell cleans up after one that is interrupted in between, or loses the handle.
 
+use serde::{Deserialize, Serialize};
 use zimra_orbit::{Location, LocationError};
 use zimra_protocol::api::{Credentials, Password, Request, SessionInfo};
 use zimra_protocol::hash::hash_value;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SessionId, SessionKey, Token};
-use zimra_social::accounts::{
-    CreateAccount, OpenSession, OpenSessionV1, PasswordCheck, RevokeSession, SourceHash,
+use zimra_protocol::{
+    AccountKey, CellId, Error, ErrorCode, IdempotencyKey, SessionId, SessionKey, Token,
 };
+use zimra_social::accounts::{
+    CreateAccount, NormalizePassword, OpenSession, OpenSessionV1, PasswordCheck, PasswordHash,
+    RevokeSession, SourceHash,
+};
+use zimra_social::streams::ResultKind;
+use zimra_social::{Command, TypedRequest};
 
 use super::GetPasswordHash;
 use super::authentication::{admit_request, authenticate_revocation_token};
 use super::passwords::{create_check, hash_password, normalize_new_password, verify_password};
 use super::sign_up_limit::admit_sign_up;
 use crate::Service;
+use crate::results::WriteRequest;
+use crate::service::require_output;
 use crate::validation::{create_field_error, normalize_handle};
 
-/// Where a password was entered.
+/// Asks an account's home cell to open a session, once for each `key`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitSignIn {
+    pub(super) command: OpenSession,
+    pub(super) key: IdempotencyKey,
+}
+
+/// Where a password was entered, and in which request.
 #[derive(Clone, Copy)]
-pub(super) struct SignInSource {
+pub(super) struct SignInSource<'a> {
+    /// The key of the request.
+    pub(super) key: Option<&'a IdempotencyKey>,
     /// The sender, as its connection authenticates it.
     pub(super) terminal: u64,
     /// The client of that terminal, as the terminal reports it.
     pub(super) client: u64,
 }
 
-impl SignInSource {
+impl SignInSource<'_> {
     /// The hash covers the account's id, so stored hashes link no accounts and reveal no address to
     /// someone without the id key.
     fn to_hash(self, service: &Service, account: AccountKey) -> SourceHash {
@@ -39,7 +56,7 @@ impl SignInSource {
 /// Creates an account. If the handle's owner has the same password, signs in to that account.
 pub(super) async fn sign_up(
     service: &Service,
-    source: SignInSource,
+    source: SignInSource<'_>,
     handle: &str,
     password: &Password,
     cell: CellId,
@@ -57,9 +74,11 @@ pub(super) async fn sign_up(
     let account = AccountKey { cell, index: service.call_cell(cell, command).await? };
     let owner = service.host.claim_handle(&handle, account).await?;
     if owner != account {
-        return repeat_sign_up(service, source, owner, password).await;
+        // The handle was free during this request, so no earlier one that it retries has claimed it.
+        let result = repeat_sign_up(service, source, owner, password).await;
+        return result.map_err(|error| refuse_handle_if(ErrorCode::RateLimited, error));
     }
-    open_session(service, source, account, create_check(service, Some(hash.salt))).await
+    open_session(service, source, account, create_check(service, Some(hash.salt)), hash).await
 }
 
 /// Returns the home cell of an account that signs up at the coordinates.
@@ -81,54 +100,89 @@ pub(super) fn select_home_cell(
 /// This tests a password like a sign-in, so it counts towards the same limit.
 async fn repeat_sign_up(
     service: &Service,
-    source: SignInSource,
+    source: SignInSource<'_>,
     owner: AccountKey,
     password: &Password,
 ) -> Result<Credentials, Error> {
-    sign_in_to_account(service, source, owner, password).await.map_err(|error| match error.code {
-        ErrorCode::InvalidCredentials | ErrorCode::RateLimited => {
-            Error::from(ErrorCode::HandleTaken).with_field("handle")
-        }
-        _ => error,
-    })
+    let result = sign_in_to_account(service, source, owner, password).await;
+    result.map_err(|error| refuse_handle_if(ErrorCode::InvalidCredentials, error))
 }
 
-/// An unknown handle is refused without hashing: any user can look handles up anyway.
+fn refuse_handle_if(code: ErrorCode, error: Error) -> Error {
+    if error.code == code {
+        Error::from(ErrorCode::HandleTaken).with_field("handle")
+    } else {
+        error
+    }
+}
+
+/// An unknown handle is refused without hashing: any user can look handles up anyway. No cell stores
+/// that refusal, which the client learns from its field.
 pub(super) async fn sign_in(
     service: &Service,
-    source: SignInSource,
+    source: SignInSource<'_>,
     handle: &str,
     password: &Password,
 ) -> Result<Credentials, Error> {
     let owner = service.host.look_up_handle(&normalize_handle(handle)?).await?;
-    sign_in_to_account(service, source, owner.ok_or(ErrorCode::InvalidCredentials)?, password).await
+    let owner =
+        owner.ok_or_else(|| Error::from(ErrorCode::InvalidCredentials).with_field("handle"))?;
+    sign_in_to_account(service, source, owner, password).await
 }
 
 async fn sign_in_to_account(
     service: &Service,
-    source: SignInSource,
+    source: SignInSource<'_>,
     account: AccountKey,
     password: &Password,
 ) -> Result<Credentials, Error> {
     let call = GetPasswordHash(account.index, source.to_hash(service, account));
     let hash = service.call_cell(account.cell, call).await?;
-    open_session(service, source, account, verify_password(service, password, hash).await?).await
+    let (check, normalized_hash) = verify_password(service, password, hash).await?;
+    let credentials = open_session(service, source, account, check, normalized_hash).await?;
+    if normalized_hash != hash {
+        let command = NormalizePassword { index: account.index, password: normalized_hash };
+        // The next sign-in makes up for a failure.
+        drop(service.call_cell(account.cell, command).await);
+    }
+    Ok(credentials)
 }
 
+/// Every execution of a request derives the same token, from the `hash` of the password that it has.
 async fn open_session(
     service: &Service,
-    source: SignInSource,
+    source: SignInSource<'_>,
     account: AccountKey,
     check: PasswordCheck,
+    hash: PasswordHash,
 ) -> Result<Credentials, Error> {
     let cipher = &service.shared.cipher;
-    let mut token =
-        Token { session_id: SessionId([0; 16]), secret: service.generate_random_bytes() };
+    let generate_key =
+        || IdempotencyKey::Text(SessionId(service.generate_random_bytes()).to_string().into());
+    let key = source.key.cloned().unwrap_or_else(generate_key);
+    let secret = hash_value(&(cipher.derive_secret(account), hash.output, &key));
+    let check =
+        PasswordCheck { attempt: u32::from_le_bytes(hash_value(&("attempt", secret))), ..check };
+    let mut token = Token { session_id: SessionId([0; 16]), secret };
     let sign_in = OpenSessionV1 { index: account.index, check, token_hash: token.hash_secret() };
     let command = OpenSession { sign_in, source: source.to_hash(service, account) };
-    let number = service.call_cell(account.cell, command).await?;
+    let number = service.call_cell(account.cell, CommitSignIn { command, key }).await?;
     token.session_id = cipher.encrypt_session(SessionKey { account, number });
     Ok(Credentials { account_id: cipher.encrypt_account(account), token })
+}
+
+/// Runs on the holder of the account's home cell, and returns the number of the session.
+pub(super) async fn commit_sign_in(
+    service: &Service,
+    cell: CellId,
+    CommitSignIn { command, key }: &CommitSignIn,
+) -> Result<u32, Error> {
+    let account = AccountKey { cell, index: command.sign_in.index };
+    let request = WriteRequest::new(account, Some((key, ("sign-in", key))));
+    service.advance_clock(cell);
+    let query = request.to_query(service, ResultKind::Changes);
+    let outcome = service.propose_with_query(cell, query, command.clone()).await?;
+    require_output(<OpenSession as TypedRequest<Command, _>>::extract_output(outcome))
 }
 
 pub(super) fn list_sessions(

@@ -42,5 +42,5 @@ pub(super) fn count_sign_up(service: &Service, call: &CountSignUp) -> Result<(),
 
 fn take_token(service: &Service, buckets: &RateLimiter<u64>, terminal: u64) -> Result<(), Error> {
     let (limit, now) = (service.cluster.limits.terminal_sign_ups, service.host.get_time());
-    buckets.take_token(terminal, limit, now.monotonic)
+    buckets.take_token(terminal, limit, now.monotonic).map(drop)
 }

@@ -64,6 +64,7 @@ pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
     service.clock.lease_starts.borrow_mut().remove(&cell);
 }
 
+/// Also repeats the other work of held cells that can wait for a tick.
 async fn advance_lagging_clocks(service: Service) {
     let WorkerState { lease_starts, is_ticking } = &service.clock;
     while !lease_starts.borrow().is_empty() {
@@ -71,6 +72,7 @@ async fn advance_lagging_clocks(service: Service) {
         for state in lease_starts.borrow().keys().filter_map(|&cell| service.host.peek_cell(cell)) {
             let lag = service.get_cell_time(&state) - state.clock.get_time();
             raise_rules(&service, state.cell, state.clock);
+            crate::accounts::finish_sign_ups(&service, &state);
             if lag >= MAX_LAG {
                 service.advance_clock(state.cell);
             }

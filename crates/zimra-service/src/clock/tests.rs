@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zimra_protocol::ErrorCode;
-use zimra_protocol::api::{AccountRequest, Password, PostRequest, Response};
+use zimra_protocol::api::{AccountRequest, Password, PostRequest, Request, Response};
 use zimra_social::streams::StreamKey;
 
 use crate::testing::TestCluster;
@@ -42,7 +42,7 @@ fn get_archived_count(user: TestUser) -> u64 {
 }
 
 #[test]
-fn key_outlives_clock_steps_of_days_and_expires_with_elapsed_time() {
+fn key_outlives_clock_steps_of_days_and_is_free_for_other_content_after_elapsed_time() {
     let cluster = TestCluster::new();
     let [user, target] = sign_up_users(&cluster);
     let unblock = user.build_request(build_block(target, false));
@@ -62,7 +62,9 @@ fn key_outlives_clock_steps_of_days_and_expires_with_elapsed_time() {
         write_profile(user);
     }
     cluster.execute_request(&unblock).unwrap();
-    assert!(!is_blocking(user, target));
+    assert!(is_blocking(user, target));
+    let reuse = Request { operation: build_block(target, true).into(), ..unblock };
+    assert_eq!(cluster.execute_request(&reuse), Ok(Response::Done));
 }
 
 #[test]

@@ -7,22 +7,23 @@ use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, Member, MessageRange, Request, Response,
 };
 use zimra_protocol::{AccountId, AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
-use zimra_social::accounts::WriteFingerprint;
+use zimra_social::accounts::{AccountLimit, WriteFingerprint};
 use zimra_social::messaging::{
-    CreateGroup, MarkRead, OpenDirect, ReadState, Row, Summary, check_member_count,
+    Barrier, CreateGroup, MarkRead, OpenDirect, ReadState, Row, Summary, check_member_count,
     is_live_message, locate_group,
 };
 use zimra_social::outbox::DeliveryClass;
 
 use super::Membership;
-use super::groups::normalize_title;
 use super::intents::resolve_own_sends;
 use super::messages::build_message;
 use super::pages::{PageQuery, read_page};
 use super::recounts::recount_rows;
 use crate::Service;
-use crate::accounts::GetSummaries;
+use crate::accounts::{GetSummaries, take_account_token};
+use crate::names::normalize_name;
 use crate::outbox::{check_backlog, check_wait};
+use crate::results::{KeyScope, WriteRequest};
 use crate::validation::{create_field_error, require_key};
 
 /// Asks an account's home cell which records of a conversation are unread.
@@ -39,13 +40,10 @@ pub(super) async fn create_conversation(
     member_ids: &[AccountId],
     title: Option<&str>,
 ) -> Result<Response, Error> {
-    let title = title.map(normalize_title).transpose()?;
     let members = normalize_members(service, caller, member_ids)
         .map_err(|error| error.with_field("member_ids"))?;
     let AccountKey { cell, index } = caller;
-    let (limit, now) = (service.cluster.limits.account_new_conversations, service.host.get_time());
-    let take_token =
-        || service.messaging.new_conversations.take_token(caller, limit, now.monotonic);
+    let now = service.host.get_time();
     let conversation = match (members.as_slice(), title) {
         ([], None) => {
             let detail = "member_ids must name another account, unless there is a title";
@@ -53,26 +51,30 @@ pub(super) async fn create_conversation(
         }
         (&[peer], None) => {
             let conversation = ConversationKey::from_pair(caller, peer);
-            if get_row(Membership { service, caller, conversation })?.is_none() {
-                take_token()?;
-                let identity = request.idempotency_key.as_ref().map(|key| (key, conversation));
-                let command = OpenDirect { index, peer, now: now.wall };
-                service.propose_write(cell, caller, identity, command).await?;
+            let is_open = || Ok(get_row(Membership { service, caller, conversation })?.is_some());
+            if !is_open()? {
+                take_conversation_token(service, caller, is_open).await?;
             }
+            let identity = request.idempotency_key.as_ref().map(|key| (key, (key, conversation)));
+            let command = OpenDirect { index, peer, now: now.wall };
+            service.propose_write(WriteRequest::new(caller, identity), command).await?;
             conversation
         }
         (_, title) => {
-            let title = title.unwrap_or_default();
-            let write = WriteFingerprint::new(require_key(request)?, &(), &(&members, &title));
+            let title = title.unwrap_or_default().trim().to_owned();
+            let key = require_key(request)?;
+            let write = KeyScope::GroupCreation.build_fingerprint(key, &(&members, &title));
             let command = CreateGroup { index, members, title, write, now: now.wall };
-            let (group, is_repeat) = locate_group(&*service.host.read_cell(cell)?, &command)?;
+            let locate = || locate_group(&*service.host.read_cell(cell)?, &command);
+            let (group, is_repeat) = locate()?;
             if !is_repeat {
+                normalize_name("title", &command.title)?;
                 check_wait(service, group)?;
                 let cells = command.members.iter().map(|member| member.cell);
                 check_backlog(service, cell, DeliveryClass::Interactive, Some(group), cells)?;
-                take_token()?;
+                take_conversation_token(service, caller, || Ok(locate()?.1)).await?;
             }
-            service.propose_write(cell, caller, Some(write), command).await?
+            service.propose_write(WriteRequest::new(caller, Some((key, write))), command).await?
         }
     };
     let response = get_conversation(Membership { service, caller, conversation })
@@ -81,9 +83,25 @@ pub(super) async fn create_conversation(
     if let (Response::Conversation(it), Some(account)) = (&response, conversation.find_peer(caller))
         && matches!(&it.kind, ConversationKind::Direct { peer } if peer.handle.is_empty())
     {
-        super::sender_erasure::close_if_deleted(service, caller, account).await?;
+        super::sender_erasure::close_if_deleted(service, caller, account)
+            .await
+            .map_err(Error::into_unknown_outcome)?;
     }
     Ok(response)
+}
+
+/// Counts a new conversation against the rate limit of `caller`. A copy of the request that is not
+/// yet committed may have taken the last token, so a refusal waits for the commands in flight.
+async fn take_conversation_token(
+    service: &Service,
+    caller: AccountKey,
+    is_created: impl Fn() -> Result<bool, Error>,
+) -> Result<(), Error> {
+    let Err(refusal) = take_account_token(service, caller, AccountLimit::NewConversations) else {
+        return Ok(());
+    };
+    service.propose_command(caller.cell, Barrier).await?;
+    is_created()?.then_some(()).ok_or(refusal)
 }
 
 /// Returns the distinct accounts other than `caller`, in the order of their ids.
@@ -181,7 +199,8 @@ pub(super) async fn mark_read(
     }
     let write = key.map(|key| WriteFingerprint::new(key, &conversation, &sequence));
     let command = MarkRead { index: caller.index, conversation, sequence, write };
-    service.propose_write(caller.cell, caller, write, command).await.map(|()| Response::Done)
+    service.propose_write(WriteRequest::new(caller, key.zip(write)), command).await?;
+    Ok(Response::Done)
 }
 
 fn get_row(membership: Membership<'_>) -> Result<Option<Row>, Error> {

@@ -6,10 +6,12 @@ use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyK
 use zimra_social::messaging::{
     Content, EraseMessage, RequireMessage, decode_content, require_message,
 };
+use zimra_social::streams::StreamKey;
 
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
 use crate::outbox::check_capacity;
+use crate::results::WriteRequest;
 
 /// Asks a conversation's home cell to delete a message of `caller`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +30,7 @@ pub(super) async fn delete_message(
     let Membership { service, caller, conversation } = membership;
     let call = DeleteMessage { conversation, caller, key: key.cloned(), sequence };
     let view = service.call_cell(conversation.get_home_cell(), call).await?;
-    commit_view(membership, &view, Vec::new()).await?;
+    commit_view(membership, &view, Vec::new()).await.map_err(Error::into_unknown_outcome)?;
     Ok(Response::Done)
 }
 
@@ -38,11 +40,12 @@ pub(super) async fn erase_message(
     call: &DeleteMessage,
 ) -> Result<ReportedView, Error> {
     let DeleteMessage { conversation, caller, ref key, sequence } = *call;
-    let (cell, identity) = (conversation.get_home_cell(), key.is_some().then_some(call));
+    let owner @ AccountKey { cell, .. } = StreamKey::from(conversation).get_owner();
+    let request = WriteRequest { owner, sender: caller, identity: key.as_ref().zip(Some(call)) };
     let requirement = RequireMessage { conversation, reader: caller, sequence };
     if require_message(&*service.host.read_cell(cell)?, &requirement).is_err() {
         // A later message can get this number, so the refusal must be stored.
-        service.propose_write(cell, caller, identity, requirement).await?;
+        service.propose_write(request, requirement).await?;
     }
     let record = service.read_record(conversation.into(), sequence).await?;
     let record = record.ok_or(ErrorCode::NotFound)?;
@@ -55,7 +58,7 @@ pub(super) async fn erase_message(
             check_capacity(service, conversation)?;
             let now = service.host.get_time().wall;
             let command = EraseMessage { conversation, sequence, now };
-            service.propose_write(cell, caller, identity, command).await?;
+            service.propose_write(request, command).await?;
         }
         _ => return Err(Error::new(ErrorCode::Forbidden, "a change to a group cannot be deleted")),
     }

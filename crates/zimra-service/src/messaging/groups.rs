@@ -1,19 +1,37 @@
 //! Changes to a group's members, roles and title.
 
+use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Response;
-use zimra_protocol::{Error, ErrorCode, IdempotencyKey};
+use zimra_protocol::{ConversationKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{ChangeGroup, GroupChange};
+use zimra_social::streams::StreamKey;
 
 use super::conversations::get_conversation;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
 use crate::names::normalize_name;
 use crate::outbox::check_capacity;
+use crate::results::{KeyScope, WriteRequest};
 
-/// Returns `title` without surrounding whitespace.
-pub(super) fn normalize_title(title: &str) -> Result<String, Error> {
-    normalize_name("title", title).map(str::to_owned)
+/// Asks a group's home cell to apply a change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitChange {
+    command: ChangeGroup,
+    pub(crate) key: Option<IdempotencyKey>,
+}
+
+/// Asks a group's home cell whether the group recently had a change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindChange(pub(super) ConversationKey, pub(super) WriteFingerprint);
+
+/// The result is that of `Conversations::is_repeated_change`.
+pub(super) fn find_change(
+    service: &Service,
+    &FindChange(conversation, write): &FindChange,
+) -> Result<Result<bool, Error>, Error> {
+    let state = service.host.read_cell(conversation.get_home_cell())?;
+    Ok(state.messaging.conversations.is_repeated_change(conversation, write))
 }
 
 pub(super) async fn set_title(
@@ -21,7 +39,18 @@ pub(super) async fn set_title(
     key: Option<&IdempotencyKey>,
     title: &str,
 ) -> Result<Response, Error> {
-    change_group(membership, key, GroupChange::SetTitle(normalize_title(title)?)).await?;
+    let Membership { service, caller, conversation } = membership;
+    let change = GroupChange::SetTitle(title.trim().to_owned());
+    // An earlier version may have stored this very write.
+    if let Err(error) = normalize_name("title", title) {
+        let Some(key) = key else { return Err(error) };
+        let call =
+            FindChange(conversation, KeyScope::GroupChange(caller).build_fingerprint(key, &change));
+        if service.call_cell(conversation.get_home_cell(), call).await? != Ok(true) {
+            return Err(error);
+        }
+    }
+    change_group(membership, key, change).await?;
     get_conversation(membership).await.map_err(Error::into_unknown_outcome)
 }
 
@@ -42,23 +71,27 @@ pub(super) async fn change_group(
         }
         GroupChange::RemoveMember(_) | GroupChange::SetTitle(_) => false,
     };
-    let write = key.map(|key| WriteFingerprint::new(key, &caller, &change));
+    let write = key.map(|key| KeyScope::GroupChange(caller).build_fingerprint(key, &change));
     let now = service.host.get_time().wall;
     let command = ChangeGroup { conversation, actor: caller, change, is_blocked, write, now };
-    let view = service.call_cell(conversation.get_home_cell(), command).await?;
-    commit_view(membership, &view, Vec::new()).await?;
+    let call = CommitChange { command, key: key.cloned() };
+    let view = service.call_cell(conversation.get_home_cell(), call).await?;
+    commit_view(membership, &view, Vec::new()).await.map_err(Error::into_unknown_outcome)?;
     Ok(Response::Done)
 }
 
 /// Runs on the holder of the group's home cell.
 pub(super) async fn commit_change(
     service: &Service,
-    command: &ChangeGroup,
+    CommitChange { command, key }: &CommitChange,
 ) -> Result<ReportedView, Error> {
     let ChangeGroup { conversation, actor, write, .. } = *command;
     let (cell, now) = (conversation.get_home_cell(), service.host.get_time().wall);
     check_capacity(service, conversation)?;
-    let identity = write.map(|write| (write, conversation));
-    service.propose_write(cell, actor, identity, ChangeGroup { now, ..command.clone() }).await?;
-    ReportedView::from_state(&*service.host.read_cell(cell)?, conversation, actor)
+    let identity = key.as_ref().zip(write.map(|write| (write, conversation)));
+    let owner = StreamKey::from(conversation).get_owner();
+    let request = WriteRequest { owner, sender: actor, identity };
+    service.propose_change(request, ChangeGroup { now, ..command.clone() }).await?;
+    let state = service.host.read_cell(cell)?;
+    ReportedView::from_state(&state, conversation, actor).map_err(Error::into_unknown_outcome)
 }

@@ -23,6 +23,7 @@ mod sender_erasure;
 mod stream_position;
 #[cfg(test)]
 mod tests;
+mod used_keys;
 mod views;
 mod waiters;
 
@@ -33,8 +34,8 @@ use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::define_requests;
 use zimra_social::messaging::{
-    ChangeGroup, CloseIntent, Effect, GroupChange, MergeNames, MergePage, ReadState, Recount,
-    ResolveIntent, SetPreview, StorePreviews, View, create_not_found_error,
+    CloseIntent, Effect, GroupChange, MergeNames, MergePage, ReadState, Recount, ResolveIntent,
+    SetPreview, StorePreviews, View, create_not_found_error,
 };
 use zimra_social::publishing::CloseDirect;
 
@@ -44,18 +45,21 @@ pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
 pub(crate) use notices::{Attachment, accept_attachment, build_envelopes, complete_notice};
 pub(crate) use sender_erasure::EraseSender;
+pub(crate) use used_keys::is_key_used;
 
 use crate::Service;
-use crate::accounts::{RateLimiter, admit_request};
+use crate::accounts::admit_request;
 use crate::validation::require_key;
 use conversations::GetReadState;
 use deletions::DeleteMessage;
 use event_batch::EventBatch;
 use events::{PollEvents, PollSchedule};
+use groups::{CommitChange, FindChange};
 use intents::FindMessage;
 use messages::{StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 use recounts::BuildRecount;
+use used_keys::HasMessageKey;
 use views::{ReportedView, commit_view};
 
 #[derive(Default)]
@@ -65,7 +69,6 @@ pub(crate) struct WorkerState {
     erasure_schedule: sender_erasure::ErasureSchedule,
     record_cache: RefCell<record_cache::RecordCache>,
     deferred_previews: deferred_previews::DeferredPreviews,
-    new_conversations: RateLimiter<AccountKey>,
     send_count: Cell<u64>,
     intent_lookup_count: Cell<u64>,
     event_count: Cell<u64>,
@@ -84,7 +87,7 @@ define_requests! {
         CloseIntent -> (),
         FindMessage -> Option<View>,
         DeleteMessage -> ReportedView,
-        ChangeGroup -> ReportedView,
+        CommitChange -> ReportedView,
         ReadPages -> Vec<Option<Page>>,
         PollEvents -> EventBatch,
         EraseSender -> u64,
@@ -92,6 +95,8 @@ define_requests! {
         BuildRecount -> Recount,
         Recount -> (),
         MergeNames -> (),
+        FindChange -> Result<bool, Error>,
+        HasMessageKey -> bool,
     }
 }
 
@@ -139,8 +144,12 @@ pub(crate) async fn handle_cell_call(
         CellCall::DeleteMessage(call) => {
             Box::pin(deletions::erase_message(service, call)).await.map(CellReply::DeleteMessage)
         }
-        CellCall::ChangeGroup(call) => {
-            Box::pin(groups::commit_change(service, call)).await.map(CellReply::ChangeGroup)
+        CellCall::CommitChange(call) => {
+            Box::pin(groups::commit_change(service, call)).await.map(CellReply::CommitChange)
+        }
+        CellCall::FindChange(call) => groups::find_change(service, call).map(CellReply::FindChange),
+        CellCall::HasMessageKey(call) => {
+            Box::pin(used_keys::has_message_key(service, call)).await.map(CellReply::HasMessageKey)
         }
         CellCall::ReadPages(call) => {
             Box::pin(pages::read_local_pages(service, cell, call)).await.map(CellReply::ReadPages)

@@ -8,11 +8,11 @@ use futures::future::select;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, Page, PageQuery, Request};
 use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
-use zimra_social::accounts::WriteFingerprint;
 use zimra_social::publishing::{SetBlocked, SetFollowing, Topic};
 
 use super::{feed, notices};
 use crate::Service;
+use crate::results::{KeyScope, WriteRequest};
 use crate::validation::{check_limit, create_field_error, decrypt_cursor};
 
 /// How long a follow or unfollow waits for the author's follower count, which is allowed to lag.
@@ -52,10 +52,11 @@ pub(super) async fn set_following(
         false => None,
     };
     let fingerprint = (request.idempotency_key.as_ref())
-        .map(|key| WriteFingerprint::new(key, &("follow", author), &is_following));
+        .map(|key| KeyScope::Follow(author).build_fingerprint(key, &is_following));
     let now = service.host.get_time().wall;
     let command = SetFollowing { follower_index: follower.index, author, head, fingerprint, now };
-    service.propose_write(follower.cell, follower, fingerprint, command).await?;
+    let identity = request.idempotency_key.as_ref().zip(fingerprint);
+    service.propose_change(WriteRequest::new(follower, identity), command).await?;
     drop(pending_follow);
     let (indexes, now) = (std::iter::once(follower.index), service.host.get_time().monotonic);
     if service.publishing.readers.borrow().is_any_active(follower.cell, indexes, now) {
@@ -78,10 +79,11 @@ pub(super) async fn set_blocked(
         return Ok(());
     };
     let fingerprint = (request.idempotency_key.as_ref())
-        .map(|key| WriteFingerprint::new(key, &("block", target), &is_blocked));
+        .map(|key| KeyScope::Block(target).build_fingerprint(key, &is_blocked));
     let (blocker_index, now) = (blocker.index, service.host.get_time().wall);
     let command = SetBlocked { blocker_index, target, is_blocked, fingerprint, now };
-    service.propose_write(blocker.cell, blocker, fingerprint, command).await?;
+    let identity = request.idempotency_key.as_ref().zip(fingerprint);
+    service.propose_change(WriteRequest::new(blocker, identity), command).await?;
     // The target's cell enforces the block too, so it commits before the acknowledgement.
     notices::deliver_topic(service, blocker.cell, Topic::Block { blocker_index, target }).await
 }

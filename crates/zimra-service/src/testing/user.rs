@@ -10,6 +10,7 @@ use zimra_protocol::api::{
     AccountRequest, Credentials, Event, Operation, Password, Request, Response,
 };
 use zimra_protocol::{AccountId, AccountKey, Cursor, Error, ErrorCode, IdempotencyKey, Token};
+use zimra_social::streams::{ResultKind, StreamKey};
 
 use super::TestCluster;
 use zimra_protocol::api::ServerFrame;
@@ -87,6 +88,23 @@ impl<'a> TestUser<'a> {
     pub(crate) fn delete_account(&self, password: &str) -> Result<(), ErrorCode> {
         self.execute(AccountRequest::DeleteAccount { password: Password(password.into()) })
             .map(drop)
+    }
+
+    /// Waits until all results that are stored under the account are only in the archive.
+    pub(crate) fn archive_results(&self) {
+        let streams = [ResultKind::Changes, ResultKind::Refusals, ResultKind::Suspensions]
+            .map(|kind| StreamKey::Results(self.key, kind));
+        let has_tail = |&stream: &StreamKey| {
+            let state = self.cluster.get_state(self.key.cell);
+            state.streams.list_tail_records(stream, 1..=u64::MAX).next().is_some()
+        };
+        for _ in 0..4 * 48 {
+            if !streams.iter().any(has_tail) {
+                return;
+            }
+            self.cluster.advance_time(Duration::from_secs(900));
+        }
+        panic!("the results of {:?} were not archived in 48 hours", self.key);
     }
 
     /// Applies [`TestCluster::set_reachable`] to the current holder of the home cell.

@@ -8,7 +8,6 @@
 mod convergence;
 mod cursors;
 mod invariants;
-mod permissions;
 mod responses;
 
 use rustc_hash::FxHashMap;
@@ -22,7 +21,6 @@ pub(crate) use self::convergence::{
 use self::cursors::ExpiredCursors;
 use self::invariants::Invariants;
 pub(crate) use self::invariants::format_write_tag;
-use self::permissions::Permissions;
 use self::responses::Handles;
 pub(crate) use self::responses::{Attempt, CONFLICTING_TEXT};
 use crate::cluster::{Cluster, Observation};
@@ -46,7 +44,6 @@ pub(crate) struct Checks {
     invariants: Invariants,
     handles: Handles,
     expired_cursors: ExpiredCursors,
-    permissions: Permissions,
     violations: Vec<String>,
 }
 
@@ -63,7 +60,6 @@ impl Checks {
             invariants: Invariants::new(parameters.state_comparison_interval),
             handles: Handles::default(),
             expired_cursors: ExpiredCursors::default(),
-            permissions: Permissions::default(),
             violations: Vec::new(),
         }
     }
@@ -95,7 +91,6 @@ impl Checks {
         self.history.drain(..).for_each(|record| checker.add_record(record));
         let findings = checker.finish();
         let mut violations = std::mem::take(&mut self.violations);
-        violations.extend(self.permissions.list_violations().take(MAX_VIOLATION_COUNT));
         let Violations { counts, examples } = findings.violations;
         violations.extend(examples.iter().map(ToString::to_string));
         violations.extend((!counts.is_empty()).then(|| format!("the history has {counts:?}")));

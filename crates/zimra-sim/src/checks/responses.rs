@@ -1,7 +1,7 @@
 //! Records each attempt of a request in the history, and checks what the history does not keep.
 
 use rustc_hash::FxHashMap;
-use zimra_history::{Call, Record, Reply};
+use zimra_history::{Record, Reply};
 use zimra_protocol::api::{
     AccountRequest, ConversationRequest, Operation, PostRequest, Request, Response, SyncPosition,
 };
@@ -43,8 +43,11 @@ impl Checks {
         {
             let call = self.translator.translate_request(session.account, &attempt.request);
             let reply = match &attempt.result {
+                // A cell stores no retry signal, so a duplicate of the request's frame can be accepted.
                 Some(Err(error))
-                    if self.are_frames_duplicated && may_accept_duplicate(&call, error) =>
+                    if self.are_frames_duplicated
+                        && call.is_write()
+                        && error.code.is_retryable() =>
                 {
                     Reply::Unanswered
                 }
@@ -66,7 +69,6 @@ impl Checks {
                 self.expired_cursors.check_attempt(&self.cipher, session.account, attempt, end);
             self.record_result(end, result);
         }
-        self.permissions.record_attempt(&self.cipher, attempt);
         let result = self.check_attempt(cluster, attempt);
         self.record_result(end, result.map_err(|reason| format!("{reason}: {attempt:?}")));
     }
@@ -97,16 +99,6 @@ impl Checks {
                 Err("an internal error code".into())
             }
             (operation, Some(Err(error))) if is_rate_limited(cluster, operation, error) => Ok(()),
-            (_, Some(Err(error))) if self.may_be_unconfirmed_refusal(attempt, error) => {
-                let result = self.check_retry_signal(attempt.address.satellite, attempt.start);
-                let operation = &attempt.request.operation;
-                // A reused key is refused whatever the permissions are.
-                let is_conflict = self.is_expected_error(operation, ErrorCode::IdempotencyConflict);
-                if let (Err(reason), false) = (result, is_conflict) {
-                    self.permissions.require_revocation(&self.cipher, attempt, &reason);
-                }
-                Ok(())
-            }
             (_, Some(Err(error))) if error.code.is_retryable() => {
                 self.check_retry_signal(attempt.address.satellite, attempt.start)
             }
@@ -122,16 +114,6 @@ impl Checks {
             }
             _ => Ok(()),
         }
-    }
-
-    /// The outcome of a refused write is unknown if a faulty satellite may still have a copy of it.
-    fn may_be_unconfirmed_refusal(&self, attempt: &Attempt, error: &Error) -> bool {
-        let is_refusal =
-            |code: &ErrorCode| self.is_expected_error(&attempt.request.operation, *code);
-        error.code == ErrorCode::OutcomeUnknown
-            && attempt.request.operation.is_write()
-            && self.fault_ends.values().any(|end| *end > attempt.start)
-            && ErrorCode::ALL.iter().any(is_refusal)
     }
 
     /// Returns whether the workload's own blocks, deletions and membership changes explain `code`.
@@ -200,9 +182,4 @@ fn is_rate_limited(cluster: &Cluster, operation: &Operation, error: &Error) -> b
     has_low_limit
         && operation.is_write()
         && (error.code == ErrorCode::RateLimited || is_refused_resend)
-}
-
-/// A cell stores no retry signal, and no refusal of a request about accounts or sessions.
-fn may_accept_duplicate(call: &Call, error: &Error) -> bool {
-    call.is_write() && (error.code.is_retryable() || *call == Call::OtherWrite)
 }

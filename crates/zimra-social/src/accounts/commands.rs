@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::Timestamp;
 
 use super::{
-    BucketRate, DeleteAccount, EraseAccountData, PasswordHash, RecordErasure, SourceHash,
-    TokenHash, WriteFingerprint,
+    BucketRate, DeleteAccount, EraseAccountData, FinishSignUp, PasswordHash, RecordErasure,
+    SaveBucket, SourceHash, TokenHash, WriteFingerprint,
 };
 use crate::define_requests;
 
@@ -25,7 +25,7 @@ pub struct CreateAccount {
 pub struct PasswordCheck {
     /// The salt of the hash that the password matched, or `None` for a wrong password.
     pub matched_salt: Option<[u8; 16]>,
-    /// A random number that identifies the attempt.
+    /// An unpredictable number that identifies the attempt.
     pub attempt: u32,
     /// The limit on failed logins.
     pub rate: BucketRate,
@@ -77,6 +77,15 @@ pub struct ChangePassword {
     pub write: Option<WriteFingerprint>,
 }
 
+/// Replaces the hash of a password in another Unicode form, unless the password has changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NormalizePassword {
+    /// The account.
+    pub index: u32,
+    /// The hash of the password in NFC, with the stored salt.
+    pub password: PasswordHash,
+}
+
 /// Changes the given fields of a profile.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UpdateProfile {
@@ -105,6 +114,10 @@ pub struct SetSuspended {
     pub now: Timestamp,
 }
 
+/// Changes nothing, and is refused while the account with this index is suspended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequireUnsuspended(pub u32);
+
 define_requests! {
     Accounts: Command -> Outcome {
         CreateAccount -> u32,
@@ -117,5 +130,9 @@ define_requests! {
         DeleteAccount -> (),
         EraseAccountData -> (),
         RecordErasure -> (),
+        NormalizePassword -> (),
+        RequireUnsuspended -> (),
+        FinishSignUp -> (),
+        SaveBucket -> (),
     }
 }

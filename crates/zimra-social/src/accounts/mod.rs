@@ -9,7 +9,10 @@ mod commands;
 mod deletion;
 mod import;
 mod recent_writes;
+mod saved_buckets;
+mod sign_in;
 mod sign_in_limits;
+mod sign_ups;
 mod token_bucket;
 
 use std::ops::Range;
@@ -18,22 +21,26 @@ use zimra_protocol::{Error, ErrorCode, Timestamp};
 
 pub use account::{Account, PasswordHash, Session, TokenHash};
 pub use commands::{
-    ChangePassword, Command, CreateAccount, OpenSession, OpenSessionV1, Outcome, PasswordCheck,
-    RevokeSession, SetSuspended, UpdateProfile,
+    ChangePassword, Command, CreateAccount, NormalizePassword, OpenSession, OpenSessionV1, Outcome,
+    PasswordCheck, RequireUnsuspended, RevokeSession, SetSuspended, UpdateProfile,
 };
 pub(crate) use deletion::restart_erasures;
 pub use deletion::{DeleteAccount, EraseAccountData, Erasures, RecordErasure};
 pub(crate) use import::import_batch;
 pub(crate) use recent_writes::RecentWrites;
 pub use recent_writes::WriteFingerprint;
+pub use saved_buckets::{AccountLimit, SaveBucket};
+pub(crate) use sign_in::open_session_once;
 pub use sign_in_limits::{SignInAttempt, SignInLimits, SourceHash};
+pub use sign_ups::FinishSignUp;
+pub(crate) use sign_ups::track_sign_ups;
 pub use token_bucket::{BucketRate, TokenBucket};
 
 use crate::checkpoint::checkpoint_fields;
-use crate::{CellClock, CellState, DenseTable, Effects, Rules, publishing};
+use crate::{CellClock, CellState, DenseTable, Effects, publishing};
 
 /// The newest accounts among which a repeated [`CreateAccount`] is recognized. A later repeat only
-/// adds an unreachable account.
+/// adds an account for [`FinishSignUp`] to delete.
 const CREATION_WINDOW: usize = 256;
 
 /// A change to an account on which the holder acts.
@@ -96,7 +103,7 @@ impl Accounts {
 
     /// Returns whether the account recently made `write`, or `IdempotencyConflict` if it used the
     /// key with other content. A write without a key is never a repeat.
-    pub(crate) fn is_repeated_write(
+    pub fn is_repeated_write(
         &self,
         index: u32,
         write: Option<WriteFingerprint>,
@@ -149,6 +156,13 @@ impl Accounts {
         }
         account.check_not_suspended()?;
         Ok(account.open_session(command.token_hash, command.check.now))
+    }
+
+    fn normalize_password(&mut self, &NormalizePassword { index, password }: &NormalizePassword) {
+        let stored = self.accounts.get_mut(index).and_then(|account| account.password.as_mut());
+        if let Some(stored) = stored.filter(|stored| stored.salt == password.salt) {
+            **stored = password;
+        }
     }
 
     fn revoke_session(&mut self, command: &RevokeSession) -> Result<(), Error> {
@@ -207,31 +221,6 @@ fn apply_verdict(
     Err(ErrorCode::InvalidCredentials.into())
 }
 
-fn open_session(state: &mut CellState, command: &OpenSession) -> Result<u32, Error> {
-    let OpenSession { sign_in: OpenSessionV1 { index, check, token_hash }, source } = *command;
-    if state.clock.get_rules() >= Rules::V0_5
-        && state.accounts.get(index).is_some_and(Account::is_deleted)
-    {
-        return Err(ErrorCode::InvalidCredentials.into());
-    }
-    let attempt = SignInAttempt { index, source, rate: check.rate, now: state.clock.get_time() };
-    let (account, limits) = (state.accounts.require_account_mut(index)?, &mut state.sign_in_limits);
-    let is_correct = is_password_correct(account, check);
-    // The losers of a race for a handle fail to sign in, which must not lock out the winner.
-    if !is_correct || account.next_session_number > 0 {
-        limits.check_attempt(attempt, &account.failed_logins)?;
-    }
-    if !is_correct {
-        if std::mem::replace(&mut account.last_failed_attempt, check.attempt) != check.attempt {
-            limits.record_failure(attempt, &mut account.failed_logins)?;
-        }
-        return Err(ErrorCode::InvalidCredentials.into());
-    }
-    account.check_not_suspended()?;
-    limits.record_success(attempt);
-    Ok(account.open_session(token_hash, check.now))
-}
-
 fn set_suspended(state: &mut CellState, command: &SetSuspended) -> Result<(), Error> {
     let SetSuspended { index, is_suspended, write, now } = *command;
     let account = state.accounts.require_account_mut(index)?;
@@ -282,8 +271,22 @@ pub(crate) fn apply_command(
     }
     let (accounts, clock) = (&mut state.accounts, state.clock);
     Ok(match command {
-        Command::CreateAccount(command) => Outcome::CreateAccount(accounts.create_account(command)),
-        Command::OpenSession(command) => Outcome::OpenSession(open_session(state, &command)?),
+        Command::CreateAccount(command) => {
+            let index = accounts.create_account(command);
+            sign_ups::track_sign_up(state, index);
+            Outcome::CreateAccount(index)
+        }
+        Command::FinishSignUp(command) => {
+            sign_ups::finish_sign_up(state, &command);
+            Outcome::FinishSignUp(())
+        }
+        Command::SaveBucket(command) => {
+            saved_buckets::save_bucket(state, &command);
+            Outcome::SaveBucket(())
+        }
+        Command::OpenSession(command) => {
+            Outcome::OpenSession(sign_in::open_session(state, &command)?)
+        }
         Command::OpenSessionV1(command) => {
             Outcome::OpenSessionV1(accounts.open_session_v1(&command)?)
         }
@@ -304,6 +307,13 @@ pub(crate) fn apply_command(
         Command::RecordErasure(command) => {
             state.erasures.record_erasure(&command);
             Outcome::RecordErasure(())
+        }
+        Command::NormalizePassword(command) => {
+            accounts.normalize_password(&command);
+            Outcome::NormalizePassword(())
+        }
+        Command::RequireUnsuspended(RequireUnsuspended(index)) => {
+            Outcome::RequireUnsuspended(accounts.require_account(index)?.check_not_suspended()?)
         }
         Command::UpdateProfile(command) => Outcome::UpdateProfile(update_profile(state, command)?),
     })

@@ -40,6 +40,16 @@ impl TokenBucket {
         Ok(())
     }
 
+    /// Returns the time from which the bucket is full.
+    pub fn get_full_time_us(&self) -> u64 {
+        self.full_at_us
+    }
+
+    /// Returns the same bucket on a clock that reads `new_now_us` when its own reads `now_us`.
+    pub fn change_clock(self, now_us: u64, new_now_us: u64) -> Self {
+        Self { full_at_us: new_now_us.saturating_add(self.full_at_us.saturating_sub(now_us)) }
+    }
+
     /// Returns whether the bucket behaves like the default one from `now_us` on.
     pub fn is_full(&self, now_us: u64) -> bool {
         self.full_at_us <= now_us

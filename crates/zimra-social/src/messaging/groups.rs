@@ -11,6 +11,7 @@ use super::content::{Content, encode_content};
 use super::conversations::{Conversations, Group};
 use super::create_not_found_error;
 use super::delivery::{Topic, deliver_topic};
+use crate::accounts::WriteFingerprint;
 use crate::streams::Record;
 use crate::{CellState, Effects, Shared};
 
@@ -62,6 +63,19 @@ pub(super) fn create_group(
     groups.insert(conversation, Shared::new(Group { creation: Some(command.write), ..group }));
     deliver_topic(state, Topic::Records(conversation), 0, None, command.now, effects);
     Ok(conversation)
+}
+
+impl Conversations {
+    /// Returns whether a group recently had the change `write`, or `IdempotencyConflict` if another
+    /// change had its key.
+    pub fn is_repeated_change(
+        &self,
+        conversation: ConversationKey,
+        write: WriteFingerprint,
+    ) -> Result<bool, Error> {
+        self.get_group(conversation)
+            .map_or(Ok(false), |it| it.recent_changes.is_repeat(Some(write)))
+    }
 }
 
 /// Returns `LimitExceeded` if a group cannot have `member_count` members.

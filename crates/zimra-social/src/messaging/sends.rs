@@ -8,7 +8,7 @@ use super::delivery::{Topic, deliver_topic};
 use super::inbox::Inboxes;
 use crate::command::SendTarget;
 use crate::streams::{Append, AppendOutcome, Record, StreamKey, Streams};
-use crate::{CellState, Effects, PrefetchBatch};
+use crate::{CellState, Effects, PrefetchBatch, Rules};
 
 /// Starts loading the streams and inboxes that a batch of sends accesses, except groups' inboxes.
 pub(crate) fn prefetch_sends<'a>(targets: impl Iterator<Item = (&'a CellState, SendTarget)>) {
@@ -48,22 +48,32 @@ pub(super) fn append_message(
     Ok(outcome)
 }
 
-/// A block is committed in both members' cells, one of which is a direct conversation's home.
+/// A message needs a recipient that has no block with its sender. In a group, one such member is
+/// enough, or else any member could silence all others.
 fn check_sender(
     state: &CellState,
     conversation: ConversationKey,
     sender: AccountKey,
 ) -> Result<(), Error> {
-    let Some(peer) = conversation.find_peer(sender) else {
-        let group = state.messaging.conversations.get_group(conversation);
-        let member = group.and_then(|group| group.get_member(sender));
-        return member.map(drop).ok_or_else(create_not_found_error);
+    let is_blocked = match conversation.find_peer(sender) {
+        Some(peer) => is_blocked_between(state, sender, peer),
+        None => {
+            let group = state.messaging.conversations.get_group(conversation);
+            let group = group.filter(|group| group.get_member(sender).is_some());
+            let members = &group.ok_or_else(create_not_found_error)?.members;
+            let mut recipients = members.iter().filter(|member| member.account != sender);
+            state.clock.get_rules() >= Rules::V0_5
+                && members.len() > 1
+                && recipients.all(|member| is_blocked_between(state, sender, member.account))
+        }
     };
+    if is_blocked { Err(ErrorCode::Blocked.into()) } else { Ok(()) }
+}
+
+/// A block is committed in the cells of both accounts, one of which is a direct conversation's home.
+fn is_blocked_between(state: &CellState, sender: AccountKey, peer: AccountKey) -> bool {
     let (local, other) = if sender.cell == state.cell { (sender, peer) } else { (peer, sender) };
-    if state.publishing.is_blocked_between(local.index, other) {
-        return Err(ErrorCode::Blocked.into());
-    }
-    Ok(())
+    local.cell == state.cell && state.publishing.is_blocked_between(local.index, other)
 }
 
 pub(super) fn open_direct(

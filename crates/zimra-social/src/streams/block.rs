@@ -88,9 +88,9 @@ impl Block {
         (1..=self.highest_key_rank).contains(&get_key_rank(retry))
     }
 
-    /// Returns the record that has the sender and key of `retry`.
+    /// Returns the newest record that has the sender and key of `retry`.
     pub(super) fn find_original(&self, retry: &Record, hash: u64) -> Option<(u64, RecordRef<'_>)> {
-        let slots = self.slots.iter().enumerate();
+        let slots = self.slots.iter().enumerate().rev();
         slots.filter(|(_, slot)| slot.0 & !OFFSET_MASK == hash).find_map(|(index, _)| {
             let record = self.decode_record(index);
             record.has_same_key(retry).then_some((self.first_sequence + index as u64, record))

@@ -6,6 +6,8 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, PostKey};
 
+use super::ResultKind;
+
 /// The accounts of partition 0, which is a small cell's only partition. These two sizes decide
 /// where records are stored, so changing them breaks existing clusters.
 const FIRST_PARTITION_ACCOUNTS: u32 = 2048;
@@ -31,6 +33,8 @@ pub enum StreamKey {
     Changes(AccountKey),
     /// The headers of an author's evicted reply lists.
     ReplyHeaders(AccountKey),
+    /// The results of writes to an account and to the conversations that are stored under it.
+    Results(AccountKey, ResultKind),
 }
 
 impl StreamKey {
@@ -38,11 +42,17 @@ impl StreamKey {
     pub fn get_home_cell(self) -> CellId {
         match self {
             Self::Conversation(conversation) => conversation.get_home_cell(),
-            Self::Posts(account) | Self::Changes(account) | Self::ReplyHeaders(account) => {
-                account.cell
-            }
+            Self::Posts(account)
+            | Self::Changes(account)
+            | Self::ReplyHeaders(account)
+            | Self::Results(account, _) => account.cell,
             Self::Replies(post) => post.author.cell,
         }
+    }
+
+    /// Returns the account under which the stream is stored.
+    pub fn get_owner(self) -> AccountKey {
+        AccountKey { cell: self.get_home_cell(), index: self.to_id().owner }
     }
 
     /// Returns the stream's name within its home cell.
@@ -51,6 +61,7 @@ impl StreamKey {
             Self::Posts(author) => (author, ACCOUNT_KIND, 0),
             Self::Changes(account) => (account, ACCOUNT_KIND, 1),
             Self::ReplyHeaders(author) => (author, ACCOUNT_KIND, 2),
+            Self::Results(account, kind) => (account, ACCOUNT_KIND, kind as u64),
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
             Self::Conversation(ConversationKey::Group { creator, number }) => {
                 (creator, GROUP_KIND, number.into())

@@ -12,6 +12,7 @@ mod partition;
 mod record;
 mod refusals;
 mod reply_lists;
+mod results;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -29,9 +30,11 @@ pub use partition::{
 };
 pub use record::{Body, Record, RecordRef};
 pub use reply_lists::{EvictReplyLists, RestoreReplyList, build_header_record};
+pub(crate) use results::ResultLookup;
+pub use results::{ResultKind, ResultQuery, WriteResult};
 
 use crate::table::FlatTable;
-use crate::{CellClock, Gaps, Table};
+use crate::{CellClock, Gaps, Rules, Table};
 use refusals::Refusals;
 use tail::{Tail, Tails};
 
@@ -178,7 +181,14 @@ impl Streams {
         } else if self.may_be_evicted(stream) {
             return Ok(AppendOutcome::NeedsArchiveCheck);
         }
-        self.refusals.check_permission(id, &record, permission, clock)?;
+        if clock.get_rules() < Rules::V0_5 {
+            self.refusals.check_permission(id, &record, permission, clock)?;
+        } else if let Err(error) = permission {
+            self.push_refusal(stream, &record, &error);
+            return Err(error);
+        } else {
+            self.refusals.check_earlier_copies(id, &record, clock)?;
+        }
         Ok(AppendOutcome::Appended(self.push_record(stream, &record)))
     }
 

@@ -1,9 +1,5 @@
-//! Recently refused appends, and the requests of refused [`crate::KeyedWrite`]s.
-//!
-//! Satellites resend calls, so a copy of a refused append can arrive after an unblock or after its
-//! sender has rejoined. It is refused too, because the sender was told that nothing was stored.
+//! The refusals that rules before [`Rules::V0_5`] kept for a few minutes. Later rules only read them.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,7 +14,6 @@ use crate::{CellClock, Rules, Table};
 const RETENTION: Duration = Duration::from_secs(500);
 /// The same under [`Rules::V0_3`].
 const RETENTION_V0_3: Duration = Duration::from_secs(600);
-/// For each sender, so that none evicts another's. Before [`Rules::V0_5`], for the whole cell.
 const MAX_REFUSAL_COUNT: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,8 +41,9 @@ pub(crate) struct Refusals {
 
 checkpoint_fields!(Refusals { refusals, last_number });
 
-fn select_keys(sender: AccountKey) -> RangeInclusive<(AccountKey, u64)> {
-    (sender, 0)..=(sender, u64::MAX)
+/// Returns the error for a copy of a request that was refused with `code`.
+pub(super) fn create_repeat_error(code: ErrorCode) -> Error {
+    Error::new(code, "a request with this Idempotency-Key was refused; use a new key")
 }
 
 impl Refusals {
@@ -77,41 +73,18 @@ impl Refusals {
         if self.refusals.is_empty() {
             return Ok(());
         }
-        let mut refusals = self.refusals.range(select_keys(record.sender));
+        let mut refusals = self.refusals.range((record.sender, 0)..=(record.sender, u64::MAX));
         let refusal = refusals.find(|(_, refusal)| {
             refusal.stream == stream
                 && refusal.tombstone.has_same_key(record)
                 && refusal.tombstone.check_retry(record).is_ok()
                 && !refusal.is_expired(record, clock)
         });
-        let detail = "a request with this Idempotency-Key was refused; use a new key";
-        refusal.map_or(Ok(()), |(_, refusal)| Err(Error::new(refusal.code, detail)))
+        refusal.map_or(Ok(()), |(_, refusal)| Err(create_repeat_error(refusal.code)))
     }
 
     pub(crate) fn reset_times(&mut self) {
         self.refusals.update_values(|refusal| refusal.tombstone.created_at = Timestamp(0));
-    }
-
-    /// Lists the refusals that the one of `record` removes.
-    fn list_obsolete_keys(&self, record: &Record, clock: CellClock) -> Vec<(AccountKey, u64)> {
-        let is_limit_shared = clock.get_rules() < Rules::V0_5;
-        let mut keys = Vec::new();
-        // The insertions into a large table share one scan.
-        if self.refusals.len() <= MAX_REFUSAL_COUNT
-            || self.last_number.is_multiple_of(MAX_REFUSAL_COUNT as u64)
-        {
-            let obsolete = self.refusals.iter().filter(|((_, number), refusal)| {
-                let later_count = self.last_number.saturating_sub(*number);
-                is_limit_shared && later_count >= MAX_REFUSAL_COUNT as u64
-                    || refusal.is_expired(record, clock)
-            });
-            keys.extend(obsolete.map(|(key, _)| *key));
-        }
-        let own_keys = select_keys(record.sender);
-        if !is_limit_shared && self.refusals.count_range(own_keys.clone()) >= MAX_REFUSAL_COUNT {
-            keys.extend(self.refusals.range(own_keys).next().map(|(key, _)| *key));
-        }
-        keys
     }
 
     pub(crate) fn insert_refusal(
@@ -122,7 +95,11 @@ impl Refusals {
         clock: CellClock,
     ) {
         self.last_number += 1;
-        for key in self.list_obsolete_keys(record, clock) {
+        let obsolete = self.refusals.iter().filter(|((_, number), refusal)| {
+            self.last_number.saturating_sub(*number) >= MAX_REFUSAL_COUNT as u64
+                || refusal.is_expired(record, clock)
+        });
+        for key in Vec::from_iter(obsolete.map(|(key, _)| *key)) {
             self.refusals.remove(&key);
         }
         let created_at = clock.resolve_time(record.created_at);

@@ -195,7 +195,7 @@ impl<'a> Tail<'a> {
             .flat_map(move |block| block.list_records(sequences.clone()))
     }
 
-    /// Returns the record that has the sender and key of `retry`.
+    /// Returns the newest record that has the sender and key of `retry`.
     pub(super) fn find_original(self, retry: &Record) -> Option<(u64, RecordRef<'a>)> {
         self.header.open_block.as_ref().filter(|it| it.may_cover_key(retry))?;
         let hash = hash_key(retry);

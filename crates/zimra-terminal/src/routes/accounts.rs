@@ -1,10 +1,10 @@
 //! Sign-up, sessions and profiles.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use axum::Json;
 use axum::extract::ConnectInfo;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -41,6 +41,16 @@ impl std::str::FromStr for AccountSelector {
     }
 }
 
+/// Returns the address of the user. A reverse proxy on this machine appends it to `X-Forwarded-For`,
+/// whose earlier entries come from the user. Any other `peer` could invent addresses.
+fn find_client_address(peer: SocketAddr, headers: &HeaderMap) -> IpAddr {
+    let header = headers.get_all("x-forwarded-for").iter().next_back();
+    let header = header.filter(|_| peer.ip().to_canonical().is_loopback());
+    let entry = header.and_then(|header| header.as_bytes().rsplit(|&byte| byte == b',').next());
+    let address = entry.and_then(|entry| str::from_utf8(entry).ok()?.trim().parse().ok());
+    address.unwrap_or(peer.ip())
+}
+
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct SignUpBody {
@@ -65,6 +75,7 @@ struct SignUpBody {
 async fn sign_up(
     caller: AnonymousCaller,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
     Body(body): Body<SignUpBody>,
 ) -> Result<Created<Credentials>> {
     let terminal = caller.client.get_location();
@@ -75,7 +86,7 @@ async fn sign_up(
         (_, None) => return Err(create_syntax_problem("longitude", "is required with latitude")),
     };
     let (handle, password) = (body.handle, Password(body.password));
-    let source = caller.client.compute_source(Some(peer.ip()));
+    let source = caller.client.compute_source(Some(find_client_address(peer, &headers)));
     let request = AccountRequest::SignUp { handle, password, latitude, longitude, source };
     open_session(caller, request).await
 }
@@ -96,10 +107,11 @@ struct SignInBody {
 async fn sign_in(
     caller: AnonymousCaller,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
     Body(body): Body<SignInBody>,
 ) -> Result<Created<Credentials>> {
     let (handle, password) = (body.handle, Password(body.password));
-    let source = caller.client.compute_source(Some(peer.ip()));
+    let source = caller.client.compute_source(Some(find_client_address(peer, &headers)));
     open_session(caller, AccountRequest::SignIn { handle, password, source }).await
 }
 

@@ -45,7 +45,7 @@ async function changePassword(fields) {
 	const json = JSON.stringify(fields);
 	if (unresolvedChange?.json !== json) unresolvedChange = {json, key: generateKey()};
 	await callApi("PUT", "/accounts/me/password", fields, unresolvedChange.key).catch(error => {
-		if (!error.isRetryable) unresolvedChange = undefined;
+		if (!error.isRetryable || error.code === "suspended") unresolvedChange = undefined;
 		throw error;
 	});
 	unresolvedChange = undefined;

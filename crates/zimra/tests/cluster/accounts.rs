@@ -23,6 +23,36 @@ fn wrong_passwords_at_one_terminal_do_not_lock_the_owner_out_of_another() {
 }
 
 #[test]
+fn wrong_passwords_through_a_local_proxy_do_not_lock_its_other_users_out() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let proxy = User::sign_up(&server, "alice");
+    let sign_in = |addresses, password| {
+        let body = json!({"handle": "alice", "password": password}).to_string();
+        let headers = [("X-Forwarded-For", addresses)];
+        proxy.send_raw_request("POST", "/v1/sessions", &headers, &body).status()
+    };
+    // The guesser claims the owner's address, and the proxy appends the true one.
+    wait_until("guesses are throttled", || sign_in("192.0.2.1, 192.0.2.2", "wrong one") == 429);
+    assert_eq!(sign_in("192.0.2.1", PASSWORD), 201);
+}
+
+#[test]
+fn sign_in_is_repeated_by_its_key_and_a_sign_up_gets_a_fresh_token() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let user = User::sign_up(&server, "alice");
+    let [sign_ins, sign_ups] = ["/v1/sessions", "/v1/accounts"].map(|path| {
+        let body = json!({"handle": "alice", "password": PASSWORD});
+        let replies = [(); 2].map(|()| user.send_request("POST", path, "key", body.clone()));
+        replies.map(|(status, credentials)| (status, credentials["token"].clone()))
+    });
+    assert_eq!([sign_ins[0].0, sign_ups[0].0, sign_ups[1].0], [201; 3]);
+    assert_eq!(sign_ins[0], sign_ins[1]);
+    assert_ne!(sign_ups[0], sign_ups[1]);
+}
+
+#[test]
 fn deleted_account_leaves_feeds_and_conversations_although_its_holder_fails() {
     let environment = Environment::new();
     environment.extend_profile("archive_tail_age_s = 0");

@@ -63,6 +63,17 @@ fn later_refusal_does_not_hide_unknown_outcome() {
 }
 
 #[test]
+fn unknown_handle_is_a_refusal_only_if_no_other_attempt_is_unanswered() {
+    let refusal = zimra_protocol::Error::from(ErrorCode::InvalidCredentials);
+    let start = || start_with(Behaviour::Failing(refusal.clone().with_field("handle")));
+    assert_eq!(start().execute_write().0, Err(refusal.clone()));
+    let mut harness = start();
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(owner, Behaviour::Paused);
+    assert_eq!(harness.execute_write().0.unwrap_err().code, ErrorCode::OutcomeUnknown);
+}
+
+#[test]
 fn write_that_was_never_transmitted_is_refused() {
     let mut harness = start_with(Behaviour::Dead);
     let owner = harness.tenure.owner;

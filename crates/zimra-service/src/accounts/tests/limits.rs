@@ -7,13 +7,12 @@ use super::*;
 fn guesser_behind_the_same_proxy_does_not_lock_the_owner_out() {
     let cluster = TestCluster::new();
     TestUser::sign_up(&cluster, "amara", LAGOS);
-    // A terminal reports the proxy's address as the source of all these requests.
+    // Behind a proxy that it cannot trust, a terminal reports one source for all these requests.
     execute_concurrently(&cluster, &vec![build_sign_in("amara", "wrong one"); 10]);
     assert_eq!(sign_in(&cluster, PASSWORD).err(), None, "the owner is locked out");
 }
 
 #[test]
-#[should_panic(expected = "the next holder granted another burst")]
 fn write_limit_spans_a_handoff() {
     let cluster = TestCluster::with_config(|config| {
         config.limits.account_writes = zimra_config::RateLimit { per_second: 0.01, burst: 1 };
@@ -26,7 +25,6 @@ fn write_limit_spans_a_handoff() {
 }
 
 #[test]
-#[should_panic(expected = "an unreachable account keeps its password hash")]
 fn sign_up_that_loses_its_handle_leaves_no_password_hash() {
     let cluster = TestCluster::new();
     let cells = [("first", LAGOS), ("second", DHAKA)]
@@ -41,6 +39,36 @@ fn sign_up_that_loses_its_handle_leaves_no_password_hash() {
         |cell| cluster.get_state(cell).accounts.get(1).is_some_and(|it| it.password.is_some());
     assert!(has_hash(cells[0]));
     assert!(!has_hash(cells[1]), "an unreachable account keeps its password hash");
+}
+
+#[test]
+fn interrupted_sign_up_gets_its_handle() {
+    let cluster = TestCluster::new();
+    let (cell, service) = (CellId(1), cluster.get_holder(CellId(1)));
+    let password = compute_hash(PASSWORD, 1, [1; 16]);
+    let command = CreateAccount { handle: "amara".into(), password, now: Timestamp(0) };
+    cluster.block_on(service.propose_command(cell, command)).unwrap();
+    cluster.advance_time(Duration::from_secs(60));
+    assert!(cluster.get_state(cell).unfinished_sign_ups.is_empty());
+    assert_eq!(sign_in(&cluster, PASSWORD).unwrap().delete_account(PASSWORD), Ok(()));
+}
+
+#[test]
+fn handoffs_grant_a_busy_account_few_further_writes() {
+    let cluster = TestCluster::with_config(|config| {
+        config.limits.account_writes = zimra_config::RateLimit { per_second: 5.0, burst: 100 };
+    });
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let count_writes = || {
+        let requests = Vec::from_iter((0..200).map(|_| user.build_request(build_rename("Amara"))));
+        let errors = execute_concurrently(&cluster, &requests);
+        cluster.move_lease(user.key.cell);
+        errors.iter().filter(|error| error.is_none()).count()
+    };
+    assert_eq!(count_writes(), 100);
+    assert!(count_writes() <= 5);
+    cluster.advance_time(Duration::from_secs(21));
+    assert_eq!(count_writes(), 100);
 }
 
 #[test]

@@ -16,11 +16,17 @@ use zimra_protocol::{AccountKey, CellId, ErrorCode, Timestamp, Token};
 use zimra_social::accounts::{CreateAccount, PasswordHash};
 
 use crate::Service;
-use crate::testing::user::{DHAKA, LAGOS, PASSWORD, TestUser, build_sign_in, build_sign_up};
+use crate::testing::user::{
+    DHAKA, LAGOS, PASSWORD, TestUser, build_sign_in, build_sign_up, generate_key,
+};
 use crate::testing::{NetworkFaults, TestCluster};
 
 fn sign_in<'a>(cluster: &'a TestCluster, password: &str) -> Result<TestUser<'a>, ErrorCode> {
     TestUser::open_session(cluster, &build_sign_in("amara", password))
+}
+
+fn build_keyed_sign_in(password: &str) -> Request {
+    Request { idempotency_key: Some(generate_key()), ..build_sign_in("amara", password) }
 }
 
 fn get_profile(user: &TestUser) -> Result<Profile, ErrorCode> {
@@ -401,7 +407,6 @@ fn create_unnormalized_account(cluster: &TestCluster, password: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the password matches only as it was typed")]
 fn password_that_was_stored_in_a_mixed_form_works_in_every_form_after_a_sign_in() {
     let cluster = TestCluster::new();
     create_unnormalized_account(&cluster, MIXED_PASSWORD);

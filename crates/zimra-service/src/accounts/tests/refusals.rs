@@ -46,6 +46,17 @@ fn late_copy_of_a_refused_password_change_changes_nothing() {
 }
 
 #[test]
+fn late_copy_of_a_refused_sign_in_opens_no_session() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let request = build_keyed_sign_in("second password");
+    assert_eq!(cluster.execute_request(&request).unwrap_err().code, ErrorCode::InvalidCredentials);
+    user.execute(build_password_change(PASSWORD, "second password")).unwrap();
+    drop(cluster.execute_request(&request));
+    assert_eq!(list_sessions(&user).len(), 1, "the copy opened a session");
+}
+
+#[test]
 fn wrong_password_is_refused_while_another_session_deletes_the_account() {
     let cluster = TestCluster::new();
     let phone = TestUser::sign_up(&cluster, "amara", LAGOS);

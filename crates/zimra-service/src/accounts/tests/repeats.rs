@@ -7,6 +7,7 @@ use zimra_social::accounts::{
 
 use super::*;
 use crate::accounts::passwords::create_check;
+use crate::accounts::sessions::CommitSignIn;
 
 /// Returns the verdict on the correct password of `user`.
 fn create_passed_check(user: &TestUser) -> zimra_social::accounts::PasswordCheck {
@@ -36,12 +37,10 @@ fn repeat_password_change(password: &str, iteration_count: u32) -> Result<Respon
 }
 
 #[test]
-#[should_panic(expected = "one sign-in opened two sessions")]
 fn repeated_sign_in_opens_one_session() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
-    let idempotency_key = Some(crate::testing::user::generate_key());
-    let request = Request { idempotency_key, ..build_sign_in("amara", PASSWORD) };
+    let request = build_keyed_sign_in(PASSWORD);
     for _ in 0..2 {
         TestUser::open_session(&cluster, &request).unwrap();
     }
@@ -49,13 +48,38 @@ fn repeated_sign_in_opens_one_session() {
 }
 
 #[test]
-#[should_panic(expected = "the copy opened the session again")]
+fn archived_sign_in_returns_its_token_and_stays_revoked() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let request = build_keyed_sign_in(PASSWORD);
+    let token = TestUser::open_session(&cluster, &request).unwrap().token;
+    user.execute(AccountRequest::RevokeSession { session_id: token.session_id }).unwrap();
+    user.archive_results();
+    assert_eq!(TestUser::open_session(&cluster, &request).unwrap().token, token);
+    assert_eq!(list_sessions(&user).len(), 1);
+}
+
+#[test]
+fn copies_of_a_wrong_password_count_once_and_leave_their_key_usable() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let request = build_keyed_sign_in("wrong one");
+    let errors = execute_concurrently(&cluster, &vec![request.clone(); 20]);
+    assert_eq!(errors, [Some(ErrorCode::InvalidCredentials); 20]);
+    let corrected = Request { operation: build_sign_in("amara", PASSWORD).operation, ..request };
+    assert_eq!(execute_concurrently(&cluster, &vec![corrected; 2]), [None; 2]);
+    assert_eq!(list_sessions(&user).len(), 2);
+}
+
+#[test]
 fn late_copy_of_the_call_of_a_sign_in_restores_no_revoked_session() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
     let (index, check) = (user.key.index, create_passed_check(&user));
     let sign_in = OpenSessionV1 { index, check, token_hash: [1; 16] };
-    let (call, service) = (OpenSession { sign_in, source: [0; 4] }, cluster.get_access_service());
+    let command = OpenSession { sign_in, source: [0; 4] };
+    let (call, service) =
+        (CommitSignIn { command, key: generate_key() }, cluster.get_access_service());
     let send_call = || cluster.block_on(service.call_cell(user.key.cell, call.clone()));
     send_call().unwrap();
     let session_id = list_sessions(&user).iter().find(|it| !it.is_current).unwrap().session_id;
@@ -65,7 +89,6 @@ fn late_copy_of_the_call_of_a_sign_in_restores_no_revoked_session() {
 }
 
 #[test]
-#[should_panic(expected = "another current_password is no conflict")]
 fn password_change_with_a_reused_key_and_another_current_password_conflicts() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -79,7 +102,6 @@ fn password_change_with_a_reused_key_and_another_current_password_conflicts() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat was refused")]
 fn password_change_that_was_stored_without_normalization_can_be_repeated() {
     assert_eq!(repeat_password_change(COMPOSED_PASSWORD, 1), Ok(Response::Done));
     let result = repeat_password_change(DECOMPOSED_PASSWORD, 1);
@@ -87,7 +109,6 @@ fn password_change_that_was_stored_without_normalization_can_be_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat was refused")]
 fn password_change_can_be_repeated_after_a_change_of_the_hash_cost() {
     assert_eq!(repeat_password_change("second password", 1), Ok(Response::Done));
     let result = repeat_password_change("second password", 2);
@@ -95,7 +116,6 @@ fn password_change_can_be_repeated_after_a_change_of_the_hash_cost() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat was refused")]
 fn name_that_was_stored_without_validation_can_be_repeated() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -118,7 +138,6 @@ fn name_that_was_stored_without_validation_can_be_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the owner was told that the handle is taken")]
 fn repeated_sign_up_of_a_throttled_source_is_not_refused_for_good() {
     let cluster = TestCluster::new();
     TestUser::sign_up(&cluster, "amara", LAGOS);

@@ -184,5 +184,5 @@ fn late_copy_of_a_refused_send_is_not_stored_after_an_unblock() {
     }
     assert_eq!(far.send_text(conversation_id, "refused").unwrap().sequence, 1);
     cluster.advance_time(Duration::from_secs(601));
-    assert_eq!(to_message(cluster.execute_request(&send).unwrap()).sequence, 2);
+    assert_eq!(cluster.execute_request(&send).unwrap_err().code, ErrorCode::Blocked);
 }

@@ -1,0 +1,37 @@
+//! Finishes the sign-ups that were interrupted, and deletes the accounts that lost their handles.
+//!
+//! The holder claims the handle as the sign-up would have. To delete an account whose handle is free
+//! instead would let a late claim give that handle to a deleted account, for good.
+
+use futures::{StreamExt, stream};
+use zimra_protocol::{AccountKey, Error};
+use zimra_social::CellState;
+use zimra_social::accounts::FinishSignUp;
+
+use crate::Service;
+use crate::steps::STEP_ITEM_COUNT;
+
+/// The sign-ups of one call. The next one takes those that remain.
+const MAX_SIGN_UP_COUNT: usize = 1024;
+
+/// Starts a task for the unfinished sign-ups of `state`, if it has any.
+pub(crate) fn finish_sign_ups(service: &Service, state: &CellState) {
+    let indexes = state.unfinished_sign_ups.iter().take(MAX_SIGN_UP_COUNT);
+    let sign_ups = Vec::from_iter(indexes.filter_map(|(&index, ())| {
+        Some((AccountKey { cell: state.cell, index }, state.accounts.get(index)?.handle.clone()))
+    }));
+    if !sign_ups.is_empty() {
+        service.spawn_task(async move |service| {
+            let finish = async |(account, handle): (_, Box<str>)| {
+                drop(finish_sign_up(&service, account, &handle).await);
+            };
+            stream::iter(sign_ups).for_each_concurrent(STEP_ITEM_COUNT, finish).await;
+        });
+    }
+}
+
+async fn finish_sign_up(service: &Service, account: AccountKey, handle: &str) -> Result<(), Error> {
+    let owns_handle = service.host.claim_handle(handle, account).await? == account;
+    let command = FinishSignUp { index: account.index, owns_handle };
+    service.propose_in_background(account.cell, command).await
+}

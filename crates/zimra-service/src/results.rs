@@ -1,0 +1,130 @@
+//! Proposing writes whose results the cell stores, so that no copy of one has another result.
+
+use serde::Serialize;
+use zimra_protocol::api::Receipt;
+use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey, Priority};
+use zimra_social::accounts::WriteFingerprint;
+use zimra_social::streams::{ResultKind, ResultQuery};
+use zimra_social::{Command, Outcome, RecordedWrite, TypedRequest};
+
+use crate::Service;
+use crate::service::require_output;
+
+/// The target of a write that appends no record with its key. Equal keys in two scopes are unrelated.
+#[derive(Clone, Copy)]
+pub(crate) enum KeyScope {
+    Profile,
+    Password,
+    Follow(AccountKey),
+    Block(AccountKey),
+    GroupCreation,
+    /// The changes that this account makes to one group.
+    GroupChange(AccountKey),
+}
+
+impl KeyScope {
+    pub(crate) fn build_fingerprint(
+        self,
+        key: &IdempotencyKey,
+        content: &impl Serialize,
+    ) -> WriteFingerprint {
+        match self {
+            Self::Profile => WriteFingerprint::new(key, &"profile", content),
+            Self::Password => WriteFingerprint::new(key, &"password", content),
+            Self::Follow(author) => WriteFingerprint::new(key, &("follow", author), content),
+            Self::Block(target) => WriteFingerprint::new(key, &("block", target), content),
+            Self::GroupCreation => WriteFingerprint::new(key, &(), content),
+            Self::GroupChange(actor) => WriteFingerprint::new(key, &actor, content),
+        }
+    }
+}
+
+/// The request behind a command.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteRequest<'a, I> {
+    /// The account under which the result is stored. Its cell applies the command.
+    pub(crate) owner: AccountKey,
+    pub(crate) sender: AccountKey,
+    /// The key, and a value that covers the key, target and content. Without them no result is stored.
+    pub(crate) identity: Option<(&'a IdempotencyKey, I)>,
+}
+
+impl<'a, I: Serialize> WriteRequest<'a, I> {
+    /// Returns a request that the cell of `sender` applies.
+    pub(crate) fn new(sender: AccountKey, identity: Option<(&'a IdempotencyKey, I)>) -> Self {
+        Self { owner: sender, sender, identity }
+    }
+
+    pub(crate) fn to_query(&self, service: &Service, kind: ResultKind) -> Option<ResultQuery> {
+        let ((key, identity), now) = (self.identity.as_ref()?, service.host.get_time().wall);
+        Some(ResultQuery::new((self.owner, kind), self.sender, key, identity, now))
+    }
+}
+
+impl Service {
+    /// Like [`Self::propose_command`], for a `command` whose success is safe to repeat, but which the
+    /// cell's state can refuse. Every later copy of a refused `request` is refused too.
+    pub(crate) async fn propose_write<C: TypedRequest<Command, Outcome>>(
+        &self,
+        request: WriteRequest<'_, impl Serialize>,
+        command: C,
+    ) -> Result<C::Output, Error> {
+        let query = request.to_query(self, ResultKind::Refusals);
+        let outcome = self.propose_with_query(request.owner.cell, query, command).await?;
+        require_output(C::extract_output(outcome))
+    }
+
+    /// Like [`Self::propose_write`], and no later copy of an accepted `request` is applied.
+    pub(crate) async fn propose_change(
+        &self,
+        request: WriteRequest<'_, impl Serialize>,
+        command: impl TypedRequest<Command, Outcome, Output = ()>,
+    ) -> Result<(), Error> {
+        let query = request.to_query(self, ResultKind::Changes);
+        self.propose_with_query(request.owner.cell, query, command).await.map(drop)
+    }
+
+    pub(crate) async fn propose_with_query(
+        &self,
+        cell: CellId,
+        query: Option<ResultQuery>,
+        command: impl Into<Command>,
+    ) -> Result<Outcome, Error> {
+        let (mut query, command) = (query.map(Box::new), command.into());
+        Ok(self.propose_until_applied(cell, &mut query, || command.clone()).await?.0)
+    }
+
+    /// Proposes a command until the cell needs no further search of the archive for an earlier
+    /// result. `query` keeps the last search.
+    pub(crate) async fn propose_until_applied(
+        &self,
+        cell: CellId,
+        query: &mut Option<Box<ResultQuery>>,
+        build_command: impl Fn() -> Command,
+    ) -> Result<(Outcome, Receipt), Error> {
+        loop {
+            let proposal = {
+                let command = match query.as_deref() {
+                    Some(query) => RecordedWrite::new(query.clone(), &build_command()).into(),
+                    None => build_command(),
+                };
+                self.host.propose(cell, &command, Priority::Interactive)
+            };
+            let needed_query = match proposal.await? {
+                (Outcome::Refused(error), _) => return Err(error),
+                (Outcome::NeedsArchiveCheck(needed_query), _) => needed_query,
+                result => return Ok(result),
+            };
+            // Boxing the rare path keeps the future of every send small.
+            Box::pin(self.search_result(query.insert(needed_query))).await?;
+        }
+    }
+
+    /// Searches the tail and the archive for the result of `query`, and adds it to `query`.
+    pub(crate) async fn search_result(&self, query: &mut ResultQuery) -> Result<(), Error> {
+        let (found, last_sequence) =
+            self.find_key(query.get_stream(), &query.build_probe()).await?;
+        query.set_search_result(found.and_then(|(_, record)| record).as_ref(), last_sequence);
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! The accounts whose sign-ups have not finished.
+//!
+//! An account is committed before its handle is claimed in the directory. If the sign-up is interrupted
+//! or loses the handle, nobody can reach the account to delete its password hash. So the cell lists
+//! it until it has a session, or until the holder has learnt who owns the handle.
+
+use serde::{Deserialize, Serialize};
+
+use super::Account;
+use crate::{CellState, Rules};
+
+/// Ends an unfinished sign-up. A handle never changes its owner, so this may be applied twice, or late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishSignUp {
+    /// The account.
+    pub index: u32,
+    /// Whether the account owns its handle. Otherwise it is deleted.
+    pub owns_handle: bool,
+}
+
+/// Lists the account `index` if it has a password and has never had a session.
+pub(super) fn track_sign_up(state: &mut CellState, index: u32) {
+    let is_unused = |it: &Account| it.password.is_some() && it.next_session_number == 0;
+    if state.clock.get_rules() >= Rules::V0_5 && state.accounts.get(index).is_some_and(is_unused) {
+        state.unfinished_sign_ups.insert(index, ());
+    }
+}
+
+/// Lists the sign-ups that earlier rules left unfinished.
+pub(crate) fn track_sign_ups(state: &mut CellState) {
+    for index in Vec::from_iter(state.accounts.list_indexes()) {
+        track_sign_up(state, index);
+    }
+}
+
+pub(super) fn finish_sign_up(state: &mut CellState, command: &FinishSignUp) {
+    if state.unfinished_sign_ups.remove(&command.index).is_some()
+        && !command.owns_handle
+        && let Some(account) = state.accounts.accounts.get_mut(command.index)
+    {
+        *account = Account { is_suspended: true, ..Account::default() };
+    }
+}

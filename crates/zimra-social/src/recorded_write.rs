@@ -1,0 +1,91 @@
+//! [`RecordedWrite`]: gives every copy of a request the result of the first, at any age.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::Error;
+use zimra_protocol::codec::Encoded;
+
+use crate::streams::{Append, ResultLookup, ResultQuery, WriteResult};
+use crate::{CellState, Command, Effects, Outcome, Rules, accounts, messaging, publishing};
+
+/// The command of a request that has an idempotency key, with the name of its result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordedWrite {
+    query: ResultQuery,
+    command: Encoded<Command>,
+}
+
+impl RecordedWrite {
+    /// Wraps `command`.
+    pub fn new(query: ResultQuery, command: &Command) -> Self {
+        Self { query, command: Encoded::new(command) }
+    }
+
+    pub(crate) fn apply_command(
+        self,
+        state: &mut CellState,
+        effects: &mut Effects,
+    ) -> Result<Outcome, Error> {
+        let command = state.unwrap_command(&self.command)?;
+        apply_once(state, self.query, command, effects)
+    }
+}
+
+impl From<RecordedWrite> for Command {
+    fn from(write: RecordedWrite) -> Self {
+        Self::Recorded(write)
+    }
+}
+
+/// Applies an entry of the log. An append has the key and content of its request, so its proposer
+/// wraps it only to pass on a search of the archive.
+#[inline]
+pub(crate) fn apply_entry(
+    state: &mut CellState,
+    command: Command,
+    effects: &mut Effects,
+) -> Result<Outcome, Error> {
+    let append = find_append(&command).filter(|_| state.clock.get_rules() >= Rules::V0_5);
+    match append.and_then(|it| state.streams.build_refusal_query(it.stream, &it.record)) {
+        Some(query) => apply_once(state, query, command, effects),
+        None => state.dispatch_command(command, effects),
+    }
+}
+
+fn find_append(command: &Command) -> Option<&Append> {
+    match command {
+        Command::Messaging(messaging::Command::AppendMessage(command)) => Some(&command.0),
+        Command::Publishing(publishing::Command::CreatePost(command)) => Some(&command.append),
+        _ => None,
+    }
+}
+
+fn apply_once(
+    state: &mut CellState,
+    query: ResultQuery,
+    command: Command,
+    effects: &mut Effects,
+) -> Result<Outcome, Error> {
+    let ResultLookup::Complete(earlier) = state.streams.find_result(&query, state.clock)? else {
+        return Ok(Outcome::NeedsArchiveCheck(Box::new(query)));
+    };
+    if let Command::Accounts(accounts::Command::OpenSession(command)) = &command {
+        let number = accounts::open_session_once(state, command, &query, earlier, effects)?;
+        return Ok(Outcome::Accounts(accounts::Outcome::OpenSession(number)));
+    }
+    if let Some(earlier) = earlier {
+        return earlier.check_refusal().map(|()| Outcome::Repeated);
+    }
+    if find_append(&command).is_some() {
+        // `Streams::append_record` stores a refusal.
+        return state.dispatch_command(command, effects);
+    }
+    let outcome = state.dispatch_command(command, effects);
+    let result = match &outcome {
+        Ok(_) => query.covers_success().then_some(WriteResult::Accepted),
+        Err(error) => WriteResult::from_error(error),
+    };
+    if let Some(result) = result {
+        state.streams.push_result(&query, &result);
+    }
+    outcome
+}

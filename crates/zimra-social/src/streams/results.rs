@@ -1,0 +1,192 @@
+//! The results of the writes whose keys no other record holds, for good.
+//!
+//! A copy of a write can arrive at any age, after an unblock, a removal or a reinstatement. It must
+//! get the first copy's result and change nothing. A cell cannot keep every key, so each result is a
+//! record of a [`StreamKey::Results`], which is archived and searched like a conversation.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zimra_protocol::hash::hash_value;
+use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, Timestamp, codec};
+
+use super::refusals::create_repeat_error;
+use super::{Body, Record, StreamId, StreamKey, Streams};
+use crate::CellClock;
+
+/// Divides an account's results, so that a frequent write searches a stream that is usually empty.
+/// The discriminants are part of a [`StreamId`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ResultKind {
+    /// All results of the writes that a late copy would apply again, such as an unblock.
+    Changes = 3,
+    /// The refusals of the writes whose success is safe to repeat, such as a send.
+    Refusals = 4,
+    /// The account's requests that its suspension refused.
+    Suspensions = 5,
+}
+
+/// The payload of a record of a [`StreamKey::Results`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteResult {
+    /// The write was applied.
+    Accepted,
+    /// The write failed with this code and field.
+    Refused(ErrorCode, Option<Cow<'static, str>>),
+    /// A sign-in opened the session with this number, or failed. The bytes identify the account's
+    /// password at that time.
+    SignIn(Result<u32, ErrorCode>, [u8; 4]),
+}
+
+impl WriteResult {
+    /// Returns `None` for a retry signal, which a later copy must not get again.
+    pub(crate) fn from_error(error: &Error) -> Option<Self> {
+        (!error.code.is_retryable()).then(|| Self::Refused(error.code, error.field.clone()))
+    }
+
+    /// Returns the error for a copy of the write, if that was refused.
+    pub fn check_refusal(&self) -> Result<(), Error> {
+        let Self::Refused(code, field) = self else { return Ok(()) };
+        Err(Error { field: field.clone(), ..create_repeat_error(*code) })
+    }
+}
+
+/// Names the result of one write, and holds what the proposer found of it in the archive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResultQuery {
+    owner: AccountKey,
+    kind: ResultKind,
+    sender: AccountKey,
+    /// The time field of the write's key, or 0. It proves a new key to be in no archived record.
+    key_time_ms: u64,
+    identity_hash: [u8; 16],
+    created_at: Timestamp,
+    /// `archived_result` is the newest result up to this sequence number.
+    checked_sequence: u64,
+    archived_result: Option<WriteResult>,
+}
+
+/// The outcome of a search for a [`WriteResult`].
+pub(crate) enum ResultLookup {
+    Complete(Option<WriteResult>),
+    /// The result may be in archived records that the proposer did not search.
+    NeedsArchiveCheck,
+}
+
+impl ResultQuery {
+    /// `identity` covers the `key`, target and content of the write of `sender`. The result is
+    /// stored under `owner`, in the cell that applies the write.
+    pub fn new(
+        (owner, kind): (AccountKey, ResultKind),
+        sender: AccountKey,
+        key: &IdempotencyKey,
+        identity: &impl Serialize,
+        created_at: Timestamp,
+    ) -> Self {
+        Self {
+            owner,
+            kind,
+            sender,
+            key_time_ms: key.get_time_ms().unwrap_or(0),
+            identity_hash: hash_value(identity),
+            created_at,
+            checked_sequence: 0,
+            archived_result: None,
+        }
+    }
+
+    /// Returns the query for the refusal of an append, unless `record` has no key.
+    fn from_append(stream: StreamKey, record: &Record) -> Option<Self> {
+        let (owner, key) = (stream.get_owner(), record.idempotency_key.as_ref()?);
+        let identity = (stream.to_id(), key, record.get_payload());
+        let location = (owner, ResultKind::Refusals);
+        Some(Self::new(location, record.sender, key, &identity, record.created_at))
+    }
+
+    /// Returns the stream that holds the result.
+    pub fn get_stream(&self) -> StreamKey {
+        StreamKey::Results(self.owner, self.kind)
+    }
+
+    /// Returns whether the stream also holds successes.
+    pub(crate) fn covers_success(&self) -> bool {
+        self.kind == ResultKind::Changes
+    }
+
+    /// Returns a record that has the sender and key of the result's.
+    pub fn build_probe(&self) -> Record {
+        let hash = u128::from_be_bytes(self.identity_hash) >> 48;
+        let key = (u128::from(self.key_time_ms) << 80 | hash).to_be_bytes();
+        Record {
+            sender: self.sender,
+            idempotency_key: Some(IdempotencyKey::TimeOrdered(key)),
+            created_at: self.created_at,
+            body: Body::Payload(Bytes::new()),
+        }
+    }
+
+    /// Adds the newest `record` up to `checked_sequence` that matches [`Self::build_probe`].
+    pub fn set_search_result(&mut self, record: Option<&Record>, checked_sequence: u64) {
+        self.archived_result = record.and_then(decode_result);
+        self.checked_sequence = checked_sequence;
+    }
+
+    /// Returns the result that [`Self::set_search_result`] has added.
+    pub fn get_search_result(&self) -> Option<&WriteResult> {
+        self.archived_result.as_ref()
+    }
+}
+
+fn decode_result(record: &Record<impl AsRef<[u8]>>) -> Option<WriteResult> {
+    codec::decode(record.get_payload()?).ok()
+}
+
+impl Streams {
+    /// Returns the query for the refusal of an append, unless there can be none.
+    pub(crate) fn build_refusal_query(
+        &self,
+        stream: StreamKey,
+        record: &Record,
+    ) -> Option<ResultQuery> {
+        self.get_tail(StreamKey::Results(stream.get_owner(), ResultKind::Refusals))?;
+        ResultQuery::from_append(stream, record)
+    }
+
+    /// Returns the newest result of a write, or the error of a refusal under earlier rules.
+    pub(crate) fn find_result(
+        &self,
+        query: &ResultQuery,
+        clock: CellClock,
+    ) -> Result<ResultLookup, Error> {
+        let probe = query.build_probe();
+        let body = Body::Tombstone(query.identity_hash);
+        let request = Record { idempotency_key: None, body, ..probe };
+        self.refusals.check_earlier_copies(StreamId::NONE, &request, clock)?;
+        let Some(tail) = self.get_tail(query.get_stream()) else {
+            return Ok(ResultLookup::Complete(None));
+        };
+        if let Some((_, record)) = tail.find_original(&probe) {
+            return Ok(ResultLookup::Complete(decode_result(&record)));
+        }
+        if query.checked_sequence < tail.get_archived_sequence()
+            && tail.may_have_archived_key(&probe)
+        {
+            return Ok(ResultLookup::NeedsArchiveCheck);
+        }
+        Ok(ResultLookup::Complete(query.archived_result.clone()))
+    }
+
+    /// Stores that the append of `record` to `stream` has failed with `error`.
+    pub(super) fn push_refusal(&mut self, stream: StreamKey, record: &Record, error: &Error) {
+        let query = ResultQuery::from_append(stream, record);
+        if let Some((query, result)) = query.zip(WriteResult::from_error(error)) {
+            self.push_result(&query, &result);
+        }
+    }
+
+    pub(crate) fn push_result(&mut self, query: &ResultQuery, result: &WriteResult) {
+        let record = Record { body: Body::Payload(codec::encode(result)), ..query.build_probe() };
+        self.push_record(query.get_stream(), &record);
+    }
+}
