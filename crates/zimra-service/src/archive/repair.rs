@@ -86,11 +86,17 @@ impl Repair<'_> {
     async fn fetch_batches(&self, version: u64, peer: WorkerAddress) -> Option<Vec<Batch>> {
         let Self { service, partition, .. } = *self;
         loop {
-            let timeout = self.timeout.get();
+            let (timeout, start) = (self.timeout.get(), service.host.get_time().monotonic);
             let options = CallOptions { timeout, ..BACKGROUND_OPTIONS };
             match service.call_worker(peer, ReadBatches { partition, version }, options).await {
                 Err(it) if it.code == ErrorCode::OutcomeUnknown && timeout < MAX_COPY_TIMEOUT => {}
-                result => return result.ok(),
+                Err(_) => return None,
+                Ok(batches) => {
+                    // A lost frame raises the timeout too, which would delay the retry of the next one.
+                    let duration = service.host.get_time().monotonic - start;
+                    self.timeout.set((2 * duration).max(BACKGROUND_OPTIONS.timeout));
+                    return Some(batches);
+                }
             }
             let probe = ReadRecords { partition, version: 0, ids: Vec::new() };
             let reply = service.call_worker(peer, probe, CallOptions::default()).await;
