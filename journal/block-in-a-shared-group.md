@@ -14,3 +14,5 @@ home of either account, which fails only after the creator has left or in a larg
 **Open.** With a third member, the blocker still gets the message. To hide it breaks P2: every member has the same records, with no gap. To refuse it lets
 any one member silence all 1,023 others by blocking them, and no admin can see who did, which is worse than the bug. Neither was built.
 `block_hides_messages_in_a_shared_group_with_a_third_member` is expected to fail.
+
+A former member's `members: []` (L9) is no bug: a member reads from joining to leaving, and `list_roles` withholds the later members on purpose.
