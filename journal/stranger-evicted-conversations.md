@@ -7,7 +7,8 @@ K10. Found by a model by reading.
 **Cause.** A full inbox evicted the least recently changed row, whoever had added it.
 
 **Fix.** A row that another account added is unused until its owner sends to it or marks it read, and unused rows are evicted first. Rows from before the upgrade count as used.
+A row that a full inbox adds may be a returning one, so it is [recounted](moved-exclusions.md).
 
 **Cost.** One table entry for each unused row. A stranger can still evict a conversation that the account has never read, and one used row of an inbox that has 50,000 of those.
 
-**Tests.** `stranger_evicts_no_conversation_that_the_account_has_written_to` fails without the fix.
+**Tests.** `stranger_evicts_no_conversation_that_the_account_has_written_to` and `evicted_conversation_returns_with_only_its_messages_unread` fail without the fix.

@@ -172,7 +172,7 @@ pub struct CloseIntent {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResolveIntent(pub CloseIntent);
 
-/// Corrects the unread count of a row from before [`crate::Rules::V0_5`], for some of its records.
+/// Corrects the unread count of a row that may lack exclusions, for some of its records.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recount {
     /// The account.

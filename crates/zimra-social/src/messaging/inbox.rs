@@ -184,9 +184,11 @@ impl Inboxes {
             inbox.log.remove_expired_entries(clock.resolve_time(update.now));
         }
         let previous_position = inbox.log.get_last_position();
+        let mut may_be_returning = false;
         let row_index = inbox.find_row(key).unwrap_or_else(|_| {
             let is_used = |key| !self.unused_rows.contains_key(&(owner.index, key));
             if let Some(evicted_key) = inbox.evict_row(rules, is_used) {
+                may_be_returning = true;
                 self.unused_rows.remove(&(owner.index, evicted_key));
                 exclusions.remove_read_ranges((owner.index, evicted_key), u64::MAX);
                 changes.evicted_peer = evicted_key.get_peer().filter(|_| has_current_rules);
@@ -216,6 +218,10 @@ impl Inboxes {
         let row = inbox.rows[row_index];
         if previous_read < row.read_sequence.min(previous.last_sequence) {
             exclusions.remove_read_ranges(row_id, row.read_sequence);
+        }
+        if may_be_returning && rules >= Rules::V0_5 {
+            // An evicted row has lost its exclusions.
+            exclusions.require_recount(owner.index, &row);
         }
         if has_current_rules {
             let passed = previous.last_sequence..row.progress.last_sequence;

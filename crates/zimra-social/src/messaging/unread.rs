@@ -91,7 +91,7 @@ pub(crate) struct Exclusions {
     pub(crate) ranges: Table<RowId, ExcludedRanges>,
     /// By block index, a bit for each exclusion that is in no range.
     pub(crate) blocks: Table<(RowId, u64), u64>,
-    /// The records whose exclusions the rules before [`Rules::V0_5`] may have missed.
+    /// The records whose exclusions an eviction, or the rules before [`Rules::V0_5`], may have lost.
     pub(crate) recounts: Table<RowId, Range<u64>>,
 }
 
@@ -150,13 +150,13 @@ impl Exclusions {
         }
     }
 
-    /// Marks the unread records of a row from before [`Rules::V0_5`] for a recount.
+    /// Marks the unread records of a row for a recount.
     pub(super) fn require_recount(&mut self, index: u32, row: &Row) {
         let sequences = row.read_sequence + 1..row.progress.last_sequence + 1;
         if sequences.is_empty() {
             return;
         }
-        // Only so many records can have had the ranges from which one was moved onto live messages.
+        // Only with so many records can earlier rules have moved a range onto live messages.
         if sequences.end - sequences.start >= 2 * (MAX_RANGE_COUNT_V0_4 as u64 - 1) {
             self.ranges.remove(&(index, row.key));
         }

@@ -6,6 +6,21 @@ use zimra_protocol::limits::{MAX_EVENT_STREAMS, MAX_LISTED_CONVERSATIONS};
 use super::*;
 
 #[test]
+fn evicted_conversation_returns_with_only_its_messages_unread() {
+    let cluster = create_cluster();
+    let [user, stranger] = ["amara", "chidi"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let conversation_id = stranger.create_conversation(&[user], Some("Old")).unwrap();
+    stranger
+        .execute(ConversationRequest::SetTitle { conversation_id, title: "New".into() })
+        .unwrap();
+    for _ in 0..MAX_LISTED_CONVERSATIONS {
+        stranger.create_conversation(&[user], Some("Spam")).unwrap();
+    }
+    stranger.send_text(conversation_id, "hello").unwrap();
+    assert_eq!(user.list_conversations(SyncPosition::Newest, 1).items[0].unread_count, 1);
+}
+
+#[test]
 fn stranger_evicts_no_conversation_that_the_account_has_written_to() {
     let cluster = create_cluster();
     let [user, friend, stranger] =
