@@ -9,6 +9,7 @@ from audit.checks import (
     Check,
     conversations,
     feeds,
+    names,
     registers,
     replies,
     writes,
@@ -98,6 +99,45 @@ class CheckTest(unittest.TestCase):
         row = build_row(3, 0) | {"last_message": build_message(3), "unread_count": 3}
         self.add_call("ada", "get_conversation", row)
         self.assert_violation(conversations.check_rows, "inconsistent row")
+
+    def test_unacknowledged_own_message_that_counts_as_unread(self) -> None:
+        self.sends[2].end_s += 100
+        row = build_row(3, 2) | {"last_message": build_message(3), "unread_count": 1}
+        self.add_call("ada", "get_conversation", row)
+        self.assert_violation(conversations.check_rows, "inconsistent row")
+
+    def test_change_to_a_group_that_counts_as_unread(self) -> None:
+        self.final_page.body["items"][1] |= {"kind": "role_changed", "text": None}
+        row = build_row(3, 0) | {"last_message": build_message(3), "unread_count": 3}
+        self.add_call("bo", "get_conversation", row)
+        self.assert_violation(conversations.check_rows, "inconsistent row")
+
+    def test_title_that_goes_backward_or_reaches_a_former_member(self) -> None:
+        self.final_page.body["items"][1] |= {"kind": "member_removed", "account_id": "bo"}
+        self.final_page.body["items"][2] |= {"kind": "title_changed", "title": "New"}
+        for reader, title in ("ada", "New"), ("bo", "Old"):
+            self.add_call(
+                reader, "get_conversation", build_row(2, 0) | {"kind": "group", "title": title}
+            )
+        self.assertEqual(list(names.check_titles(self.history)), [])
+        for reader, title in ("ada", "Old"), ("bo", "New"):
+            self.add_call(
+                reader, "get_conversation", build_row(2, 0) | {"kind": "group", "title": title}
+            )
+        self.assert_violation(names.check_titles, "of record 0, after 3")
+        self.assert_violation(names.check_titles, "after its departure")
+
+    def test_name_that_goes_backward_between_routes(self) -> None:
+        account = {"account_id": "ada", "handle": "ada"}
+        self.add_call("ada", "update_profile", {}, "rename", display_name="New")
+        self.add_call("bo", "get_profile", account | {"display_name": "New"})
+        self.assertEqual(list(names.check_display_names(self.history)), [])
+        for name in "ada", "Other":
+            self.add_call(
+                "bo", "list_conversations", build_page({"peer": account | {"display_name": name}})
+            )
+        self.assert_violation(names.check_display_names, "'ada', after a newer one")
+        self.assert_violation(names.check_display_names, "nobody had set")
 
     def test_deleted_message_that_stays_unread(self) -> None:
         self.add_call("ada", "delete_message", {}, "delete", sequence=2, **CHAT)

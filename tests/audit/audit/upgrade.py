@@ -26,8 +26,6 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     history, old_binary = workload.anonymous.history, cluster.binary
     accounts = OldAccounts(cluster)
     time.sleep(FEED_LAG_LIMIT_S)
-    # A first read can commit what it learns from another cell, which advances `since_cursor`.
-    read_snapshot(workload)
     old_reads = read_snapshot(workload)
     owner_id = cluster.get_status(format_target("Lagos"))["owner"]["id"]
     cluster.kill_satellites()
@@ -40,7 +38,8 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     wait_until(lambda: "wire version" in read_readiness(old_port), "a refusal of the old terminal")
     cluster.start_terminals()
     for user, reads in zip(workload.users, old_reads, strict=True):
-        yield from compare_account(reads, repeat_reads(user, reads))
+        device = Device(History(), user.devices[0].ports, user.devices[0].credentials)
+        yield from compare_account(device, reads)
     print(f"compared {sum(map(len, old_reads))} reads across the upgrade", flush=True)
     yield from list_mismatches(accounts.compare_upgraded_accounts())
     cluster.wait_until_healthy()
@@ -50,8 +49,8 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     cluster.wait_until_healthy()
 
 
-def compare_account(old_reads: list[Call], new_reads: list[Call]) -> Iterator[str]:
-    """Compares one account's reads, which have the same arguments before and after the upgrade."""
+def compare_account(device: Device, old_reads: list[Call]) -> Iterator[str]:
+    """Repeats one account's reads with their cursors, and compares the replies."""
     unread_sequences = group_values(
         (message["conversation_id"], message["sequence"])
         for call in old_reads
@@ -65,38 +64,66 @@ def compare_account(old_reads: list[Call], new_reads: list[Call]) -> Iterator[st
         return sum(it > row["read_sequence"] for it in unread_sequences[row["conversation_id"]])
 
     def convert_row(row: Json) -> Json:
-        """Versions up to 0.3.0 also counted deletions and group changes as unread."""
+        """Earlier releases could also count deletions, group changes and own messages."""
         return row | {"unread_count": count_unread(row)}
 
-    # Loading such a record changes its row, which a list by `since` then returns.
+    # The recount changes its row, which a list by `since` must then return.
     recounted_ids = {key for key, row in old_rows.items() if convert_row(row) != row}
-    for old, new in zip(old_reads, new_reads, strict=True):
+    feed_ids = {post["post_id"] for post in device.read_items("get_feed")}
+    feed_pages = (call.body for call in old_reads if call.operation == "get_feed")
+    is_version_0_3 = all("removed_post_ids" not in page for page in feed_pages)
+    # The lists come first, since their counts must be right before any message is loaded.
+    for old in sorted(old_reads, key=lambda call: call.operation != "list_conversations"):
+        new = device.complete_request(old.operation, **old.arguments)
         expected, actual = old.body, new.body
         if old.is_success and new.is_success:
             if old.operation == "get_conversation":
                 expected = convert_row(expected)
             elif old.operation == "list_conversations":
                 expected = expected | {"items": list(map(convert_row, expected["items"]))}
-                extra_ids = recounted_ids - {row["conversation_id"] for row in expected["items"]}
                 if "since" in old.arguments:
-                    rows = [it for it in actual["items"] if it["conversation_id"] not in extra_ids]
-                    actual = actual | {"items": rows}
+                    old_ids = {row["conversation_id"] for row in expected["items"]}
+                    rows = [it for it in actual["items"] if it["conversation_id"] in old_ids]
+                    new_ids = {row["conversation_id"] for row in actual["items"]}
+                    if new_ids == old_ids | recounted_ids:
+                        actual = actual | {"items": rows}
+                    else:
+                        yield f"{new} has the rows {new_ids}, expected {old_ids | recounted_ids}"
+            elif old.operation == "get_feed" and is_version_0_3:
+                removed_ids = [it for it in actual["removed_post_ids"] if it not in feed_ids]
+                expected = expected | {"removed_post_ids": removed_ids}
             if old.operation in ("get_feed", "list_conversations"):
-                expected, actual = remove_cursor_contents(expected), remove_cursor_contents(actual)
+                expected, actual = (
+                    resolve_cursors(device, old.operation, page, recounted_ids)
+                    for page in (expected, actual)
+                )
+            if (
+                is_version_0_3
+                and old.operation == "list_conversations"
+                and "cursor" in old.arguments
+            ):
+                # Its `next_cursor` lacks the first page's position, so `since` repeats rows.
+                rows = [it for it in actual["since_cursor"] if it in expected["since_cursor"]]
+                actual = actual | {"since_cursor": rows}
         if actual != expected:
             yield f"{new} returned {actual}, expected {expected}"
 
 
-def remove_cursor_contents(page: Json) -> Json:
-    """The cursors' encoding may change, and 0.3.0 has no `removed_post_ids`."""
-    cursors = {name: bool(page[name]) for name in ("next_cursor", "since_cursor")}
-    return page | cursors | {"removed_post_ids": None}
+def resolve_cursors(device: Device, operation: str, page: Json, recounted_ids: set[str]) -> Json:
+    """Replaces the cursors of `page`, whose encoding may change, with the items that they give."""
 
+    def read_items(name: str, cursor: str | None) -> list[Json] | None:
+        if cursor is None:
+            return None
+        items = device.require_result(operation, limit=200, **{name: cursor})["items"]
+        return [
+            it for it in items if name == "cursor" or it.get("conversation_id") not in recounted_ids
+        ]
 
-def repeat_reads(user: User, old_reads: list[Call]) -> list[Call]:
-    """Repeats `old_reads` with their cursors. Reading the messages corrects unread counts."""
-    device = Device(History(), user.devices[0].ports, user.devices[0].credentials)
-    return [device.complete_request(call.operation, **call.arguments) for call in old_reads]
+    return page | {
+        "next_cursor": read_items("cursor", page["next_cursor"]),
+        "since_cursor": read_items("since", page["since_cursor"]),
+    }
 
 
 def read_readiness(port: int) -> str:

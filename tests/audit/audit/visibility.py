@@ -1,7 +1,8 @@
 """Hides an author's posts by deletion, suspension and account deletion, while satellites fail.
 
-Each round has a new author in Dhaka and a new reader in Lagos. The reader keeps its feed as an app
-does, with `since` and `removed_post_ids` alone. The probe checks results, but not their latency.
+Each round has a new author in Dhaka and a new reader in Lagos. The reader keeps its feed, and its
+conversation with the author, as an app does: with `since` and `removed_post_ids` alone.
+The probe checks results, but not their latency.
 """
 
 import itertools
@@ -9,7 +10,7 @@ import threading
 from collections.abc import Iterator
 
 from .cluster import Cluster
-from .history import History
+from .history import History, Json
 from .probes import (
     Case,
     Comparison,
@@ -47,6 +48,10 @@ class VisibilityRound:
         self.reader.require_result("follow", account_id=self.author.account_id)
         self.cursor = self.reader.require_result("get_feed")["since_cursor"]
         self.shown_ids: set[str] = set()
+        self.row = self.reader.require_result(
+            "create_conversation", member_ids=[self.author.account_id]
+        )
+        self.list_cursor = self.reader.require_result("list_conversations")["since_cursor"]
         self.post_ids: list[str] = [
             self.author.require_result("create_post", text="text")["post_id"]
             for _ in range(POST_COUNT)
@@ -61,6 +66,33 @@ class VisibilityRound:
             return self.shown_ids == set(expected_ids)
 
         wait_until(refresh_feed, f"a refreshed feed {description}")
+
+    def find_row(self, page: Json) -> Json | None:
+        rows = (it for it in page["items"] if it["conversation_id"] == self.row["conversation_id"])
+        return next(rows, None)
+
+    def wait_for_name(self, expected: str) -> None:
+        def refresh_row() -> bool:
+            page = self.reader.require_result("list_conversations", since=self.list_cursor)
+            self.list_cursor, self.row = page["since_cursor"], self.find_row(page) or self.row
+            if self.row["kind"] == "unavailable":
+                conversation_id = self.row["conversation_id"]
+                self.row = self.reader.require_result(
+                    "get_conversation", conversation_id=conversation_id
+                )
+            return bool(self.row["peer"]["display_name"] == expected)
+
+        wait_until(refresh_row, f"a list by since with the name {expected!r}")
+
+    def compare_hidden_author(self, own_status: int) -> Iterator[Comparison]:
+        """After the profile's 404, no read waits for a notice."""
+        profile = self.reader.complete_request("get_profile", account_id=self.author.account_id)
+        yield "status of a hidden profile", profile.status, 404
+        yield "feed after a hidden profile", self.list_feed(), []
+        row = self.find_row(self.reader.require_result("list_conversations")) or {}
+        yield "handle after a hidden profile", (row.get("peer") or {}).get("handle", ""), ""
+        yield from compare_statuses(self.list_author_cases(own_status, 404))
+        self.wait_for_name("")
 
     def list_feed(self) -> list[str]:
         return [post["post_id"] for post in reversed(self.reader.read_items("get_feed"))]
@@ -81,18 +113,21 @@ class VisibilityRound:
         self.author.require_result("delete_post", post_id=self.post_ids.pop())
         self.wait_for_refresh(self.post_ids, "without the deleted post")
         yield "feed after a deletion", self.list_feed(), self.post_ids
+        self.author.require_result("update_profile", display_name="New name")
+        self.wait_for_name("New name")
         yield from self.compare_suspension()
         yield from self.compare_paging()
         yield from self.compare_account_deletion()
 
     def compare_suspension(self) -> Iterator[Comparison]:
         self.set_suspended(is_suspended=True)
+        yield from self.compare_hidden_author(403)
         self.wait_for_refresh([], "without the suspended author")
         yield "feed after a suspension", self.list_feed(), []
-        yield from compare_statuses(self.list_author_cases(403, 404))
         self.set_suspended(is_suspended=False)
         wait_until(lambda: self.list_feed() == self.post_ids, "the reinstated author's posts")
         yield from compare_statuses(self.list_author_cases(200, 200))
+        self.wait_for_name("New name")
         self.cursor = self.reader.require_result("get_feed")["since_cursor"]
         self.shown_ids = set(self.post_ids)
 
@@ -120,7 +155,7 @@ class VisibilityRound:
         wait_until(lambda: [count for count, _ in list_rows()] == [1], "an unread message")
         self.author.require_result("delete_account", password=PASSWORD)
         login = {"handle": self.handle, "password": PASSWORD}
-        yield from compare_statuses(self.list_author_cases(401, 404))
+        yield from self.compare_hidden_author(401)
         yield from compare_statuses([(self.anonymous, "sign_in", login, 401)])
         yield from compare_statuses([(self.anonymous, "sign_up", login, 409)])
         self.wait_for_refresh([], "without the deleted author")
@@ -128,3 +163,17 @@ class VisibilityRound:
         wait_until(lambda: list_rows() == [(0, None)], "no unread message of the deleted author")
         messages = self.reader.read_items("list_messages", conversation_id=group_id)
         yield "texts of the deleted author", {message["text"] for message in messages}, {None}
+        self.wait_for_only_member(group_id)
+        direct = {"conversation_id": self.row["conversation_id"], "text": "text"}
+        wait_until(
+            lambda: self.reader.complete_request("send_message", **direct).status == 403,
+            "the refusal of a message to the deleted author",
+        )
+
+    def wait_for_only_member(self, group_id: str) -> None:
+        def list_members() -> list[tuple[str, str]]:
+            group = self.reader.require_result("get_conversation", conversation_id=group_id)
+            return [(member["account_id"], member["role"]) for member in group["members"]]
+
+        expected = [(self.reader.account_id, "admin")]
+        wait_until(lambda: list_members() == expected, "a group without the deleted author")

@@ -1,7 +1,7 @@
 """Users with several devices each, who use the API at random.
 
 Every text is unique, so that the checker can trace it to its request. A user's follows, blocks,
-profile changes and membership changes are sequential, so each such value has a known write order.
+profile changes and changes to its group are sequential, so each such value has a known write order.
 """
 
 import itertools
@@ -40,6 +40,7 @@ class User:
     first_event_cursor: str
     streams: list[EventStream]
     conversation_ids: list[str] = field(default_factory=list)
+    own_group_id: str = ""
     toggles: list[tuple["itertools.cycle[str]", Json]] = field(default_factory=list)
     """For each relation that the user changes: its alternating operations and their arguments."""
     writes: list[Call] = field(default_factory=list)
@@ -103,7 +104,8 @@ class Workload:
             conversation = device.require_result("create_conversation", member_ids=member_ids)
             for member in user, *members:
                 member.conversation_ids.append(conversation["conversation_id"])
-        group = {"conversation_id": conversation["conversation_id"]}
+        user.own_group_id = conversation["conversation_id"]
+        group = {"conversation_id": user.own_group_id}
         for operations, other, arguments in [
             (["follow", "unfollow"], others[1], {}),
             (["block", "unblock"], others[2], {}),
@@ -174,6 +176,7 @@ class Actor:
             self.delete_record: 4,
             self.toggle_relation: 3,
             self.update_profile: 2,
+            self.set_title: 2,
             self.read_profile: 6,
             self.repeat_write: 6,
             self.reconnect_stream: 1,
@@ -271,6 +274,11 @@ class Actor:
         with self.user.write_lock:
             name = f"ስም {next(text_numbers)}"
             self.execute_write("update_profile", display_name=name, bio=generate_text())
+
+    def set_title(self) -> None:
+        with self.user.write_lock:
+            title = f"শিরোনাম {next(text_numbers)}"
+            self.execute_write("set_title", conversation_id=self.user.own_group_id, title=title)
 
     def read_profile(self) -> None:
         account_ids = [arguments["account_id"] for _, arguments in self.user.toggles]

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from ..history import History
-from . import conversations, feeds, registers, replies, writes
+from . import conversations, feeds, names, registers, replies, writes
 
 Check = Callable[[History], Iterator[str]]
 
@@ -19,6 +19,7 @@ SAFETY_CHECKS: list[Check] = [
     conversations.check_memberships,
     conversations.check_monotonic_positions,
     conversations.check_rows,
+    conversations.check_unread_lag,
     conversations.check_unresolved_rows,
     conversations.check_deletion_events,
     conversations.check_event_streams,
@@ -28,6 +29,8 @@ SAFETY_CHECKS: list[Check] = [
     feeds.check_removed_posts,
     feeds.check_monotonic_feeds,
     feeds.check_reply_lists,
+    names.check_titles,
+    names.check_display_names,
     registers.check_profile_reads,
     registers.check_account_lists,
     registers.check_blocks,
@@ -39,5 +42,4 @@ SAFETY_CHECKS: list[Check] = [
 TIMING_CHECKS: list[Check] = [
     replies.check_write_latency,
     feeds.check_feed_lag,
-    conversations.check_unread_lag,
 ]

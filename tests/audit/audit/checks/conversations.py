@@ -169,55 +169,51 @@ class UnreadCounts:
         self.visible_messages = get_visible_messages(history)
         self.deletion_times = get_deletion_times(history)
         self.upgrade_time_s = history.upgrade_time_s
-        messages = [it for it in list_observations(history) if "sequence" in it.record]
-        self.sequences = RunningMaximum(
-            (it.record["conversation_id"], it.end_s, it.record["sequence"]) for it in messages
+        tombstones = [
+            (it.account_id, get_record_id(it.record), it.end_s)
+            for it in list_observations(history)
+            if it.record.get("kind") == "deleted"
+        ]
+        tombstones += [
+            (call.account_id, get_record_id(call.arguments), call.end_s)
+            for call in history.list_successes("delete_message")
+        ]
+        self.seen_deletions = RunningMaximum(
+            ((account_id, record_id), time_s, 1) for account_id, record_id, time_s in tombstones
         )
-        self.acknowledgements = RunningMaximum(
-            ((call.account_id, get_record_id(call.body)), call.end_s, 1)
-            for call in history.list_successes("send_message")
-        )
-        times = [(get_record_id(it.record), it.end_s) for it in messages if not it.record["text"]]
-        deletions = history.list_successes("delete_message")
-        times += [(get_record_id(call.arguments), call.end_s) for call in deletions]
-        # From these times, a deletion or a change to a group must no longer count as unread.
+        # From these times, a deletion must count as unread for nobody.
         self.deadlines = {
             record_id: compute_feed_deadline(history, min(values))
-            for record_id, values in group_values(times).items()
+            for record_id, values in group_values(it[1:] for it in tombstones).items()
         }
 
-    def list_records(self, call: Call, row: Json) -> list[Json]:
-        """Lists the visible records after the read position, except acknowledged own messages."""
+    def list_message_ids(self, call: Call, row: Json) -> list[str]:
+        """Lists others' visible messages after the read position, deleted or not."""
         return [
-            record
+            get_record_id(record)
             for record in self.visible_messages.get((call.account_id, row["conversation_id"]), [])
             if row["read_sequence"] < record["sequence"] <= row["last_sequence"]
-            and not (record["sender_id"] == call.account_id and self.is_acknowledged(call, record))
+            and record["kind"] in ("text", "deleted")
+            and record["sender_id"] != call.account_id
         ]
 
-    def is_acknowledged(self, call: Call, record: Json) -> bool:
-        key = call.account_id, get_record_id(record)
-        return bool(self.acknowledgements.get_value_before(key, call.start_s))
-
-    def has_old_records(self, row: Json) -> bool:
-        """Versions up to 0.3.0 counted every record, and an upgrade keeps that until it is read."""
-        old_sequence = self.sequences.get_value_before(row["conversation_id"], self.upgrade_time_s)
-        return bool(row["read_sequence"] < old_sequence)
+    def is_earlier_release(self, call: Call) -> bool:
+        """Earlier releases could count any record."""
+        return call.start_s < self.upgrade_time_s
 
     def bound_count(self, call: Call, row: Json) -> range:
-        """Only a final read must reflect others' deletions and changes to a group."""
-        records = self.list_records(call, row)
-        live_count = sum(
-            it["kind"] in ("text", "deleted")
-            and call.end_s < self.deletion_times[get_record_id(it)]
-            for it in records
-            if it["sender_id"] != call.account_id
-        )
+        """Only a deletion that the reader has not seen can still count, and not in a final read."""
+        message_ids = self.list_message_ids(call, row)
+        live_count = sum(call.end_s < self.deletion_times[it] for it in message_ids)
         if call.is_final:
             return range(live_count, live_count + 1)
-        if self.has_old_records(row):
+        if self.is_earlier_release(call):
             return range(live_count, row["last_sequence"] - row["read_sequence"] + 1)
-        return range(live_count, len(records) + 1)
+        seen_count = sum(
+            self.seen_deletions.get_value_before((call.account_id, it), call.start_s)
+            for it in message_ids
+        )
+        return range(live_count, len(message_ids) - seen_count + 1)
 
 
 def check_rows(history: History) -> Iterator[str]:
@@ -232,12 +228,12 @@ def check_rows(history: History) -> Iterator[str]:
 
 
 def check_unread_lag(history: History) -> Iterator[str]:
-    """A deletion or a change to a group counts as unread for at most 10 s."""
+    """A deleted message counts as unread for at most 10 s."""
     counts = UnreadCounts(history)
     for call, row in list_resolved_rows(history):
-        record_ids = map(get_record_id, counts.list_records(call, row))
+        record_ids = counts.list_message_ids(call, row)
         limit = sum(call.start_s < counts.deadlines.get(it, math.inf) for it in record_ids)
-        if row["unread_count"] > limit and not counts.has_old_records(row):
+        if row["unread_count"] > limit and not counts.is_earlier_release(call):
             yield f"{call} has the row {row}, expected at most {limit} unread messages"
 
 
