@@ -16,7 +16,7 @@ use crate::problem::{Problem, Result, create_field_problem};
 const BODY_FIELD: &str = "body";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// A JSON object. An empty body is the empty object. `Content-Type` is ignored, because `curl -d`
+/// A JSON object. An empty body and `null` are the empty object. `Content-Type` is ignored, because `curl -d`
 /// sends a form type; that permits no cross-site request forgery, since there are no cookies.
 pub(crate) struct Body<T>(pub(crate) T);
 
@@ -38,6 +38,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
 fn parse_body<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let json = match bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii() {
         [] if bytes.is_empty() => b"{}",
+        b"null" => b"{}",
         // serde would also read a struct from an array.
         json @ [b'{', ..] => json,
         _ => return Err(create_syntax_problem(BODY_FIELD, "expected a JSON object")),

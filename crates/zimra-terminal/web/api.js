@@ -22,8 +22,10 @@ export class ApiError extends Error {
 		super(describeProblem(problem));
 		this.code = problem.code;
 		this.isAccountDeleted = problem.detail === "the account is deleted";
+		// With a field, it is the remembered refusal of a key.
+		this.isSuspension = problem.code === "suspended" && !problem.field;
 		// A suspension can end, so screens wait for that. What the user writes meanwhile is refused.
-		const awaitsReinstatement = problem.code === "suspended" && method !== "POST";
+		const awaitsReinstatement = this.isSuspension && method !== "POST";
 		this.isRetryable = problem.status === 429 || problem.status >= 500 || awaitsReinstatement;
 		this.retryAfterMs = problem.retry_after_ms ?? 0;
 	}
@@ -56,7 +58,7 @@ export async function sendRequest(method, path, options) {
 	}).catch(throwNetworkError);
 	if (!response.ok) {
 		const error = new ApiError(await response.json().catch(throwNetworkError), method);
-		if (error.code === "suspended") connectivityChanged.emit("suspended");
+		if (error.isSuspension) connectivityChanged.emit("suspended");
 		throw error;
 	}
 	connectivityChanged.emit("online");
