@@ -85,10 +85,10 @@ def list_conversation_cases(first: Device, second: Device) -> Iterator[Case]:
     yield first, "send_message", direct | {"text": "x" * TEXT_LIMIT_BYTES}, 201
     yield first, "send_message", direct | {"text": "x" * (TEXT_LIMIT_BYTES + 1)}, 413
     yield second, "delete_message", direct | {"sequence": 1}, 403
-    for sequence in 0, 2**64 - 1:
+    for sequence, status in (0, 200), (2**63 - 1, 200), (2**64 - 1, 400):
         yield first, "delete_message", direct | {"sequence": sequence}, 404
-        yield first, "list_messages", direct | {"after": sequence}, 200
-        yield first, "list_messages", direct | {"before": sequence}, 200
+        yield first, "list_messages", direct | {"after": sequence}, status
+        yield first, "list_messages", direct | {"before": sequence}, status
     yield first, "mark_read", direct | {"sequence": 2}, 400
     yield first, "block", {"account_id": second.account_id}, 204
     yield second, "send_message", direct | {"text": "text"}, 403

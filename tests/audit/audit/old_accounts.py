@@ -13,7 +13,7 @@ PASSWORDS = {
     "old_nfc": unicodedata.normalize("NFC", "pässwörd 비밀번호"),
     "old_nfd": unicodedata.normalize("NFD", "pässwörd 비밀번호"),
     "old_mixed": "p\u00e4sswo\u0308rd \u212b",
-    # The NFC forms of these two are outside the limits of 8 to 1,024 bytes.
+    # The NFC forms of these two are outside the limits of 8 to 1,024 bytes, so 0.4.0 refuses them.
     "old_shortest": "e\u0301" * 3,
     "old_longest": "\u0958" * 341,
 }
@@ -22,10 +22,13 @@ PASSWORDS = {
 class OldAccounts:
     def __init__(self, cluster: Cluster):
         self.cluster, self.anonymous = cluster, Device(History(), cluster.terminal_ports)
-        self.devices = {
-            handle: self.anonymous.open_session("sign_up", handle=handle, password=password)
-            for handle, password in PASSWORDS.items()
-        }
+        self.devices: dict[str, Device] = {}
+        for handle, password in PASSWORDS.items():
+            call = self.anonymous.complete_request("sign_up", handle=handle, password=password)
+            if call.is_success:
+                self.devices[handle] = Device(History(), cluster.terminal_ports, call.body)
+            elif handle not in ("old_shortest", "old_longest"):
+                raise RuntimeError(f"expected a 2xx status: {call}")
         self.reader = self.devices["old_ascii"]
         login = {"handle": "old_ascii", "password": PASSWORDS["old_ascii"]}
         self.revoked = self.anonymous.open_session("sign_in", **login)
@@ -44,7 +47,8 @@ class OldAccounts:
 
     def compare_upgraded_accounts(self) -> Iterator[Comparison]:
         cases: list[Case] = [(device, "get_feed", {}, 200) for device in self.devices.values()]
-        for handle, password in PASSWORDS.items():
+        for handle in self.devices:
+            password = PASSWORDS[handle]
             for attempt, status in (password[1:], 401), (password, 201), (password, 201):
                 cases += [
                     (self.anonymous, "sign_in", {"handle": handle, "password": attempt}, status)
