@@ -1,12 +1,24 @@
-# An archive holder that never returns leaves two copies (K4)
+# An archive holder that never returned left two copies (K4)
 
-**Open.** Found by a model reading the code.
+**Found by** a model reading the code.
 
-**Symptom.** While a holder stays down, its shards have two copies, and no other satellite takes the third.
+**Symptom.** While a holder stayed down, its shards had two copies until an operator acted. Losing those two lost the history.
 
-**Cause.** A shard's holders are a function of the configuration. No replicated state could name a substitute.
+**Cause.** A shard's holders are a function of the configuration, and nothing else took a copy.
 
-**What changed.** `status` is unhealthy, `drain` does not count the missing copy, and after `zimra replace` or a start on an empty disk the holder copies its shards at once.
-That still takes an operator. An automatic substitute needs a replicated map of shards that every reader, writer and repair follows. It was not attempted.
+**Fix.** Each shard has a fixed spare satellite. A partition's audits record which holder fails, and since when. After two periods the cell also sends
+its batches and probes to the spare, which copies the rest by the ordinary repair. Every repair asks the spare too.
 
-**Test.** `shard_gets_a_third_copy_although_a_holder_never_returns` is expected to fail.
+**Rejected.** Replacing the holder needs a replicated map that every reader and repair follows, and leaves deleted text on a holder that returns. Counting the spare in
+a quorum could put both acknowledged copies on one host. So the spare changes no safety argument, and the status stays unhealthy.
+
+**Found on the way.** The simulator showed an unused spare with a corrupt store, which took a peer's question for a reason to copy the partition, and then never got its
+erasures. A wrong guess came first: that the cell had to probe a failing spare. It does that now too.
+
+**Cost.** Such a partition keeps four copies for good, because a store cannot drop one. A repair makes one more call.
+
+**Limits.** A spare that is down has no substitute; with three hosts, that is so for a third of the shards when a host is lost. A forced recovery that loses the decision
+leaves the spare's copy without erasures until the outage is recorded again.
+
+**Tests.** `shard_gets_a_third_copy_although_a_holder_never_returns` failed without the fix. It used to assert that the partition is no longer reported; it now erases
+both remaining holders and reads the history. `short_outages_of_holders_use_no_spare` covers a rolling restart.

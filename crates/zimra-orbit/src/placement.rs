@@ -87,6 +87,16 @@ impl Schedule {
         }
     }
 
+    /// Returns the satellite that takes a further copy of archive shard `shard` if one of its own
+    /// stays down. It is on a fourth host if there is one.
+    pub fn get_archive_spare(&self, shard: u16) -> SatelliteId {
+        let holders = self.get_archive_satellites(shard);
+        let others = self.get_constellation().list_satellites().filter(|it| !holders.contains(it));
+        others
+            .min_by_key(|&it| (self.shares_host(it, &holders), rank_archive_satellite(shard, it)))
+            .expect("a constellation has more than 3 satellites")
+    }
+
     fn compute_archive_satellites(&self, shard: u16) -> [SatelliteId; 3] {
         let constellation = self.get_constellation();
         select_three(|selected| {
@@ -95,7 +105,7 @@ impl Schedule {
                 (
                     selected.iter().any(|other| constellation.get_plane(*other) == plane),
                     self.shares_host(satellite, selected),
-                    mix_bits(u64::from(shard) << 16 | u64::from(satellite.0)),
+                    rank_archive_satellite(shard, satellite),
                 )
             })
         })
@@ -125,6 +135,10 @@ impl Schedule {
     fn shares_host(&self, satellite: SatelliteId, others: &[SatelliteId]) -> bool {
         others.iter().any(|other| self.get_host(*other) == self.get_host(satellite))
     }
+}
+
+fn rank_archive_satellite(shard: u16, satellite: SatelliteId) -> u64 {
+    mix_bits(u64::from(shard) << 16 | u64::from(satellite.0))
 }
 
 /// Calls `select_next` three times, with the satellites selected so far.

@@ -7,13 +7,14 @@
 use std::cell::{Cell, RefCell};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::channel::oneshot;
-use futures::future::{Either, select};
+use futures::future::{Either, OptionFuture, join, maybe_done, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp, WorkClass};
 use zimra_social::CellState;
 use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
@@ -312,7 +313,12 @@ async fn archive_batch(
     let call =
         WriteBatch { partition, batch: Arc::new(Batch { manifest: manifest.clone(), records }) };
     let holders = partition.list_holders(service);
-    let calls = holders.map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
+    let write_batch = |holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS);
+    let calls = holders.map(write_batch);
+    // No quorum counts the spare, which may share a host with a holder.
+    let spare_call = OptionFuture::from(partition.find_used_spare(service)?.map(write_batch));
+    let mut spare_call = pin!(maybe_done(spare_call));
+    spare_call.as_mut().now_or_never();
     let mut acknowledgements =
         FuturesUnordered::from_iter(calls).filter(|result| std::future::ready(result.is_ok()));
     if acknowledgements.by_ref().take(2).count().await < 2 {
@@ -320,8 +326,12 @@ async fn archive_batch(
     }
     let reply_times = holders.map(|holder| estimate_reply_time(service, service.address, holder));
     let timeout = reply_times.into_iter().fold(Duration::ZERO, Duration::max);
-    let third_copy = select(acknowledgements.next(), service.sleep_for(timeout)).await;
-    let is_under_replicated = !matches!(third_copy, Either::Left((Some(_), _)));
+    let other_copies = pin!(async {
+        let (third, ()) = join(acknowledgements.next(), spare_call.as_mut()).await;
+        third.is_some() && spare_call.take_output().flatten().is_none_or(|result| result.is_ok())
+    });
+    let other_copies = select(other_copies, service.sleep_for(timeout)).await;
+    let is_under_replicated = !matches!(other_copies, Either::Left((true, _)));
     let command =
         TrimBatch { partition: partition.number, version: manifest.version, is_under_replicated };
     service.propose_command(partition.cell, command).await?;

@@ -16,6 +16,8 @@ use crate::Service;
 use crate::steps::Pacer;
 
 const INSPECTIONS_PER_AUDIT: u32 = 40;
+/// A holder that fails audits this many periods apart has been down for at least one whole period.
+const SPARE_PERIOD_COUNT: u64 = 2;
 
 /// Returns the current period, unless its audit of the partition `number` is complete or running.
 /// An audit of a later period comes from a wrong clock, and does not count.
@@ -46,35 +48,42 @@ pub(super) fn start_probe(service: &Service, id: PartitionId) {
 async fn run_audit(service: &Service, id: PartitionId, period: u64) -> Result<(), Error> {
     let last_audit = service.host.read_cell(id.cell)?.streams.get_last_audit(id.number);
     let check = check_holders(service, id, Some(last_audit.verified_version));
-    let (verified_version, ()) = try_join(check, evict_reply_lists(service, id)).await?;
-    let command = RecordAudit { partition: id.number, audit: Audit { period, verified_version } };
+    let ((verified_version, failed_holders), ()) =
+        try_join(check, evict_reply_lists(service, id)).await?;
+    let outage = (last_audit.outage.filter(|(index, _)| failed_holders.contains(index)))
+        .or(failed_holders.first().map(|&index| (index, period)));
+    let has_spare = outage.is_some_and(|(_, start)| period.abs_diff(start) >= SPARE_PERIOD_COUNT);
+    let audit = Audit { period, verified_version, outage, has_spare };
+    let command = RecordAudit { partition: id.number, audit };
     service.propose_in_background(id.cell, command).await
 }
 
 /// Tells every holder the current version, which starts its repair if it is behind, and lets it
-/// verify the batches that follow `verified_version`. Returns the version after which to continue.
+/// verify the batches that follow `verified_version`. Returns the version after which to continue,
+/// and the indexes of the holders that failed.
 async fn check_holders(
     service: &Service,
     id: PartitionId,
     verified_version: Option<u64>,
-) -> Result<u64, Error> {
+) -> Result<(u64, Vec<u8>), Error> {
     let partition = get_partition(service, id)?;
     let version = partition.version;
     if version == 0 {
-        return Ok(0);
+        return Ok((0, Vec::new()));
     }
     let call = AuditPartition { partition: id, version, verified_version };
-    let calls = id
-        .list_holders(service)
-        .map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
+    let holders = id.list_holders(service).into_iter().chain(id.find_used_spare(service)?);
+    let calls = holders.map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
     let replies = join_all(calls).await;
-    let is_under_replicated = replies.iter().any(Result::is_err);
+    let failed_holders = (0..).zip(&replies).filter(|(_, reply)| reply.is_err());
+    let failed_holders = Vec::from_iter(failed_holders.map(|(index, _)| index));
+    let is_under_replicated = !failed_holders.is_empty();
     if is_under_replicated != partition.is_under_replicated {
         let command = TrimBatch { partition: id.number, version, is_under_replicated };
         service.propose_command(id.cell, command).await?;
     }
     let verified_version = replies.into_iter().flatten().min().or(verified_version);
-    Ok(verified_version.filter(|&it| it < version).unwrap_or(0))
+    Ok((verified_version.filter(|&it| it < version).unwrap_or(0), failed_holders))
 }
 
 async fn evict_reply_lists(service: &Service, id: PartitionId) -> Result<(), Error> {

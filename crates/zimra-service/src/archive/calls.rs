@@ -110,7 +110,7 @@ pub(crate) async fn handle_worker_call(
             return Ok(WorkerReply::PushedRecords(()));
         }
     };
-    let call = call.clone();
+    let (is_from_holder, call) = (matches!(call, WorkerCall::ReadBatches(_)), call.clone());
     let result =
         run_holder_job(service, Some(partition), |holder| execute_call(holder, call)).await?;
     result.map_err(|error| {
@@ -118,6 +118,8 @@ pub(crate) async fn handle_worker_call(
             HolderError::InvalidBatch | HolderError::Store(StoreError::Unavailable(_)) => {
                 tracing::warn!(%error, "an archive call failed");
             }
+            // Only the cell decides that the spare has a copy.
+            _ if is_from_holder && service.address == partition.get_spare(service) => {}
             _ => repair::start_repair(service, partition),
         }
         Error::new(ErrorCode::Unavailable, error.to_string())

@@ -8,6 +8,8 @@
 //! every batch up to N. The cell trims a batch only after two holders have synced it, and sends the
 //! trimmed version with every read. A holder with a lower version, whether it missed a batch, was
 //! rolled back or was wiped, refuses to answer and repairs itself.
+//!
+//! If a holder stays down, a spare satellite takes a further copy. It only supplies repairs.
 
 mod archiver;
 mod audit;

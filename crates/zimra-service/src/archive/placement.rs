@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::hash::select_bucket;
-use zimra_protocol::{CellId, WorkerAddress};
+use zimra_protocol::{CellId, Error, SatelliteId, WorkerAddress};
 
 use crate::Service;
 
@@ -34,10 +34,23 @@ impl PartitionId {
     /// Returns the three holders. Each serves the partition on the worker of its cell.
     pub(super) fn list_holders(self, service: &Service) -> [WorkerAddress; 3] {
         let shard = self.select_shard(service.cluster.archive_shard_count);
+        service.schedule.get_archive_satellites(shard).map(|it| self.locate_worker(service, it))
+    }
+
+    /// Returns the worker that takes a further copy if a holder stays down.
+    pub(super) fn get_spare(self, service: &Service) -> WorkerAddress {
+        let shard = self.select_shard(service.cluster.archive_shard_count);
+        self.locate_worker(service, service.schedule.get_archive_spare(shard))
+    }
+
+    /// Returns the spare if the served partition has one.
+    pub(super) fn find_used_spare(self, service: &Service) -> Result<Option<WorkerAddress>, Error> {
+        let audit = service.host.read_cell(self.cell)?.streams.get_last_audit(self.number);
+        Ok(audit.has_spare.then(|| self.get_spare(service)))
+    }
+
+    fn locate_worker(self, service: &Service, satellite: SatelliteId) -> WorkerAddress {
         let worker = self.cell.select_worker(service.cluster.get_worker_layout());
-        service
-            .schedule
-            .get_archive_satellites(shard)
-            .map(|satellite| WorkerAddress { satellite, worker })
+        WorkerAddress { satellite, worker }
     }
 }

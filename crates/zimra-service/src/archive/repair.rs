@@ -1,4 +1,4 @@
-//! Repair: a holder that is stale or damaged copies batches from the other two.
+//! Repair: a holder that is stale or damaged copies batches from the others, and the spare.
 //!
 //! It replays them in order through the ordinary write path, so its version is its progress. Repair
 //! therefore costs only what is missing, resumes after a restart, and outlasts the cell's leases.
@@ -27,8 +27,8 @@ pub(super) fn start_repair(service: &Service, partition: PartitionId) {
     }
 }
 
-/// Copies until the partition has `target_version`, or returns `None` once neither peer supplies a
-/// further batch. Either peer may be down, so both are asked at once, and the first with a batch
+/// Copies until the partition has `target_version`, or returns `None` once no peer supplies a
+/// further batch. Any peer may be down, so all are asked at once, and the first with a batch
 /// supplies the following ones.
 pub(super) async fn repair_partition(
     service: &Service,
@@ -36,6 +36,7 @@ pub(super) async fn repair_partition(
     target_version: Option<u64>,
 ) -> Option<()> {
     let mut peers = partition.list_holders(service).to_vec();
+    peers.push(partition.get_spare(service));
     peers.retain(|peer| peer.satellite != service.address.satellite);
     let repair = Repair { service, partition, timeout: Cell::new(BACKGROUND_OPTIONS.timeout) };
     let mut source = None;

@@ -1,6 +1,7 @@
 //! The state that a cluster must reach by itself once faults and load have ended.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, Range};
 use std::time::Duration;
 
 use zimra_core::NodeCore;
@@ -16,6 +17,9 @@ const IDLE_GAUGES: [&str; 4] =
 
 /// The only task of a worker without replicas is the expiry of its post cache, every 20 s.
 const MIN_IDLE_SLEEP: Duration = Duration::from_secs(10);
+
+/// The cell and partition number in an archive key.
+const PARTITION_BYTES: Range<usize> = 2..10;
 
 /// Something that converges on its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +67,7 @@ pub(crate) fn check_redundancy(
 }
 
 /// Checks that three stores have every archive entry, with equal values unless a bit was flipped.
+/// A spare that has any entry of a partition must have all of them too.
 pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     let archives = || cluster.satellites.values().map(|satellite| &satellite.archive);
     let stores: Vec<_> = archives().map(|archive| archive.store.lock_entries()).collect();
@@ -70,9 +75,10 @@ pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     for (key, value) in stores.iter().flat_map(|entries| entries.iter()) {
         copies.entry(key).or_default().push(value);
     }
+    let spared_partitions = list_spared_partitions(cluster, &stores);
     for (key, values) in copies {
         let key_text = key.escape_ascii();
-        if values.len() != 3 {
+        if values.len() != 3 + usize::from(spared_partitions.contains(&key[PARTITION_BYTES])) {
             return Err(format!("archive key {key_text} has {} copies", values.len()));
         }
         if values.iter().any(|value| *value != values[0])
@@ -82,6 +88,29 @@ pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Returns the partitions whose entries are in exactly the stores of a shard's holders and spare.
+fn list_spared_partitions<'a>(
+    cluster: &Cluster,
+    stores: &'a [impl Deref<Target = BTreeMap<Vec<u8>, Vec<u8>>>],
+) -> BTreeSet<&'a [u8]> {
+    let mut partitions = BTreeMap::<_, BTreeSet<_>>::new();
+    for (&satellite, entries) in cluster.satellites.keys().zip(stores) {
+        for key in entries.keys() {
+            partitions.entry(&key[PARTITION_BYTES]).or_default().insert(satellite);
+        }
+    }
+    let schedule = &cluster.schedule;
+    let list_members = |shard| {
+        let holders = schedule.get_archive_satellites(shard).into_iter();
+        BTreeSet::from_iter(holders.chain([schedule.get_archive_spare(shard)]))
+    };
+    partitions.retain(|_, satellites| {
+        satellites.len() == 4
+            && (0..schedule.get_archive_shard_count()).any(|it| list_members(it) == *satellites)
+    });
+    partitions.into_keys().collect()
 }
 
 fn collect_replicas(cluster: &Cluster) -> BTreeMap<GroupId, Replicas<'_>> {

@@ -12,6 +12,11 @@ pub struct Audit {
     pub period: u64,
     /// The next audit verifies the batches after this version.
     pub verified_version: u64,
+    /// The index of a holder that has failed every audit since the given period.
+    pub outage: Option<(u8, u64)>,
+    /// Whether the shard's spare satellite has a copy. That never ends, because the copy must keep
+    /// receiving erasures.
+    pub has_spare: bool,
 }
 
 /// Replaces the last audit of a partition.
@@ -24,6 +29,11 @@ pub struct RecordAudit {
 }
 
 impl Streams {
+    pub(super) fn record_audit(&mut self, RecordAudit { partition, audit }: RecordAudit) {
+        let last = self.audits.get_or_default(partition);
+        *last = Audit { has_spare: audit.has_spare || last.has_spare, ..audit };
+    }
+
     /// Returns the default if `partition` was never audited.
     pub fn get_last_audit(&self, partition: u32) -> Audit {
         self.audits.get(&partition).copied().unwrap_or_default()

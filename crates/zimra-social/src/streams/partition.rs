@@ -74,7 +74,7 @@ pub struct Partition {
     pub version: u64,
     /// The version of the last trimmed batch that had erasures.
     pub erasure_version: u64,
-    /// Whether one of the three archive holders has not confirmed `version`.
+    /// Whether one of the three archive holders, or a spare in use, has not confirmed `version`.
     pub is_under_replicated: bool,
     /// The size of the records that are still in the tail.
     pub tail_bytes: usize,
@@ -226,8 +226,8 @@ impl Streams {
                 self.restore_reply_list(&command);
                 Outcome::RestoreReplyList(())
             }
-            Command::RecordAudit(RecordAudit { partition, audit }) => {
-                *self.audits.get_or_default(partition) = audit;
+            Command::RecordAudit(command) => {
+                self.record_audit(command);
                 Outcome::RecordAudit(())
             }
         }

@@ -113,17 +113,34 @@ fn batch_that_takes_longer_than_a_call_is_repaired_over_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "no other satellite has taken the third copy")]
 fn shard_gets_a_third_copy_although_a_holder_never_returns() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
-    chat.archive_texts(&["first"]);
+    chat.archive_texts(&["first", "secret"]);
     chat.set_reachable_holders(&[1, 2]);
-    cluster.advance_time(20 * AUDIT_TIME);
-    assert!(
-        !chat.get_partition().is_under_replicated,
-        "no other satellite has taken the third copy"
-    );
+    cluster.advance_time(4 * AUDIT_TIME);
+    chat.delete_message(2).unwrap();
+    chat.archive_texts(&["third"]);
+    assert!(chat.get_partition().is_under_replicated, "the status must still name the outage");
+    (1..3).for_each(|index| chat.edit_store(index, Entries::clear));
+    cluster.advance_time(AUDIT_TIME);
+    assert_eq!(chat.read_history().as_deref(), Ok("first - third"));
+    let spare = PartitionId { cell: chat.user.key.cell, number: 0 }
+        .get_spare(&cluster.get_access_service());
+    let entries = cluster.get_archive_store(spare.satellite).lock_entries().clone();
+    assert!(chat.edit_store(1, |other| *other == entries), "the spare differs from a holder");
+}
+
+#[test]
+fn short_outages_of_holders_use_no_spare() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    for reachable in [[1, 2], [0, 2], [0, 1], [1, 2]] {
+        chat.set_reachable_holders(&reachable);
+        cluster.advance_time(AUDIT_TIME / 2);
+    }
+    assert!(!cluster.get_state(chat.user.key.cell).streams.get_last_audit(0).has_spare);
 }
 
 #[test]
