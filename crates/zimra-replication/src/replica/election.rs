@@ -22,6 +22,7 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 
 use super::ballot::{Ballot, ElectionResult};
@@ -31,7 +32,7 @@ use crate::Defect;
 use crate::context::Context;
 use crate::log::{MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Membership, ReplicaId};
-use crate::message::{GroupMessage, VoteKind, VoteRequest, VoteResponse};
+use crate::message::{Commit, GroupMessage, VoteKind, VoteRequest, VoteResponse};
 use crate::recovery_term::{compute_recovery_term, count_recoveries, shows_missed_recovery};
 use crate::tombstones::History;
 
@@ -412,17 +413,29 @@ impl<M: StateMachine> Replica<M> {
             votes.record_response(from, response);
             let RoleState::Leaderless(election) = &self.role else { return };
             let Some(votes) = &election.votes else { return };
+            let commit_positions = votes.list_commit_positions();
             let payload = match self.decide_election(context, votes) {
                 None => return,
                 Some(ElectionResult::Quorum) => Payload::Empty,
-                Some(ElectionResult::Recovery(membership)) => Payload::Membership(membership),
+                Some(ElectionResult::Recovery(membership)) => {
+                    commit_positions.iter().for_each(|&(_, it)| self.adopt_commit(context, it));
+                    Payload::Membership(membership)
+                }
             };
-            let commit_positions = votes.list_commit_positions();
             self.acquire_lease(context, false);
             for (satellite, position) in commit_positions {
                 self.replicate_after(satellite, position);
             }
             self.append_entry(payload);
+        }
+    }
+
+    /// Commits up to a responder's commit `position`. A responder without state refuses an older
+    /// checkpoint, and the winner of a recovery may be unable to commit without that responder.
+    fn adopt_commit(&mut self, context: &mut Context<M>, position: Position) {
+        if position > self.commit && self.log.contains(position) {
+            let commit = Commit { position, stored_on: SmallVec::new(), compacted_index: 0 };
+            self.follow_commit(context, commit, position.index);
         }
     }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use zimra_protocol::{LogOperation, LogRecord, SatelliteId};
 
 use super::harness::{Checker, Cluster, GROUP, build_placement, from_ms};
+use crate::log::Payload;
 use crate::message::{CheckpointHeader, GroupMessage};
 use crate::record::Record;
 use crate::{Config, Defect, Role, set_defect};
@@ -340,4 +341,28 @@ fn holder_reports_a_restarted_follower_until_it_votes_again() {
             && cluster.get_status(0).unwrap().waiting_for.is_empty()
     });
     assert_eq!(cluster.get_role(2), Some(Role::Follower));
+}
+
+#[test]
+fn orphaned_new_voters_accept_the_checkpoint_of_a_winner_with_an_older_commit_index() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3, 4]));
+    cluster.wait_for_convergence();
+    cluster.run_for(from_ms(1000));
+    // Only nodes 0 and 1 sync the joint entry, and do so before the last write is committed.
+    cluster.intercept = |frame| {
+        frame.to > 1
+            && frame.contains(|message| {
+                let GroupMessage::Append(append) = message else { return false };
+                append.entries.iter().any(|entry| matches!(entry.payload, Payload::Membership(_)))
+            })
+    };
+    // A full batch is sent to the learners at once.
+    cluster.propose(0, 32 << 10).unwrap();
+    cluster.set_placement(build_placement(0, [0, 3, 4], &[]));
+    cluster.run_for(from_ms(500));
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster
+        .wait_until(from_ms(20_000), |cluster| (3..5).all(|node| cluster.get_role(node).is_none()));
+    cluster.heal_and_check().unwrap();
 }
