@@ -9,7 +9,9 @@ use std::{panic, thread};
 
 use clap::Parser;
 use tracing::Level;
-use zimra_sim::{LoadOptions, LoadScenario, Summary, simulate_load, simulate_seed};
+use zimra_sim::{
+    LoadOptions, LoadScenario, Summary, simulate_load, simulate_missed_retirement, simulate_seed,
+};
 
 thread_local! {
     static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
@@ -32,6 +34,9 @@ struct Arguments {
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     #[arg(conflicts_with = "count")]
     trace: Option<Level>,
+    /// First damage the logs of two retired voters, one after the other, while the third is down
+    #[arg(long, conflicts_with = "load")]
+    missed_retirement: bool,
     /// Run a load scenario, in which work takes time, in place of random faults
     #[arg(long, value_name = "SCENARIO")]
     load: Option<LoadScenario>,
@@ -66,7 +71,9 @@ fn main() -> ExitCode {
             summary.add_report(&load.report);
         });
     } else {
-        simulate_seeds(&arguments, simulate_seed, |report| {
+        let simulate =
+            if arguments.missed_retirement { simulate_missed_retirement } else { simulate_seed };
+        simulate_seeds(&arguments, simulate, |report| {
             if !report.violations.is_empty() {
                 println!("{report}");
             }

@@ -58,6 +58,8 @@ pub(crate) struct Parameters {
     pub(crate) fault_targets: Vec<Target>,
     /// How long faults are injected, not counting whole-cluster stops.
     pub(crate) fault_phase_duration: Duration,
+    /// Whether the random faults follow those of `damage_retired_voters`.
+    pub(crate) damages_retired_voters: bool,
     pub(crate) locations: Vec<Location>,
     pub(crate) user_count: usize,
     /// Adds groups of the largest size, whose members live in this many cells. That takes seconds.
@@ -109,6 +111,7 @@ impl Parameters {
             ],
             fault_targets: [Target::VARIANTS, &handoff_targets].concat(),
             fault_phase_duration: random.draw_duration(8000..20_000),
+            damages_retired_voters: false,
             locations: random.choose_subset(&locations, 0.3),
             user_count: random.draw_number(2..=5),
             large_group_cell_count: None,

@@ -29,6 +29,9 @@ pub(crate) async fn run_scenario(simulation: &Rc<Simulation>) -> Result<(), Stri
     };
     large_groups.iter().for_each(workload::LargeGroups::start_burst);
     workload::start_users(simulation);
+    if simulation.parameters.damages_retired_voters {
+        faults::damage_retired_voters(simulation).await;
+    }
     run_fault_phase(simulation).await;
     simulation.sleep_for(FAULT_FREE_LOAD_DURATION).await;
     run_phase(simulation, "finishing the writes", workload::stop_users(simulation)).await?;

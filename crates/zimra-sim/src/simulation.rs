@@ -14,9 +14,9 @@ use zimra_orbit::Schedule;
 use zimra_protocol::{IdCipher, Timestamp};
 
 use crate::checks::Checks;
-use crate::cluster::{Cluster, START_TIME};
+use crate::cluster::{Cluster, NetworkQuality, START_TIME};
 use crate::faults::Faults;
-use crate::parameters::Parameters;
+use crate::parameters::{FaultMode, Parameters};
 use crate::random::Random;
 use crate::report::Report;
 use crate::scenario::run_scenario;
@@ -40,6 +40,17 @@ pub(crate) struct Simulation {
 /// Runs the simulation that `seed` determines.
 pub fn simulate_seed(seed: u64) -> Report {
     simulate_with_overrides(seed, |_| {})
+}
+
+/// Like [`simulate_seed`], but two retired voters of a cell first lose their logs, one after the
+/// other, while the third is down.
+pub fn simulate_missed_retirement(seed: u64) -> Report {
+    simulate_with_overrides(seed, |parameters| {
+        parameters.damages_retired_voters = true;
+        parameters.fault_mode = FaultMode::Overlapping;
+        // A lost frame could prolong the repair of the first log beyond the damage to the second.
+        parameters.network = NetworkQuality::default();
+    })
 }
 
 pub(crate) fn simulate_with_overrides(

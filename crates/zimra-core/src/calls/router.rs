@@ -141,6 +141,15 @@ impl Router {
             return substitutes[index];
         }
         let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
+        // A cell's holder replaces voters that are silent. It also replaces those that decline
+        // replicas, which only a whole pass of failed guesses suggests.
+        let voters = &entry.candidates[..3];
+        if let (Target::Cell(cell), 1..) = (target, guess_count)
+            && (!voters.iter().any(is_responsive) || guess_count / GUESS_ORDER.len() % 2 == 1)
+        {
+            let is_usable = |satellite| !voters.contains(&satellite) && is_responsive(&satellite);
+            return self.schedule.select_voters(cell, now.wall, is_usable)[index % voters.len()];
+        }
         let scheduled = entry.candidates[index % entry.candidates.len()];
         responsive.filter(|_| guess_count == 0).unwrap_or(scheduled)
     }

@@ -88,6 +88,15 @@ impl SimulatedLog {
         groups
     }
 
+    pub(crate) fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Restores the log as it was when it had `entry_count` entries.
+    pub(crate) fn truncate_entries(&mut self, entry_count: usize) {
+        self.entries.truncate(entry_count);
+    }
+
     pub(crate) fn clear(&mut self) {
         self.entries.clear();
     }

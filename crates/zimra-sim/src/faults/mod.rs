@@ -4,6 +4,7 @@
 //! only when everything that another disk lost has been repaired.
 
 mod kinds;
+mod retired_voters;
 mod steps;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use strum::VariantArray;
 use zimra_protocol::SatelliteId;
 
 pub use self::kinds::FaultKind;
+pub(crate) use self::retired_voters::damage_retired_voters;
 pub use self::steps::Step;
 use self::steps::{Participants, StepDetector};
 use crate::checks::{check_archive_copies, check_redundancy};

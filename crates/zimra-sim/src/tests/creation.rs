@@ -110,9 +110,7 @@ fn cell_is_created_while_one_of_three_hosts_is_down() {
     assert_sign_up_succeeds(cluster, owner, Duration::from_secs(5));
 }
 
-/// An open bug: callers guess only the scheduled voters and the previous owner.
 #[test]
-#[should_panic(expected = "no sign-up succeeded within 10s")]
 fn cell_is_found_while_three_adjacent_scheduled_owners_are_down() {
     let cluster =
         &mut start_cluster_with(ClusterConfig { time_scale: 0.12, ..ClusterConfig::load_dev() });

@@ -7,13 +7,13 @@ use zimra_social::defects::Defect as SocialDefect;
 
 use super::simulate_seeds;
 use crate::cluster::NetworkQuality;
-use crate::{FaultKind, Step, Target};
+use crate::{FaultKind, Report, Step, Target, simulate_missed_retirement};
 
 const MAX_SEED_COUNT: u64 = 1000;
 
 /// Asserts that some seed with `fault_kinds` has a violation that contains one of `expected_texts`.
 fn assert_caught(fault_kinds: &[FaultKind], expected_texts: &[&str]) {
-    let mut reports = simulate_seeds(MAX_SEED_COUNT, |parameters| {
+    let reports = simulate_seeds(MAX_SEED_COUNT, |parameters| {
         parameters.fault_kinds = fault_kinds.to_vec();
         parameters.fault_targets = vec![Target::Owner, Target::Voter];
         parameters.fault_steps = vec![Step::Any];
@@ -28,6 +28,10 @@ fn assert_caught(fault_kinds: &[FaultKind], expected_texts: &[&str]) {
         };
         Arc::make_mut(&mut parameters.config).archive_tail_age_s = 3600;
     });
+    assert_any_report(reports, expected_texts);
+}
+
+fn assert_any_report(mut reports: impl Iterator<Item = Report>, expected_texts: &[&str]) {
     let is_expected = |violation: &String| expected_texts.iter().any(|it| violation.contains(it));
     let report = reports.find(|report| report.violations.iter().any(is_expected));
     println!("{}", report.unwrap_or_else(|| panic!("no seed reported {expected_texts:?}")));
@@ -61,6 +65,13 @@ fn voting_from_old_disk_is_caught() {
         &[FaultKind::OldDisk, FaultKind::Cutoff],
         &["DivergentOrder", "LostWrite", "two holders", "two states"],
     );
+}
+
+#[test]
+fn recovering_without_witnesses_is_caught() {
+    zimra_replication::set_defect(Some(ReplicationDefect::RecoverWithoutWitnesses));
+    let reports = (0..MAX_SEED_COUNT).map(simulate_missed_retirement);
+    assert_any_report(reports, &["LostWrite", "DivergentOrder", "two holders", "two states"]);
 }
 
 #[test]

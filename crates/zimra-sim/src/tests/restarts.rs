@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::assert_seeds_pass;
-use crate::{FaultKind, Step, Target};
+use crate::{FaultKind, Step, Target, simulate_missed_retirement};
 
 #[test]
 fn r28_cell_exists_once_after_its_creator_dies_at_each_step() {
@@ -28,5 +28,12 @@ fn r28_cluster_stopped_mid_handoff_restarts_with_all_data() {
             parameters.fault_phase_duration = Duration::from_secs(8);
         });
         assert!(fault_count > 0, "no fault was injected at {step:?}");
+    }
+}
+
+#[test]
+fn voter_that_missed_its_retirement_revives_no_membership() {
+    for report in (0..12).map(simulate_missed_retirement) {
+        assert!(report.violations.is_empty(), "{report}");
     }
 }
