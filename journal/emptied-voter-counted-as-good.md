@@ -8,7 +8,7 @@ core4-1. Found by a model tester of the election fixes. The fix in superseded-me
 
 **Fix.** A replica that has only the initial state votes with term 0. The tester's script and its control get 503. The fix caused interrupted-first-election.md.
 
-**First attempt.** A flag in every vote avoided that. With it, the simulated `busy_owner_loses_power_and_no_write_fails` had one failed write, presumably because the extra byte shifted its timing. That write was not diagnosed; it suggests that the scenario has no margin (missed-time-limits.md).
+**First attempt.** A flag in every vote avoided that. With it, the simulated `busy_owner_loses_power_and_no_write_fails` had one failed write, presumably because the extra byte shifted its timing. Its likely cause is in write-gave-up-early.md.
 
 **Cost.** This sequence of faults now needs `zimra recover`. 0.4.0 repaired the follower if the holder's disk lasted a few seconds longer.
 

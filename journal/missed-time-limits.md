@@ -4,7 +4,6 @@
 
 | Id | Symptom | Cause | Test |
 |---|---|---|---|
-| K35 | Under load a failover takes over 2 s. | Queue delay extends the followers' promises. | `failover_takes_under_two_seconds_while_heartbeats_queue` |
 | K37 | At bd71601, 6 of the 32 overload seeds fail: four by goodput, one by an election, one by a write of 2.13 s. | See [slowdown](slowdown.md#the-simulators-capacity). | `every_overload_seed_passes` |
 
 These need a whole machine and do not fail in every run. They were not run again, and have no diagnosis. Each command follows `zimra-bench run`.
@@ -17,5 +16,4 @@ These need a whole machine and do not fail in every run. They were not run again
 | K32 | Late writes when a host loses power | `scenarios/host_faults.toml --join DIR --host-faults FILE` |
 | K44 | The design peak was never served | `scenarios/whole_peak.toml`, on many machines |
 
-No test shows the wrong winner where slots wrap around (K35),
-or the restart of a whole cluster (K41).
+No test shows the restart of a whole cluster (K41).

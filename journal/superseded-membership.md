@@ -26,4 +26,4 @@ revived group then adopted the live group's term, and the live replicas took the
 likeliest.
 
 **Why the tests missed it (K5).** They allowed one bad disk in a run, or the next only while every satellite was running. The model check
-now has a missed retirement after an emptied disk, and must expose the defect `RecoverWithoutWitnesses`. The faults of `zimra-sim` still lack this case.
+now has a missed retirement after an emptied disk, and must expose the defect `RecoverWithoutWitnesses`. So must `zimra-sim --missed-retirement`, whose first seed does.

@@ -10,7 +10,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::{CellId, Error, GroupId, LeaseNumber, MonotonicTime, Priority};
-use zimra_replication::{Engine, GroupStatus, Role};
+use zimra_replication::{CandidateRanker, Engine, GroupStatus, Role};
 use zimra_social::CellState;
 
 use crate::failovers::Failovers;
@@ -55,6 +55,7 @@ pub(crate) struct Groups {
 impl Groups {
     pub(crate) fn new(worker: Rc<Worker>, mut engine: Engine<GroupState>) -> Self {
         engine.set_witness_sorter(create_witness_sorter(worker.clone()));
+        engine.set_candidate_ranker(create_candidate_ranker(worker.clone()));
         let clock_owner = worker.clone();
         engine.set_wall_clock(Box::new(move || clock_owner.get_time().wall));
         let commit_interval = Duration::from_millis(worker.cluster.commit_interval_ms.into());
@@ -220,4 +221,13 @@ impl Groups {
         }
         self.network_delay.get().0
     }
+}
+
+/// Prefers a cell's next owner, which has the warm cache and to which the clients move.
+fn create_candidate_ranker(worker: Rc<Worker>) -> CandidateRanker {
+    Box::new(move |group| {
+        let GroupId::Cell { cell, .. } = group else { return 0 };
+        let voters = worker.schedule.select_voters(cell, worker.get_time().wall, |_| true);
+        voters.iter().take_while(|voter| **voter != worker.address.satellite).count() as u8
+    })
 }

@@ -21,6 +21,10 @@ pub struct Placement {
 /// on which the group should be now.
 pub type WitnessSorter = Box<dyn Fn(GroupId, &[SatelliteId], &mut [SatelliteId])>;
 
+/// Returns how many satellites should hold a group's lease in preference to the local one. It
+/// decides an election between equal logs.
+pub type CandidateRanker = Box<dyn Fn(GroupId) -> u8>;
+
 /// Reads the wall clock. It only orders forced recoveries that cannot learn of each other.
 pub type WallClock = Box<dyn Fn() -> Timestamp>;
 

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-/// Timeouts and bounds. `election_timeout` must be equal on all satellites.
+/// Timeouts and bounds. `election_timeout` and `max_postponement` must be equal on all satellites.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
     /// The interval between heartbeats from a holder's engine to each of its peers.
     pub heartbeat_interval: Duration,
     /// How long after a heartbeat its receiver refuses to elect another holder.
     pub election_timeout: Duration,
+    /// The most by which queueing prolongs `election_timeout`. A failover must still end within 2 s.
+    pub max_postponement: Duration,
     /// How much earlier than `election_timeout` a read lease ends, to allow for clock rate error.
     pub lease_margin: Duration,
     /// How long a proposal may remain uncommitted before it is reported as abandoned.
@@ -48,6 +50,7 @@ impl Default for Config {
         Self {
             heartbeat_interval: Duration::from_millis(100),
             election_timeout: Duration::from_millis(700),
+            max_postponement: Duration::from_millis(900),
             lease_margin: Duration::from_millis(200),
             proposal_timeout: Duration::from_millis(1500),
             disk_stall_timeout: Duration::from_secs(1),
@@ -77,9 +80,20 @@ impl Config {
         self.get_watchdog_interval() + self.heartbeat_interval
     }
 
+    /// Returns how long a peer that has `grace_period` may be silent before it counts as failed.
+    pub(crate) fn get_failure_timeout(&self, grace_period: Duration) -> Duration {
+        self.election_timeout + grace_period.min(self.max_postponement)
+    }
+
+    /// Returns the part of `grace_period` by which a promise is prolonged irrevocably.
+    pub(crate) fn get_promised_grace(&self, grace_period: Duration) -> Duration {
+        (grace_period / 2).min(self.max_postponement)
+    }
+
     /// Returns how long after sending a heartbeat a holder may rely on the promise that answers it.
-    /// That promise includes half of `grace_period`, so the relative margin for clock rates only grows.
+    /// It includes two thirds of the promised grace, so the relative margin for clock rates only grows.
     pub(crate) fn get_lease_duration(&self, grace_period: Duration) -> Duration {
-        self.election_timeout.saturating_sub(self.lease_margin) + grace_period / 3
+        self.election_timeout.saturating_sub(self.lease_margin)
+            + self.get_promised_grace(grace_period) * 2 / 3
     }
 }

@@ -18,7 +18,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::promises::Promises;
 use crate::tombstones::{Tombstone, Tombstones};
-use crate::{Config, Event, WallClock, WitnessSorter};
+use crate::{CandidateRanker, Config, Event, WallClock, WitnessSorter};
 
 pub(crate) struct Context<M: StateMachine> {
     pub(crate) config: Config,
@@ -34,6 +34,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) hosts: Arc<[u16]>,
     pub(crate) arbiters: Vec<SatelliteId>,
     pub(crate) sort_witnesses: WitnessSorter,
+    pub(crate) rank_candidate: CandidateRanker,
     pub(crate) read_wall_clock: WallClock,
     pub(crate) outbox: Outbox,
     pub(crate) disk: Disk,
@@ -67,6 +68,7 @@ impl<M: StateMachine> Context<M> {
             hosts: Arc::default(),
             arbiters: Vec::new(),
             sort_witnesses: Box::new(|_, _, _| ()),
+            rank_candidate: Box::new(|_| 0),
             read_wall_clock: Box::new(Timestamp::default),
             outbox: Outbox::new(Incarnation(incarnation)),
             disk: Disk::default(),
@@ -109,11 +111,6 @@ impl<M: StateMachine> Context<M> {
     /// Returns whether there are enough hosts for every voter of a group to have its own.
     pub(crate) fn has_three_hosts(&self) -> bool {
         self.hosts.iter().any(|&host| host >= 2)
-    }
-
-    pub(crate) fn exclude_pause(&mut self, pause: Duration) {
-        self.promises.exclude_pause(pause);
-        self.disk.exclude_pause(pause);
     }
 
     pub(crate) fn is_disk_stalled(&self) -> bool {

@@ -38,8 +38,8 @@ mod tests;
 mod tombstones;
 
 pub use api::{
-    Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError, Role, WallClock,
-    WitnessSorter,
+    CandidateRanker, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError,
+    Role, WallClock, WitnessSorter,
 };
 pub use config::Config;
 pub use defects::Defect;

@@ -173,6 +173,8 @@ pub(crate) struct VoteRequest {
     pub(crate) last: Position,
     /// Whether the candidate is a voter, and so can win without unanimity.
     pub(crate) is_voter: bool,
+    /// The result of the candidate's `CandidateRanker`.
+    pub(crate) rank: u8,
     /// The highest term whose leader the candidate knows to have resigned.
     pub(crate) resigned_term: Term,
 }

@@ -27,7 +27,7 @@ const MAX_NOTICES_PER_HEARTBEAT: usize = 4096;
 const ROUND_TRIP_DRIFT: Duration = Duration::from_millis(1);
 
 /// The grace period as a multiple of the queue delay. A sample's weight is its inverse.
-const GRACE_FACTOR: u32 = 4;
+pub(crate) const GRACE_FACTOR: u32 = 4;
 
 struct PendingNotice {
     notice: Notice,
@@ -271,7 +271,7 @@ impl Peers {
                 peer.unanswered_count.saturating_add(peer.has_skipped_heartbeat.into());
             peer.is_reachable()
                 && interval_count * config.heartbeat_interval
-                    >= config.election_timeout + peer.get_grace_period(config)
+                    >= config.get_failure_timeout(peer.get_grace_period(config))
         };
         let timed_out = self.by_satellite.iter().filter(|(_, peer)| has_timed_out(peer));
         timed_out.map(|(&satellite, _)| satellite).collect()

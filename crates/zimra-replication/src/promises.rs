@@ -1,6 +1,6 @@
 //! The follower's side of heartbeats: promises not to elect another leader.
 //!
-//! An engine that receives a heartbeat promises its sender that, for `election_timeout` and half of
+//! An engine that receives a heartbeat promises its sender that, for `election_timeout` and a part of
 //! the heartbeat's grace period, no replica that follows the sender will vote. No later message
 //! shortens that. One promise covers all their groups, so idle groups need no
 //! timers. When it expires, all those replicas become leaderless, and the next promise has a new
@@ -22,8 +22,10 @@ use crate::message::{Epoch, Sender};
 struct Promise {
     epoch: Epoch,
     expires_at: MonotonicTime,
-    /// The other half of the latest grace period. No lease relies on it, so it ends with the queueing.
+    /// The rest of the latest failure timeout. No lease relies on it, so it ends with the queueing.
     extension: Duration,
+    /// The queue delay for which the latest grace period allows.
+    queue_delay: Duration,
 }
 
 impl Promise {
@@ -47,19 +49,27 @@ impl Promises {
     pub(crate) fn renew(&mut self, sender: Sender, expires_at: MonotonicTime) -> Epoch {
         let promise = self.by_sender.entry(sender).or_insert_with(|| {
             self.last_epoch.0 += 1;
-            Promise { epoch: self.last_epoch, expires_at, extension: Duration::ZERO }
+            Promise {
+                epoch: self.last_epoch,
+                expires_at,
+                extension: Duration::ZERO,
+                queue_delay: Duration::ZERO,
+            }
         });
         promise.expires_at = promise.expires_at.max(expires_at);
         promise.epoch
     }
 
-    pub(crate) fn set_extension(&mut self, sender: Sender, extension: Duration) {
-        self.by_sender.entry(sender).and_modify(|promise| promise.extension = extension);
+    pub(crate) fn set_grace(&mut self, sender: Sender, extension: Duration, queue_delay: Duration) {
+        if let Some(promise) = self.by_sender.get_mut(&sender) {
+            (promise.extension, promise.queue_delay) = (extension, queue_delay);
+        }
     }
 
-    /// Prolongs every promise by a `pause` of this engine.
-    pub(crate) fn exclude_pause(&mut self, pause: Duration) {
-        for promise in self.by_sender.values_mut() {
+    /// Prolongs the promises by a `pause` of this engine, unless its `excess` over the pause
+    /// threshold is a queue delay for which they already allow.
+    pub(crate) fn exclude_pause(&mut self, pause: Duration, excess: Duration) {
+        for promise in self.by_sender.values_mut().filter(|promise| excess > promise.queue_delay) {
             promise.expires_at = promise.expires_at + pause;
         }
     }

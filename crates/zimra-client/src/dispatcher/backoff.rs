@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use zimra_protocol::{Error, ErrorCode, MonotonicTime};
 
-const MIN_BACKOFF: Duration = Duration::from_millis(100);
+pub(super) const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// A success earns one token.
 const TOKENS_PER_RETRY: u32 = 10;

@@ -224,7 +224,8 @@ impl PendingRequest {
         self.trace.signal_count += 1;
         // An attempt that timed out has already waited, so the backoff starts at the first signal.
         let (_, first_signal_time) = *self.trace.first_signal.get_or_insert((error.code, elapsed));
-        let delay = backoff::compute_delay(&error, elapsed - first_signal_time, &mut context.rng);
+        let mut delay =
+            backoff::compute_delay(&error, elapsed - first_signal_time, &mut context.rng);
         let is_shed = error.code == ErrorCode::Overloaded
             || (error.code == ErrorCode::Unavailable && error.retry_after_ms > 0);
         if error.code == ErrorCode::Overloaded && !self.hashes_password {
@@ -234,11 +235,17 @@ impl PendingRequest {
         }
         // An election and its backlog can use up a write's whole period before its first refusal.
         let retry_time = if self.is_write { elapsed - first_signal_time } else { elapsed };
+        if is_shed && self.is_write && !self.may_be_saved_by_other_attempt() {
+            // The backoff doubles, so it would otherwise leave half of the period unused.
+            let retry_after = Duration::from_millis(error.retry_after_ms.into());
+            let remaining = OVERLOADED_RETRY_PERIOD.saturating_sub(retry_time);
+            delay = delay.min(remaining.max(retry_after + backoff::MIN_BACKOFF));
+        }
         // Only a success resolves an unknown outcome, so such a write is retried until its deadline.
         let may_retry = !is_shed
             || self.may_be_saved_by_other_attempt()
             || (now + delay + OVERLOADED_RESPONSE_TIME < self.deadline
-                && retry_time + delay < OVERLOADED_RETRY_PERIOD
+                && retry_time + delay <= OVERLOADED_RETRY_PERIOD
                 && context.retry_budget.take_retry(now, self.is_write));
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         match self.find_attempt(satellite) {

@@ -15,6 +15,7 @@ use crate::message::{
     self, Append, GroupMessage, HeartbeatResponse, Message, Notice, Sender, StreamOutcome,
     VoteKind, VoteRequest, VoteResponse,
 };
+use crate::peers::GRACE_FACTOR;
 use crate::record::validate_entries;
 use crate::replica::Replica;
 use crate::tombstones::Tombstone;
@@ -86,17 +87,19 @@ impl<M: StateMachine> Engine<M> {
     ) {
         let context = &mut self.context;
         let grace_period = Duration::from_millis(grace_period_ms.into());
-        let expires_at = context.now + context.config.election_timeout + grace_period / 2;
+        let config = &context.config;
+        let duration = config.election_timeout + config.get_promised_grace(grace_period);
+        let extension = config.get_failure_timeout(grace_period) - duration;
         let response = HeartbeatResponse {
             incarnation: sender.incarnation,
             sent_at,
             answered_at: context.now,
-            epoch: context.promises.renew(sender, expires_at),
+            epoch: context.promises.renew(sender, context.now + duration),
             grace_period_ms,
             is_disk_stalled: context.is_disk_stalled(),
             is_accepting_replicas: context.is_accepting_replicas,
         };
-        context.promises.set_extension(sender, grace_period / 2);
+        context.promises.set_grace(sender, extension, grace_period / GRACE_FACTOR);
         context.outbox.send(sender.satellite, &Message::HeartbeatResponse(response));
         process_in_batches(
             self,

@@ -20,8 +20,8 @@ use crate::record::{self, Stored};
 use crate::replica::{Replica, select_arbiters};
 use crate::tombstones::Tombstone;
 use crate::{
-    Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError,
-    WallClock, WitnessSorter,
+    CandidateRanker, Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId,
+    ProposeError, WallClock, WitnessSorter,
 };
 
 /// The number of unreachable satellites that suggests the loss of their host.
@@ -130,6 +130,11 @@ impl<M: StateMachine> Engine<M> {
     pub fn set_hosts(&mut self, hosts: Arc<[u16]>) {
         self.context.arbiters = select_arbiters(&hosts);
         self.context.hosts = hosts;
+    }
+
+    /// Sets which of two candidates with equal logs yields to the other.
+    pub fn set_candidate_ranker(&mut self, ranker: CandidateRanker) {
+        self.context.rank_candidate = ranker;
     }
 
     /// Sets the clock from which a forced recovery derives its lease number.
@@ -289,11 +294,12 @@ impl<M: StateMachine> Engine<M> {
     fn set_time(&mut self, now: MonotonicTime) {
         let (gap, config) = (now - self.context.now, &self.context.config);
         let is_pause = gap > config.get_pause_threshold();
-        if !gap.is_zero() && std::mem::replace(&mut self.was_paused, is_pause) && is_pause {
-            // Every turn is late, so time must pass for a failure to be detected at all.
-            self.context.exclude_pause(gap - config.get_watchdog_interval());
-        } else if is_pause {
-            self.context.exclude_pause(gap);
+        let is_repeated = !gap.is_zero() && std::mem::replace(&mut self.was_paused, is_pause);
+        if is_pause {
+            // If every turn is late, time must pass for a failure to be detected at all.
+            let pause = if is_repeated { gap - config.get_watchdog_interval() } else { gap };
+            self.context.promises.exclude_pause(pause, gap - config.get_pause_threshold());
+            self.context.disk.exclude_pause(pause);
         }
         self.context.now = self.context.now.max(now);
     }

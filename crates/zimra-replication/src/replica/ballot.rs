@@ -97,14 +97,15 @@ impl Ballot {
 
     /// Returns the satellites that have not granted, or whose grant shows a bad disk: they know
     /// nothing of the group, or only what they knew before their voter existed. A fixed group's
-    /// replica on an empty disk has the history of index 0.
+    /// replica on an empty disk reports term 0.
     pub(super) fn list_unusable_grants(&self, log: &Log) -> Vec<SatelliteId> {
         let membership = log.get_membership();
         let has_usable_grant = |voter: Member| {
             self.find_grant(voter.satellite).is_some_and(|grant| {
                 grant.history != History::Unknown
-                    && (grant.history.get_position().index >= voter.replica.first_index.max(1)
-                        || grant.term >= log.get_membership_position().term.max(1))
+                    && grant.term > 0
+                    && (grant.history.get_position().index >= voter.replica.first_index
+                        || grant.term >= log.get_membership_position().term)
             })
         };
         let mut satellites = membership.list_satellites().to_vec();

@@ -20,6 +20,7 @@
 //! raises the term so far that no log from before it can be elected in a later term. The
 //! arbiters keep that term for the voters that it gave up: `arbiters.rs`.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -285,6 +286,7 @@ impl<M: StateMachine> Replica<M> {
             candidate: self.member.replica,
             last: self.log.get_last(),
             is_voter: self.is_voter(),
+            rank: (context.rank_candidate)(self.group),
             resigned_term: self.resigned_term,
         };
         for &satellite in to.iter().filter(|&&satellite| satellite != self.member.satellite) {
@@ -326,9 +328,13 @@ impl<M: StateMachine> Replica<M> {
         request: &VoteRequest,
     ) -> bool {
         let is_granted = request.last >= self.get_vote_threshold();
-        let own_priority = (self.is_voter(), self.log.get_last(), self.member.satellite);
+        let own_rank = Reverse((context.rank_candidate)(self.group));
+        let own_priority = (self.is_voter(), self.log.get_last(), own_rank, self.member.satellite);
+        let has_priority =
+            own_priority > (request.is_voter, request.last, Reverse(request.rank), from);
+        let is_preferred = !is_granted || (has_priority && request.last == self.log.get_last());
         let RoleState::Leaderless(election) = &mut self.role else { return false };
-        if !is_granted && election.is_campaigning {
+        if is_preferred && election.is_campaigning {
             // The requester is free to vote now, even if it was not when this replica asked.
             self.send_vote_requests(
                 context,
@@ -336,10 +342,7 @@ impl<M: StateMachine> Replica<M> {
                 VoteKind::PreVote,
                 &[from],
             );
-        } else if is_granted
-            && !election.has_yielded
-            && (request.is_voter, request.last, from) > own_priority
-        {
+        } else if is_granted && !election.has_yielded && !has_priority {
             // Followers lose their leader at the same moment. One of them yields, but only once,
             // in case the other cannot win.
             election.pause_campaign(context);

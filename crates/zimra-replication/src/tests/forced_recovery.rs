@@ -157,6 +157,17 @@ fn recovery_from_before_the_previous_recovery_counts_both() {
     assert_eq!(cluster.get_engine(1).get_state(GROUP).unwrap().count_data_losses(), 2);
 }
 
+/// The voters cannot tell this from `lost_voters_that_start_first_elect_no_holder`.
+#[test]
+#[should_panic(expected = "the voters wait for the arbiters")]
+fn all_voters_restart_and_recover_without_the_other_satellites() {
+    let mut cluster = Cluster::start();
+    (0..7).for_each(|node| cluster.crash(node));
+    (0..3).for_each(|node| cluster.restart(node));
+    let is_readable = cluster.run_until(from_ms(2000), |cluster| cluster.find_readable().is_some());
+    assert!(is_readable, "the voters wait for the arbiters");
+}
+
 /// No running satellite can tell this recovery from a first one.
 #[test]
 #[should_panic(expected = "the second recovery skips the same numbers")]

@@ -227,6 +227,25 @@ fn voter_that_knows_no_commit_does_not_recover_beside_two_empty_disks() {
     assert_eq!(cluster.statistics.election_count, 1);
 }
 
+#[test]
+fn first_holder_that_stopped_before_its_first_commit_is_not_a_bad_disk() {
+    let mut cluster = Cluster::new(4, Config::default(), 1);
+    cluster.is_fixed = true;
+    cluster.heal();
+    cluster.wait_until(from_ms(2000), |cluster| cluster.statistics.election_count == 1);
+    let first_holder = (0..3).find(|&node| cluster.get_role(node) == Some(Role::Holder)).unwrap();
+    cluster.run_for(from_ms(1));
+    cluster.crash(first_holder);
+    cluster.run_under_load(from_ms(3000), from_ms(100), 0);
+    let holder = cluster.find_readable().unwrap();
+    // A checkpoint moves the membership's position into the current term.
+    cluster.call_engine(3 - holder - first_holder, |engine, _| engine.request_checkpoint(GROUP));
+    cluster.run_for(from_ms(100));
+    cluster.nodes[holder].disk.operations.clear();
+    cluster.restart_all();
+    cluster.heal_and_check().unwrap();
+}
+
 /// Returns a group with two voters on host 1, while hosts 2 and 3 are down.
 fn start_with_two_hosts_down() -> Cluster {
     let mut cluster = Cluster::new(5, Config::default(), 1);

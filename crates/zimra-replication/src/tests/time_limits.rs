@@ -3,7 +3,6 @@
 use super::harness::{Cluster, GROUP, from_ms};
 
 #[test]
-#[should_panic(expected = "no follower took over")]
 fn failover_takes_under_two_seconds_while_heartbeats_queue() {
     let mut cluster = Cluster::start();
     cluster.nodes[0].engine.as_mut().unwrap().set_queue_delay(from_ms(700));

@@ -44,6 +44,14 @@ fn find_directory_holder(cluster: &Cluster) -> Option<SatelliteId> {
     })
 }
 
+fn find_cell_holder(cluster: &Cluster) -> Option<SatelliteId> {
+    cluster.list_cores().find_map(|(address, core)| {
+        let is_cell = |group: &GroupId| matches!(group, GroupId::Cell { .. });
+        let group = core.list_groups().into_iter().find(is_cell)?;
+        (core.get_group_status(group)?.role == Role::Holder).then_some(address.satellite)
+    })
+}
+
 /// Returns a sign-up, which may be repeated, and its cell.
 pub(super) fn build_sign_up() -> (CellId, ClientFrame) {
     let (latitude, longitude) = (6.5, 3.4);
@@ -84,8 +92,8 @@ fn call_from_a_satellite_without_a_replica_is_answered_just_after_the_election()
 }
 
 #[test]
-fn cpu_shortage_causes_no_election_and_postpones_one_in_proportion() {
-    for (delay_ms, maximum_postponement_ms) in [(4, 0), (15, 100), (40, 400), (100, 1500)] {
+fn cpu_shortage_causes_no_election_and_postpones_one_by_less_than_a_second() {
+    for (delay_ms, maximum_postponement_ms) in [(4, 0), (15, 100), (40, 400), (100, 900)] {
         let cluster = &mut start_cluster();
         let run_queue_delay = Duration::from_millis(delay_ms);
         for voter in cluster.schedule.get_directory_satellites(0) {
@@ -116,20 +124,32 @@ fn lease_waits_for_a_successor_that_is_down_at_the_handoff() {
     let first_end = cluster.schedule.get_tenure(cell, cluster.get_time()).end;
     let tenure = cluster.schedule.get_tenure(cell, first_end);
     let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
-    let find_holder = |cluster: &Cluster| {
-        cluster.list_cores().find_map(|(address, core)| {
-            let is_cell = |group: &GroupId| matches!(group, GroupId::Cell { .. });
-            let group = core.list_groups().into_iter().find(is_cell)?;
-            (core.get_group_status(group)?.role == Role::Holder).then_some(address.satellite)
-        })
-    };
 
     run_for(cluster, tenure.end - cluster.get_time() - Duration::from_secs(1));
     cluster.add_condition(successor, Condition::Stopped, Duration::from_secs(2));
     run_for(cluster, Duration::from_millis(1900));
-    assert_eq!(find_holder(cluster), Some(tenure.owner));
+    assert_eq!(find_cell_holder(cluster), Some(tenure.owner));
     run_for(cluster, Duration::from_secs(2));
-    assert_eq!(find_holder(cluster), Some(successor));
+    assert_eq!(find_cell_holder(cluster), Some(successor));
+}
+
+#[test]
+fn next_owner_wins_the_election_of_an_idle_cell_in_every_tenure() {
+    let cluster = &mut start_cluster();
+    let (cell, frame) = build_sign_up();
+    let satellite = cluster.schedule.get_tenure(cell, cluster.get_time()).owner;
+    let _connection = cluster.open_connection(WorkerAddress { satellite, worker: 0 }, frame);
+    for _ in 0..16 {
+        let tenure_end = cluster.schedule.get_tenure(cell, cluster.get_time()).end;
+        run_for(cluster, tenure_end - cluster.get_time() + Duration::from_secs(3));
+        let [owner, successor, _] =
+            cluster.schedule.select_voters(cell, cluster.get_time(), |_| true);
+        cluster.add_condition(owner, Condition::Stopped, Duration::from_secs(2));
+        while find_cell_holder(cluster).is_none() {
+            cluster.handle_next_event();
+        }
+        assert_eq!(find_cell_holder(cluster), Some(successor), "owner = {owner}");
+    }
 }
 
 #[test]

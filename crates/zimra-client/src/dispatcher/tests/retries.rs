@@ -152,6 +152,19 @@ fn batching_does_not_delay_a_timeout() {
 }
 
 #[test]
+fn write_outlasts_an_overload_that_ends_within_the_retry_period() {
+    for seed in 0..20 {
+        let mut harness = Harness::start(seed);
+        let (owner, overload) = (harness.tenure.owner, ErrorCode::Overloaded.into());
+        harness.get_network().set_behaviour(owner, Behaviour::Failing(overload));
+        let receiver = harness.submit_write();
+        harness.run_for(1800);
+        harness.get_network().set_behaviour(owner, Behaviour::Healthy);
+        assert!(harness.wait_for_reply(receiver).0.is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
 fn write_with_unknown_outcome_outlasts_an_overload_that_ends_other_retries() {
     let mut harness = start_with(Behaviour::Failing(ErrorCode::OutcomeUnknown.into()));
     let interrupted_write = harness.submit_write();
