@@ -11,6 +11,6 @@ Found by model testers of the clients and of upgrades on real processes; L6 part
 | L6 | A throttled source's repeated sign-up got 409. | `RateLimited` was mapped to `HandleTaken`. | It gets 429, unless the handle was free during the request. | `repeated_sign_up_of_a_throttled_source_is_not_refused_for_good` |
 
 The cost of a password change is not stored apart from its hash. So its repeat still gets 409, and changes nothing, if both the configured cost and the
-password have changed since.
+password have changed since. `password_change_can_be_repeated_after_another_one_at_a_new_cost` is expected to fail.
 
 **Cost.** Up to six more Argon2id hashes for a password change with a reused key, which counts as a wrong password. A throttled source gets 429 instead of 409 for a taken handle.

@@ -13,7 +13,7 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey};
 use super::view::{Span, Spans};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::checkpoint::checkpoint_fields;
-use crate::{Shared, Table};
+use crate::{Rules, Shared, Table};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Member {
@@ -197,6 +197,7 @@ impl Conversations {
         account: AccountKey,
         role: Role,
         sequence: u64,
+        rules: Rules,
     ) {
         let Some(group) = self.groups.get_mut(&conversation) else { return };
         match group.find_member(account) {
@@ -205,7 +206,9 @@ impl Conversations {
                 let former_member = self.former_members.remove(&(conversation, account));
                 let mut spans = former_member.map(|member| member.spans).unwrap_or_default();
                 spans.push(Span { previous_sequence: sequence - 1, last_sequence: None });
-                group.members.insert(index, Member { account, role, founder_index: 0, spans });
+                // The span of a member that the first record adds starts with those of the founders.
+                let founder_index = if rules >= Rules::V0_5 { u16::MAX } else { 0 };
+                group.members.insert(index, Member { account, role, founder_index, spans });
             }
         }
     }

@@ -195,7 +195,7 @@ fn append_change(
     let conversations = &mut state.messaging.conversations;
     match content {
         Content::MemberAdded { account, role } | Content::RoleChanged { account, role } => {
-            conversations.set_role(conversation, account, role, sequence);
+            conversations.set_role(conversation, account, role, sequence, state.clock.get_rules());
         }
         Content::MemberRemoved { account } => {
             conversations.remove_member(conversation, account, sequence);

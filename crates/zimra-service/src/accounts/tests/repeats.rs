@@ -19,6 +19,14 @@ fn create_passed_check(user: &TestUser) -> zimra_social::accounts::PasswordCheck
 
 /// Commits a change to `password`, hashed as it is with `iteration_count`, and then repeats its request.
 fn repeat_password_change(password: &str, iteration_count: u32) -> Result<Response, ErrorCode> {
+    repeat_password_change_after(password, iteration_count, |_| {})
+}
+
+fn repeat_password_change_after(
+    password: &str,
+    iteration_count: u32,
+    intervene: impl FnOnce(TestUser),
+) -> Result<Response, ErrorCode> {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
     let request = user.build_request(build_password_change(PASSWORD, password));
@@ -33,6 +41,7 @@ fn repeat_password_change(password: &str, iteration_count: u32) -> Result<Respon
         write: Some(WriteFingerprint::new(key, &"password", &password)),
     };
     cluster.block_on(holder.propose_command(user.key.cell, command)).unwrap();
+    intervene(user);
     cluster.execute_request(&request).map_err(|error| error.code)
 }
 
@@ -113,6 +122,18 @@ fn password_change_can_be_repeated_after_a_change_of_the_hash_cost() {
     assert_eq!(repeat_password_change("second password", 1), Ok(Response::Done));
     let result = repeat_password_change("second password", 2);
     assert_eq!(result, Ok(Response::Done), "the repeat was refused");
+}
+
+#[test]
+#[should_panic(expected = "the repeat was refused")]
+fn password_change_can_be_repeated_after_another_one_at_a_new_cost() {
+    let [same_cost, new_cost] = [1, 2].map(|iteration_count| {
+        repeat_password_change_after("second password", iteration_count, |user| {
+            user.execute(build_password_change("second password", "third password")).unwrap();
+        })
+    });
+    assert_eq!(same_cost, Ok(Response::Done));
+    assert_eq!(new_cost, Ok(Response::Done), "the repeat was refused");
 }
 
 #[test]

@@ -106,6 +106,24 @@ fn successor_of_the_last_admin_does_not_depend_on_home_cells() {
 }
 
 #[test]
+fn founding_member_succeeds_the_last_admin_before_the_first_added_one() {
+    let cluster = create_cluster();
+    let [admin, first, second] =
+        ["amara", "bashir", "chidi"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    for (founder, newcomer) in [(first, second), (second, first)] {
+        let conversation_id = admin.create_conversation(&[founder], Some("Group")).unwrap();
+        let account_id = newcomer.id;
+        admin
+            .execute(ConversationRequest::AddMember { conversation_id, account_id, role: None })
+            .unwrap();
+        let account_id = admin.id;
+        admin.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+        let promotion = MessageContent::RoleChanged { account: founder.id, role: Role::Admin };
+        assert_eq!(founder.list_history(conversation_id)[1].content, promotion);
+    }
+}
+
+#[test]
 fn group_message_crosses_once_to_each_satellite() {
     let cluster = create_cluster();
     let sign_up = |index| TestUser::sign_up(&cluster, &format!("user{index}"), (0.0, index as f64));
