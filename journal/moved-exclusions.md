@@ -13,3 +13,4 @@ conversation's cell which of them are others' live messages, 200 at a time.
 reads the unread records, for at most 1 s. Until later reads have finished a longer row, or while its cell is unreachable, its count can be too high.
 
 **Tests.** `loading_messages_does_not_change_the_count`, `count_is_exact_after_marking_one_of_the_oldest_messages` and `first_read_after_an_upgrade_recounts_the_row` fail without the fix.
+`first_read_after_an_upgrade_recounts_a_row_of_any_length` is expected to fail. Failing the list instead was rejected: 50,000 unread records take 250 round trips.

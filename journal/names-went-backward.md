@@ -14,7 +14,8 @@ One notice for both copies was rejected by reasoning: a large fan-out reaches fe
 **Cost.** A read that overtakes a notice waits for up to two commits. The deletion of a post sends a notice to the cells of its author's peers, so that the
 revisions stay equal. If only one of the two notices arrives before an outage, the row is `unavailable` during it.
 
-**Not covered.** A list does not see the revision of a follow that is still in flight, or of one that has ended, within a notice's delay of a rename.
+The first fix compared only active follows, with one scan of them for each row. A list now scans them once, includes ended ones, and waits for one in flight.
 
 **Tests.** `list_has_the_name_that_a_read_of_the_conversation_revealed`, `feed_has_the_name_that_a_profile_revealed`,
-`feed_omits_an_account_whose_profile_was_not_found` and `no_route_has_an_older_name_than_any_other_has_revealed` fail without the fix.
+`feed_omits_an_account_whose_profile_was_not_found`, `no_route_has_an_older_name_than_any_other_has_revealed`,
+`list_has_the_name_that_the_feed_had_before_an_unfollow` and `feed_has_the_name_that_a_list_showed_during_the_follow` fail without the fix.

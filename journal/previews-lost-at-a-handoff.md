@@ -12,3 +12,4 @@ history-9. Found by a model tester of request histories.
 ([conversation-previews.md](conversation-previews.md)). The row then keeps its numbers.
 
 **Tests.** `active_row_of_an_unreachable_cell_stays_complete_across_a_planned_handoff` fails without the fix.
+`active_row_of_an_unreachable_cell_stays_complete_across_a_failover` is expected to fail.

@@ -4,6 +4,9 @@
 //! posts in the reader's feed. Each reply with names has the version of both, which that cell commits
 //! before the reader sees the reply. A list uses its copy only while the feed's has the same revision.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::AccountSummary;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
@@ -13,7 +16,7 @@ use zimra_social::publishing::AuthorHead;
 
 use crate::Service;
 use crate::accounts::GetSummaries;
-use crate::publishing::commit_heads;
+use crate::publishing::{commit_heads, is_follow_pending};
 
 /// What a reader's cell commits about an account that a reply describes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,21 +47,40 @@ impl Service {
         Ok(summaries)
     }
 
-    /// Returns the summary of `peer` if the cell of `state` has the one that `reader` must see.
-    pub(crate) fn find_peer_summary(
+    /// Returns the summaries of those of `peers` for which the cell of `state` has the one that `reader`
+    /// must see.
+    pub(crate) fn find_peer_summaries(
         &self,
         state: &CellState,
         reader: AccountKey,
-        peer: AccountKey,
-    ) -> Option<AccountSummary> {
-        let feed_revision = state.publishing.find_feed_revision(reader.index, peer);
-        if peer.cell == state.cell {
-            let is_current =
-                feed_revision.is_none_or(|it| it == state.publishing.get_head(peer.index).revision);
-            return is_current.then(|| self.get_local_summary(state, peer.index));
+        peers: impl Iterator<Item = AccountKey>,
+    ) -> BTreeMap<AccountKey, AccountSummary> {
+        let peers = peers.filter(|&peer| !is_follow_pending(self, reader, peer));
+        let mut summaries = BTreeMap::from_iter(
+            peers.filter_map(|peer| Some((peer, self.find_summary(state, peer)?))),
+        );
+        if summaries.is_empty() {
+            return summaries;
         }
-        let is_current = feed_revision.is_none_or(|it| it == get_peer_revision(state, peer));
-        let names = find_peer_names(state, peer).filter(|_| is_current)?;
+        for (_, source) in state.publishing.feeds.get_feed(reader.index).list_sources() {
+            let Entry::Occupied(entry) = summaries.entry(source.author) else { continue };
+            let revision = match source.author.cell == state.cell {
+                true => state.publishing.get_head(source.author.index).revision,
+                false => get_peer_revision(state, source.author),
+            };
+            // The feed has shown a later name, or would go on to show an earlier one.
+            if source.revision > revision || source.is_active && source.revision < revision {
+                entry.remove();
+            }
+        }
+        summaries
+    }
+
+    fn find_summary(&self, state: &CellState, peer: AccountKey) -> Option<AccountSummary> {
+        if peer.cell == state.cell {
+            return Some(self.get_local_summary(state, peer.index));
+        }
+        let names = find_peer_names(state, peer)?;
         Some(AccountSummary {
             account_id: self.shared.cipher.encrypt_account(peer),
             handle: names.handle.to_string(),

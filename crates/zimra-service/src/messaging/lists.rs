@@ -206,6 +206,8 @@ fn select_rows(
         let bits = PagePosition { boundary, since }.to_bits();
         service.shared.cipher.encrypt_cursor(CursorKind::InboxPage, caller, bits)
     });
+    let peers = items.iter().filter_map(|(conversation, _)| conversation.find_peer(caller));
+    let mut peers = service.find_peer_summaries(&state, caller, peers);
     let deferred = &service.messaging.deferred_previews;
     let items = items.into_iter().map(|(conversation, row)| ListedRow {
         conversation,
@@ -218,9 +220,7 @@ fn select_rows(
             &row,
             deferred.get_preview(caller.cell, conversation).as_ref(),
         ),
-        peer: conversation
-            .find_peer(caller)
-            .and_then(|it| service.find_peer_summary(&state, caller, it)),
+        peer: conversation.find_peer(caller).and_then(|it| peers.remove(&it)),
     });
     let since_cursor = encrypt_cursor(service, caller, since);
     Ok(SyncPage { items: items.collect(), next_cursor, since_cursor, has_more })

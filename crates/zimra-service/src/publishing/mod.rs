@@ -43,6 +43,7 @@ use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
+pub(crate) use pending_follows::is_follow_pending;
 use posts::StorePost;
 use readers::ActiveReaders;
 use relations::ReadHead;

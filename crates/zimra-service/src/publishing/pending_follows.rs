@@ -9,6 +9,8 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use zimra_protocol::AccountKey;
 
+use crate::Service;
+
 /// A follower and an author.
 type FollowKey = (AccountKey, AccountKey);
 
@@ -54,4 +56,13 @@ impl Drop for FollowGuard<'_> {
             entries.remove(&self.key);
         }
     }
+}
+
+/// Returns whether a follow of `author` by `follower` may yet commit an older head.
+pub(crate) fn is_follow_pending(
+    service: &Service,
+    follower: AccountKey,
+    author: AccountKey,
+) -> bool {
+    service.publishing.pending_follows.0.borrow().contains_key(&(follower, author))
 }

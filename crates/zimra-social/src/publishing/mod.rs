@@ -105,11 +105,6 @@ impl Publishing {
             && self.feeds.get_feed(follower.index).find_active_source(author).is_some()
     }
 
-    /// Returns the revision at which the feed of the account `index` shows `author`, if it follows that.
-    pub fn find_feed_revision(&self, index: u32, author: AccountKey) -> Option<u32> {
-        self.feeds.get_feed(index).find_active_source(author).map(|(_, source)| source.revision)
-    }
-
     /// Returns whether the local account `index` blocks `other`.
     pub fn is_blocking(&self, index: u32, other: AccountKey) -> bool {
         self.blocks.is_blocking(index, other)

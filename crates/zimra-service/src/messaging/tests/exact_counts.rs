@@ -120,3 +120,22 @@ fn first_read_after_an_upgrade_recounts_the_row() {
         assert_eq!(get_listed_count(reader), LIVE_COUNT - 10);
     }
 }
+
+#[test]
+#[should_panic(expected = "the first list has the count of the earlier release")]
+fn first_read_after_an_upgrade_recounts_a_row_of_any_length() {
+    const MESSAGE_COUNT: u64 = 5000;
+    let cluster = create_cluster();
+    cluster.set_old_rules(true);
+    let (sender, reader, conversation_id) = create_far_pair(&cluster);
+    (0..MESSAGE_COUNT).for_each(|_| drop(sender.send_text(conversation_id, "hello").unwrap()));
+    let sequence = MESSAGE_COUNT - 1;
+    sender.execute(ConversationRequest::DeleteMessage { conversation_id, sequence }).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    cluster.set_old_rules(false);
+    cluster.move_lease(reader.key.cell);
+    cluster.advance_time(DELIVERY_TIME);
+    let counts = [(); 3].map(|()| get_listed_count(reader));
+    assert_eq!(counts[2], MESSAGE_COUNT - 1);
+    assert_eq!(counts[0], MESSAGE_COUNT - 1, "the first list has the count of the earlier release");
+}

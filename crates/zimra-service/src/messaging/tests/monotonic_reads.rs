@@ -1,7 +1,9 @@
 //! A list never loses a title, name or last message that the same account has read.
 
+use futures::FutureExt;
 use zimra_protocol::api::{AccountRequest, ConversationKind, PageQuery, Post};
 use zimra_protocol::codec::Encoded;
+use zimra_social::publishing::DeliverHead;
 
 use super::*;
 
@@ -164,4 +166,84 @@ fn no_route_has_an_older_name_than_any_other_has_revealed() {
             }
         }
     }
+}
+
+/// Returns a reader, a peer in another cell with one post, and their conversation.
+fn create_posting_peer(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, ConversationId) {
+    let reader = TestUser::sign_up(cluster, "amara", LAGOS);
+    let peer = TestUser::sign_up(cluster, "bashir", DHAKA);
+    let conversation_id = reader.create_conversation(&[peer], None).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    peer.execute(PostRequest::CreatePost { text: "post".into(), reply_to: None }).unwrap();
+    (reader, peer, conversation_id)
+}
+
+fn set_new_name(user: TestUser) {
+    user.execute(AccountRequest::UpdateProfile { display_name: Some("New".into()), bio: None })
+        .unwrap();
+}
+
+#[test]
+fn list_has_the_name_that_the_feed_had_before_an_unfollow() {
+    let cluster = create_cluster();
+    let (reader, peer, conversation_id) = create_posting_peer(&cluster);
+    let set_following = |is_following| {
+        reader.execute(PostRequest::SetFollowing { account_id: peer.id, is_following }).unwrap()
+    };
+    set_following(true);
+    cluster.advance_time(10 * DELIVERY_TIME);
+    peer.drop_notices(DELIVERY_TIME, || set_new_name(peer));
+    // The feed's notice arrives, as with a later post, while that of the names awaits its retry.
+    let head = cluster.get_state(peer.key.cell).publishing.get_head(peer.key.index);
+    let followers =
+        cluster.get_state(reader.key.cell).publishing.feeds.list_followers(peer.key).collect();
+    let (holder, command) =
+        (cluster.get_holder(reader.key.cell), DeliverHead { author: peer.key, head, followers });
+    cluster.block_on(holder.propose_command(reader.key.cell, command)).unwrap();
+    set_following(false);
+    assert_eq!(read_name(reader, peer, conversation_id, Route::List).unwrap(), "New");
+}
+
+#[test]
+fn feed_has_the_name_that_a_list_showed_during_the_follow() {
+    let cluster = create_cluster();
+    let (reader, peer, conversation_id) = create_posting_peer(&cluster);
+    // Another follower leaves the post with the old name in the holder's cache.
+    let other = TestUser::sign_up(&cluster, "chidi", LAGOS);
+    let follow = PostRequest::SetFollowing { account_id: peer.id, is_following: true };
+    other.execute(follow.clone()).unwrap();
+    read_name(other, peer, conversation_id, Route::Feed);
+    // The follow reads the head, and is not polled again until the new name has arrived.
+    let follow = reader.build_request(follow);
+    let mut follow = Box::pin(cluster.send_request(&follow));
+    assert!(follow.as_mut().now_or_never().is_none());
+    cluster.advance_time(DELIVERY_TIME / 10);
+    set_new_name(peer);
+    cluster.advance_time(2 * DELIVERY_TIME);
+    let (position, allow_unresolved) = (SyncPosition::Newest, false);
+    let list = reader.build_request(ConversationRequest::ListConversations {
+        position,
+        limit: 1,
+        allow_unresolved,
+    });
+    let mut list = Box::pin(cluster.send_request(&list).fuse());
+    let early_page = list.as_mut().now_or_never();
+    peer.set_cell_reachable(early_page.is_none());
+    cluster.block_on(follow).unwrap();
+    early_page.unwrap_or_else(|| cluster.block_on(list)).unwrap();
+    assert_eq!(read_name(reader, peer, conversation_id, Route::Feed).unwrap(), "New");
+}
+
+#[test]
+#[should_panic(expected = "the row lost its title")]
+fn active_row_of_an_unreachable_cell_stays_complete_across_a_failover() {
+    let cluster = create_cluster();
+    let (admin, member, conversation_id) = create_far_group(&cluster);
+    for _ in 0..5 {
+        admin.send_text(conversation_id, "hello").unwrap();
+        cluster.advance_time(DELIVERY_TIME / 2);
+    }
+    [admin, member].iter().for_each(|user| user.set_cell_reachable(false));
+    cluster.move_lease(member.key.cell);
+    assert_eq!(get_listed_kind(member), build_group_kind("Old"), "the row lost its title");
 }

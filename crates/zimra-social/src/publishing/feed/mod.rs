@@ -453,7 +453,8 @@ impl Feed {
         boundaries.rev().map(|boundary| to_ring_index(boundary + 1))
     }
 
-    fn list_sources(&self) -> impl Iterator<Item = (u16, Source)> {
+    /// Returns all sources with their slots, including those of ended follows.
+    pub fn list_sources(&self) -> impl Iterator<Item = (u16, Source)> {
         (0..=u16::MAX).zip(self.sources.iter().map(Source::from_row))
     }
 
