@@ -11,3 +11,9 @@ clients-5. Found by a model tester of the clients.
 Through a terminal, whose reads have 4 s, a first batch of over 3 s still got 503. So the first frame now waits for no record. It still waits for archived changes, because that read finds an expired cursor, and the 410 must precede the stream.
 
 **Tests.** `stream_opens_although_every_satellite_confirms_slowly` and `first_frame_of_a_stream_waits_for_no_record` fail without the fixes.
+
+## The second was lost
+
+web5-7. A model tester found that one paused satellite takes a first batch beyond those 3 s. The client now keeps the first subscription when it starts another, and uses whichever
+answers first, so a batch has the whole timeout. In the script, the streams opened, at least one only at its third attempt. A batch that takes over 4 s still gets 503 through a terminal.
+`first_batch_may_take_the_whole_timeout` fails without the fix.

@@ -4,7 +4,8 @@
 //! The holder turns entries into [`Notice`]s from the current state, and sends them.
 //!
 //! An entry leaves the queue only by a [`Settle`] command, which in the same step moves every
-//! destination that did not commit its notice to the backlog. A backlog entry leaves only once its
+//! destination that did not commit its notice to the backlog, or by a [`RemoveEntries`] that follows
+//! such a step. A backlog entry leaves only once its
 //! destination has committed. So every published version reaches every destination at least once,
 //! across any change of holder, and an unreachable cell holds back no other. Notices may be
 //! duplicated and reordered: applying them must be idempotent and commutative.
@@ -145,11 +146,21 @@ pub struct DateEntries {
     pub time: Timestamp,
 }
 
+/// Removes entries that are delivered or deferred, although an earlier one is not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveEntries {
+    /// The queue.
+    pub class: DeliveryClass,
+    /// In ascending order.
+    pub positions: Vec<u64>,
+}
+
 define_requests! {
     Outbox: Command -> Outcome {
         ApplyNotices -> (),
         Settle -> (),
         DateEntries -> (),
+        RemoveEntries -> (),
     }
 }
 
@@ -381,6 +392,11 @@ pub(crate) fn apply_command(
         Command::DateEntries(command) => {
             state.outbox.date_entries(command);
             Outcome::DateEntries(())
+        }
+        Command::RemoveEntries(RemoveEntries { class, positions }) => {
+            let entries = &mut state.outbox.get_queue_mut(class).entries;
+            entries.retain(|position| positions.binary_search(position).is_err());
+            Outcome::RemoveEntries(())
         }
     }
 }

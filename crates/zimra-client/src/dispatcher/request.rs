@@ -64,6 +64,8 @@ pub(super) struct PendingRequest {
     transmission_count: u32,
     refusal_count: u32,
     last_refusal: Option<Box<Error>>,
+    /// That of the last retry signal.
+    retry_after_ms: u32,
     trace: RetryTrace,
 }
 
@@ -90,6 +92,7 @@ impl PendingRequest {
             transmission_count: 0,
             refusal_count: 0,
             last_refusal: None,
+            retry_after_ms: 0,
             trace: RetryTrace::default(),
         }
     }
@@ -222,6 +225,7 @@ impl PendingRequest {
         let now = context.now.monotonic;
         let elapsed = now - self.started_at;
         self.trace.signal_count += 1;
+        self.retry_after_ms = error.retry_after_ms;
         // An attempt that timed out has already waited, so the backoff starts at the first signal.
         let (_, first_signal_time) = *self.trace.first_signal.get_or_insert((error.code, elapsed));
         let mut delay =
@@ -283,8 +287,10 @@ impl PendingRequest {
                 "the write was not confirmed within {timeout_ms} ms and may have been saved; \
                  retry it with the same idempotency key"
             );
-            let delay_ms = self.last_refusal.map_or(0, |refusal| refusal.retry_after_ms);
-            Error { retry_after_ms: delay_ms, ..Error::new(ErrorCode::OutcomeUnknown, detail) }
+            Error {
+                retry_after_ms: self.retry_after_ms,
+                ..Error::new(ErrorCode::OutcomeUnknown, detail)
+            }
         } else if let Some(refusal) = self.last_refusal {
             *refusal
         } else {

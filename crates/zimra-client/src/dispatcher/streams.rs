@@ -1,7 +1,7 @@
 //! [`Streams`]: keeps each event stream subscribed on some satellite.
 //!
-//! A stream has at most one current subscription, and frames of earlier ones are ignored. Each
-//! subscription starts at the cursor of the last batch accepted. So the reader gets every event
+//! A stream accepts batches from one subscription at a time: the first frame of one ends any other.
+//! Each subscription starts at the cursor of the last batch accepted. So the reader gets every event
 //! once, however often the stream moves.
 
 use std::collections::hash_map::Entry;
@@ -45,7 +45,7 @@ struct Subscription {
     state: SubscriptionState,
 }
 
-/// The key of each stream, by the frame id of its current subscription.
+/// The key of each stream, by the frame ids of its subscriptions.
 type KeyIndex = FxHashMap<u64, u64>;
 
 pub(super) struct Stream {
@@ -59,6 +59,8 @@ pub(super) struct Stream {
     /// The deadline for the first batch, until that arrives.
     open_deadline: Option<MonotonicTime>,
     subscription: Option<Subscription>,
+    /// An earlier subscription whose first frame is late, and may still arrive first.
+    late_subscription: Option<Subscription>,
     subscribe_at: MonotonicTime,
     /// When the current subscription was created.
     subscribed_at: MonotonicTime,
@@ -83,6 +85,7 @@ impl Stream {
             is_paused: false,
             open_deadline: Some(open_deadline),
             subscription: None,
+            late_subscription: None,
             subscribe_at: NEVER,
             subscribed_at: NEVER,
             confirmation_timeout: CONFIRMATION_TIMEOUT,
@@ -128,17 +131,21 @@ impl Stream {
     }
 
     fn unsubscribe<N: Network>(&mut self, keys: &mut KeyIndex, context: &mut Context<N>) {
-        if let Some(Subscription { id, satellite, state }) = self.take_subscription(keys)
-            && state != SubscriptionState::AwaitingConnection
-        {
-            context.try_send(satellite, &ClientFrame::Unsubscribe { id });
-        }
+        cancel_subscription(self.subscription.take(), keys, context);
     }
 
-    fn take_subscription(&mut self, keys: &mut KeyIndex) -> Option<Subscription> {
-        let subscription = self.subscription.take()?;
-        keys.remove(&subscription.id);
-        Some(subscription)
+    /// Ends every subscription but `id`.
+    fn select_subscription<N: Network>(
+        &mut self,
+        id: u64,
+        keys: &mut KeyIndex,
+        context: &mut Context<N>,
+    ) {
+        if let Some(winner) = self.late_subscription.filter(|it| it.id == id) {
+            self.late_subscription = self.subscription.replace(winner);
+            self.failed_satellites.clear();
+        }
+        cancel_subscription(self.late_subscription.take(), keys, context);
     }
 
     fn get_satellite(&self) -> Option<SatelliteId> {
@@ -206,10 +213,24 @@ impl Stream {
             if is_sent {
                 self.confirmation_timeout = MAX_CONFIRMATION_TIMEOUT
                     .min(self.confirmation_timeout * CONFIRMATION_TIMEOUT_FACTOR);
+                self.late_subscription =
+                    self.late_subscription.or_else(|| self.subscription.take());
             }
             self.failed_satellites.push(satellite);
         }
         self.subscribe(key, keys, context);
+    }
+}
+
+fn cancel_subscription<N: Network>(
+    subscription: Option<Subscription>,
+    keys: &mut KeyIndex,
+    context: &mut Context<N>,
+) {
+    let Some(Subscription { id, satellite, state }) = subscription else { return };
+    keys.remove(&id);
+    if state != SubscriptionState::AwaitingConnection {
+        context.try_send(satellite, &ClientFrame::Unsubscribe { id });
     }
 }
 
@@ -239,6 +260,7 @@ impl Streams {
     pub(super) fn close_stream<N: Network>(&mut self, key: u64, context: &mut Context<N>) {
         let Some(mut stream) = self.streams.remove(&key) else { return };
         stream.unsubscribe(&mut self.keys, context);
+        cancel_subscription(stream.late_subscription, &mut self.keys, context);
         if let Some(account_id) = stream.account_id
             && let Entry::Occupied(mut stream_count) = self.stream_counts.entry(account_id)
         {
@@ -266,6 +288,7 @@ impl Streams {
             (*stream_count, stream.account_id) = (*stream_count + 1, Some(account_id));
         }
         let is_expected_by_reader = stream.is_opening() || !batch.events.is_empty();
+        stream.select_subscription(id, &mut self.keys, context);
         stream.confirm_subscription(context);
         if stream.batches.is_full() {
             // The batch is discarded. The next subscription starts before it.
@@ -292,6 +315,9 @@ impl Streams {
         if !error.code.is_retryable() || error.code == ErrorCode::RateLimited && stream.is_opening()
         {
             return self.fail_stream(key, error, context);
+        }
+        if let late @ Some(_) = stream.late_subscription.take_if(|it| it.id == id) {
+            return cancel_subscription(late, &mut self.keys, context);
         }
         let now = context.now.monotonic;
         let stalled = stream
@@ -324,8 +350,11 @@ impl Streams {
         context: &mut Context<N>,
     ) {
         for stream in self.streams.values_mut() {
-            if stream.get_satellite() == Some(satellite) {
-                stream.take_subscription(&mut self.keys);
+            if let Some(late) = stream.late_subscription.take_if(|it| it.satellite == satellite) {
+                self.keys.remove(&late.id);
+            }
+            if let Some(current) = stream.subscription.take_if(|it| it.satellite == satellite) {
+                self.keys.remove(&current.id);
                 stream.schedule_move(delays.clone(), context);
             }
         }

@@ -83,6 +83,8 @@ struct Class<T> {
     run_queue_wait: Duration,
     /// The turns between which waits have been too long, with no gap of `BURST_DURATION`.
     congestion: Option<Range<MonotonicTime>>,
+    /// The turn of `congestion` in which the queue was first found standing.
+    standing_since: Option<MonotonicTime>,
 }
 
 impl<T> Class<T> {
@@ -98,8 +100,13 @@ impl<T> Class<T> {
     }
 
     /// Returns for how long waits have been too long beyond `burst_duration`, if they have.
-    fn get_standing_time(&self, burst_duration: Duration) -> Option<Duration> {
-        self.congestion.as_ref().and_then(|it| (it.end - it.start).checked_sub(burst_duration))
+    /// A `burst_duration` that falls does not make the time in which nothing was shed count.
+    fn update_standing_time(&mut self, burst_duration: Duration) -> Option<Duration> {
+        let Some(Range { start, end }) = self.congestion else {
+            self.standing_since = None;
+            return None;
+        };
+        (end - start >= burst_duration).then(|| end - *self.standing_since.get_or_insert(end))
     }
 
     fn refuse_overdue(&mut self, now: MonotonicTime, is_standing: bool, mut refuse: impl FnMut(T)) {
@@ -148,6 +155,7 @@ impl<T> Admission<T> {
             quota: 0.0,
             run_queue_wait: Duration::ZERO,
             congestion: None,
+            standing_since: None,
         };
         Self {
             classes: WorkClass::ALL.map(create_class),
@@ -227,7 +235,7 @@ impl<T> Admission<T> {
         let do_reads_wait = self.classes[WorkClass::CachedRead as usize].congestion.is_some();
         for (class, name) in self.classes.iter_mut().zip(WorkClass::ALL) {
             let burst_count = if name == WorkClass::Write && do_reads_wait { 2 } else { 1 };
-            let standing_time = class.get_standing_time(BURST_DURATION * burst_count);
+            let standing_time = class.update_standing_time(BURST_DURATION * burst_count);
             let is_standing = is_network_congested || standing_time.is_some();
             // Clients batch for this long too, which must outlast the queue and its measurement.
             let delay = standing_time.unwrap_or_default().max(2 * queue_delay);

@@ -256,3 +256,11 @@ fn light_worker_of_a_collapsing_machine_serves_a_burst_and_then_only_cached_read
     assert!((20..=22).contains(&writes.started_count), "{}", writes.started_count);
     assert_eq!(reads.started_count, 400);
 }
+
+#[test]
+fn retry_delay_omits_the_time_in_which_writes_were_not_yet_shed() {
+    let mut model = Model::new();
+    model.run_load(2, [(Write, 22_000), (CachedRead, 100_000)]);
+    model.run_load(2, [(Write, 40_000), (CachedRead, 0)]);
+    assert!(model.retry_delay < 2 * BURST_DURATION, "{:?}", model.retry_delay);
+}

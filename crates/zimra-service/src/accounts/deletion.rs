@@ -5,16 +5,17 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::future::join;
+use futures::{FutureExt, StreamExt, stream};
 use rustc_hash::FxHashMap;
 use zimra_protocol::api::{Password, Request};
-use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, MonotonicTime};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MonotonicTime};
 use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
 
 use super::passwords::{get_confirmation_hash, hash_confirmation, verify_password};
 use super::{admit_request, decrypt_session};
 use crate::Service;
-use crate::messaging::EraseSender;
+use crate::messaging::{ERASURE_CALL_INTERVAL, EraseSender};
 use crate::results::WriteRequest;
 use crate::steps::STEP_ITEM_COUNT;
 
@@ -81,19 +82,29 @@ pub(crate) fn check_erasure_backlog(service: &Service, cell: CellId) -> Result<(
 /// Takes one step for each deleted account of `cell` and each of its conversations. So the newest
 /// messages of all conversations go first, and a failure holds back no other step.
 pub(crate) async fn erase_accounts(service: &Service, cell: CellId) -> Result<(), Error> {
-    let (indexes, conversations) = {
+    let conversations = {
         let erasures = &service.host.read_cell(cell)?.erasures;
-        let indexes = Vec::from_iter(erasures.accounts.iter().map(|(&index, _)| index));
-        (indexes, Vec::from_iter(erasures.conversations.iter().map(|(&key, &next)| (key, next))))
+        Vec::from_iter(erasures.conversations.iter().map(|(&key, &next)| (key, next)))
     };
-    let mut results = Vec::new();
-    for index in indexes {
-        results.push(erase_local_data(service, cell, index).await);
-    }
-    let steps = stream::iter(conversations).map(|((index, conversation), end_sequence)| {
-        erase_page(service, AccountKey { cell, index }, conversation, end_sequence)
+    let call_count = conversations.len().min(STEP_ITEM_COUNT) as u32;
+    let calls = conversations.into_iter().map(|((index, conversation), end_sequence)| {
+        let sender = AccountKey { cell, index };
+        EraseSender { conversation, sender, end_sequence, call_count }
     });
-    results.extend(steps.buffer_unordered(STEP_ITEM_COUNT).collect::<Vec<_>>().await);
+    let start = service.host.get_time().monotonic;
+    let steps = stream::iter(calls.zip(0..)).map(async |(call, index)| {
+        service.host.sleep_until(start + ERASURE_CALL_INTERVAL * index).await;
+        erase_page(service, call).await
+    });
+    let page_results = steps.buffer_unordered(STEP_ITEM_COUNT).collect::<Vec<_>>().shared();
+    // Follower counts are due within 10 s, so the local steps go on while the conversations wait.
+    let local_steps = async {
+        while erase_local_data(service, cell).await? && page_results.peek().is_none() {}
+        Ok(())
+    };
+    let has_local_data = !service.host.read_cell(cell)?.erasures.accounts.is_empty();
+    let (local_result, mut results) = join(local_steps, page_results.clone()).await;
+    results.extend(has_local_data.then_some(local_result));
     // `Overloaded` waits for an archiver or an outbox, each of which reports its own stall.
     let is_failure =
         |it: &Result<(), Error>| it.as_ref().is_err_and(|it| it.code != ErrorCode::Overloaded);
@@ -106,23 +117,21 @@ pub(crate) async fn erase_accounts(service: &Service, cell: CellId) -> Result<()
     results.into_iter().collect()
 }
 
-async fn erase_local_data(service: &Service, cell: CellId, index: u32) -> Result<(), Error> {
-    check_erasure_backlog(service, cell)?;
-    service.propose_in_background(cell, EraseAccountData(index)).await
+/// Takes one step for each account that has posts or follows left. Returns whether there was any.
+async fn erase_local_data(service: &Service, cell: CellId) -> Result<bool, Error> {
+    let indexes =
+        Vec::from_iter(service.host.read_cell(cell)?.erasures.accounts.iter().map(|it| *it.0));
+    for &index in &indexes {
+        check_erasure_backlog(service, cell)?;
+        service.propose_in_background(cell, EraseAccountData(index)).await?;
+    }
+    Ok(!indexes.is_empty())
 }
 
-async fn erase_page(
-    service: &Service,
-    sender: AccountKey,
-    conversation: ConversationKey,
-    end_sequence: u64,
-) -> Result<(), Error> {
+async fn erase_page(service: &Service, call: EraseSender) -> Result<(), Error> {
+    let EraseSender { conversation, sender, .. } = call;
     let home_cell = conversation.get_home_cell();
-    let call = async {
-        service
-            .call_monitored_cell(home_cell, EraseSender { conversation, sender, end_sequence })
-            .await
-    };
+    let call = service.call_monitored_cell(home_cell, call);
     let first_erased_sequence =
         service.skip_if_unreachable(home_cell, call).await?.ok_or(ErrorCode::Unavailable)?;
     let command = RecordErasure { index: sender.index, conversation, first_erased_sequence };

@@ -3,7 +3,7 @@
 use zimra_protocol::{AccountKey, Error, ErrorCode};
 use zimra_social::streams::StreamKey;
 
-use crate::Service;
+use crate::{RETRY_DELAY, Service};
 
 /// A partition whose tail has this size refuses messages and posts.
 pub(super) const APPEND_LIMIT_BYTES: usize = 192 * 1024 * 1024;
@@ -30,7 +30,7 @@ fn check_tail_size(service: &Service, stream: StreamKey, limit_bytes: usize) -> 
     if partition.is_some_and(|partition| partition.tail_bytes >= limit_bytes) {
         let detail =
             format!("the cell has {limit_bytes} bytes of records that wait for the archive");
-        return Err(Error::new(ErrorCode::Overloaded, detail));
+        return Err(Error::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_DELAY));
     }
     Ok(())
 }

@@ -44,7 +44,7 @@ pub use events::StreamRequest;
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
 pub(crate) use notices::{Attachment, accept_attachment, build_envelopes, complete_notice};
-pub(crate) use sender_erasure::EraseSender;
+pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender};
 pub(crate) use used_keys::is_key_used;
 
 use crate::Service;

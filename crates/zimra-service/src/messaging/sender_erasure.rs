@@ -2,7 +2,8 @@
 //!
 //! Each erasure updates the inbox of every member, on every replica. So a call proposes a bounded
 //! number of inbox updates at a time, and all calls of a worker share one rate, however many accounts
-//! and conversations they are for. A call ends with the commit of its last step.
+//! and conversations they are for. The concurrent calls of one cell share that rate too, because
+//! conversations on many workers can have their members in one cell.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -23,6 +24,9 @@ use crate::outbox::check_capacity;
 const STEP_UPDATE_COUNT: usize = 1024;
 /// The time that the schedule gives one inbox update, which is several times what it takes.
 const UPDATE_INTERVAL: Duration = Duration::from_micros(5);
+/// The calls of one cell start this far apart, because each begins with a step.
+pub(crate) const ERASURE_CALL_INTERVAL: Duration =
+    UPDATE_INTERVAL.saturating_mul(STEP_UPDATE_COUNT as u32);
 /// A call starts no step later than this, so that it answers before its caller's timeout. It
 /// covers one step for each concurrent call of one cell.
 const MAX_CALL_DURATION: Duration = Duration::from_millis(700);
@@ -39,12 +43,15 @@ pub struct EraseSender {
     pub(crate) sender: AccountKey,
     /// It is `u64::MAX` in the first call.
     pub(crate) end_sequence: u64,
+    /// The calls that the cell of `sender` makes at once.
+    pub(crate) call_count: u32,
 }
 
 pub(super) async fn erase_page(service: &Service, call: &EraseSender) -> Result<u64, Error> {
-    let EraseSender { conversation, sender, end_sequence } = *call;
+    let EraseSender { conversation, sender, end_sequence, call_count } = *call;
     let cell = conversation.get_home_cell();
-    let deadline = service.host.get_time().monotonic + MAX_CALL_DURATION;
+    let mut end = service.host.get_time().monotonic;
+    let deadline = end + MAX_CALL_DURATION;
     let inbox_count =
         service.host.read_cell(cell)?.messaging.conversations.count_participants(conversation);
     let step_length = (STEP_UPDATE_COUNT / inbox_count.max(1)).clamp(1, MAX_PAGE_ITEMS as usize);
@@ -67,16 +74,21 @@ pub(super) async fn erase_page(service: &Service, call: &EraseSender) -> Result<
     let sequences = Vec::from_iter(messages.map(|(sequence, _)| sequence));
     let mut erasures = Vec::new();
     for (index, step) in sequences.rchunks(step_length).enumerate() {
-        if index > 0 && admit_step().await.is_err() {
+        if index > 0 && end < deadline {
+            service.host.sleep_until(end).await;
+        }
+        if index > 0 && (end >= deadline || admit_step().await.is_err()) {
             next_sequence = step[step.len() - 1] + 1;
             break;
         }
+        end = end + UPDATE_INTERVAL * call_count * (step.len() * inbox_count) as u32;
         let now = service.host.get_time().wall;
         erasures.extend(step.iter().map(|&sequence| {
             service.propose_command(cell, EraseMessage { conversation, sequence, now })
         }));
     }
     try_join_all(erasures).await?;
+    service.host.sleep_until(end.min(deadline)).await;
     Ok(next_sequence)
 }
 

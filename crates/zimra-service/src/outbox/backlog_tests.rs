@@ -49,13 +49,18 @@ fn rename_group(
     conversation_id: ConversationId,
     count: usize,
 ) -> Result<(), ErrorCode> {
-    let service = admin.cluster.get_access_service();
-    let requests = Vec::from_iter((0..count).map(|_| {
+    rename_groups(&[(admin, conversation_id)], count)
+}
+
+fn rename_groups(groups: &[(TestUser, ConversationId)], count: usize) -> Result<(), ErrorCode> {
+    let cluster = groups[0].0.cluster;
+    let renames = groups.iter().flat_map(|group| std::iter::repeat_n(group, count));
+    let service = cluster.get_access_service();
+    let requests = Vec::from_iter(renames.map(|&(admin, conversation_id)| {
         let title = format!("{:?}", service.generate_random_bytes::<8>());
         admin.build_request(ConversationRequest::SetTitle { conversation_id, title })
     }));
-    let results = requests.iter().map(|request| admin.cluster.send_request(request));
-    let results = admin.cluster.block_on(join_all(results));
+    let results = cluster.block_on(join_all(requests.iter().map(|it| cluster.send_request(it))));
     results.into_iter().try_for_each(|result| result.map(drop).map_err(|error| error.code))
 }
 
@@ -304,4 +309,47 @@ fn backlog_of_one_account_stops_no_change_to_the_group_of_another() {
         rename_group(other, other_group, 1).unwrap();
         cluster.advance_time(Duration::from_secs(3));
     }
+}
+
+#[test]
+fn bursts_of_many_accounts_drain_across_handoffs() {
+    const CHANGE_COUNT: usize = 100;
+    let cluster = create_cluster();
+    let members = create_members(&cluster, 1000);
+    let admins = (0..9).map(|index| TestUser::sign_up(&cluster, &format!("admin{index}"), LAGOS));
+    let groups = Vec::from_iter(admins.map(|admin| (admin, create_group(admin, &members))));
+    let (&(admin, last_group), groups) = groups.split_last().unwrap();
+    rename_groups(groups, CHANGE_COUNT).unwrap();
+    // The cell has seconds of work, so a further account gets one change at a time.
+    assert_eq!(rename_group(admin, last_group, CHANGE_COUNT), Err(ErrorCode::Overloaded));
+    for satellite in 10..14 {
+        cluster.advance_time(Duration::from_secs(3));
+        cluster.move_lease_to(admin.key.cell, SatelliteId(satellite));
+    }
+    cluster.advance_time(Duration::from_secs(1));
+    assert_eq!(get_age(admin), Duration::ZERO);
+    assert_eq!(get_row(members[0], last_group), (1, 0));
+    for &(_, group) in groups {
+        assert!(members.iter().all(|&it| get_row(it, group) == (CHANGE_COUNT as u64, 0)));
+    }
+}
+
+#[test]
+fn message_overtakes_the_deletions_of_its_group() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let members = create_members(&cluster, 1000);
+    let conversation_id = create_group(admin, &members);
+    let send = || ConversationRequest::SendMessage { conversation_id, text: "a".into() };
+    (0..400).for_each(|_| drop(admin.execute(send()).unwrap()));
+    cluster.advance_time(Duration::from_secs(10));
+    let requests = Vec::from_iter((1..=400).map(|sequence| {
+        admin.build_request(ConversationRequest::DeleteMessage { conversation_id, sequence })
+    }));
+    let results = cluster.block_on(join_all(requests.iter().map(|it| cluster.send_request(it))));
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    admin.execute(send()).unwrap();
+    cluster.advance_time(Duration::from_secs(1));
+    assert_eq!(get_row(members[0], conversation_id).0, 401);
+    assert!(get_age(admin) > Duration::ZERO);
 }

@@ -10,11 +10,15 @@ use std::time::Duration;
 use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
 use zimra_social::outbox::DeliveryClass;
 
+use super::budget::NOTICE_COST;
 use super::fair_queue::Flow;
-use crate::Service;
+use crate::{RETRY_DELAY, Service};
 
 /// The time for which the entries before a new one may have waited for their first attempt.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+/// The cost that a worker sends in a few seconds. Many accounts can queue far more than that within
+/// `MAX_WAIT`, so beyond it each may have only one waiting topic.
+const MAX_WAITING_COST: usize = 4 * 1024 * 1024;
 /// The backlog that a destination which answers must work off before it is sent more.
 const MAX_DESTINATION_ENTRY_COUNT: usize = 4096;
 /// The backlog, about 12 MB, from which a queue takes no more from the flows that have filled it.
@@ -33,16 +37,30 @@ pub(crate) fn check_capacity(
     check_wait(service, conversation)?;
     let cell = conversation.get_home_cell();
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
-    let destinations = state.messaging.conversations.list_member_cells(conversation);
+    let conversations = &state.messaging.conversations;
+    let destinations = Vec::from_iter(conversations.list_member_cells(conversation));
+    let topic_cost =
+        NOTICE_COST * destinations.len() + conversations.count_participants(conversation);
+    if let Some(source) = service.outbox.get_pump(DeliveryClass::Interactive).get_source(cell)
+        && source.borrow().count_waiting_topics() * topic_cost > MAX_WAITING_COST
+        && !source.borrow_mut().reserve_topic(conversation, service.host.get_time().monotonic)
+    {
+        return Err(create_overloaded_error());
+    }
     check_backlog(service, cell, DeliveryClass::Interactive, Some(conversation), destinations)
 }
 
 /// Returns `Overloaded` while a new topic of `conversation` would follow one that is overdue.
 pub(crate) fn check_wait(service: &Service, conversation: ConversationKey) -> Result<(), Error> {
-    let pump = service.outbox.get_pump(DeliveryClass::Interactive);
-    let source = pump.get_source(conversation.get_home_cell());
+    let (cell, class) = (conversation.get_home_cell(), DeliveryClass::Interactive);
+    let source = service.outbox.get_pump(class).get_source(cell);
     let wait_start = source.and_then(|source| source.borrow().find_wait_start(conversation));
-    let is_overdue = |time| service.host.get_time().monotonic - time > MAX_WAIT;
+    let is_overdue = |(position, read_at)| {
+        // An entry has a time if it was already late on an earlier holder.
+        let entry_time =
+            service.host.peek_cell(cell).and_then(|it| it.outbox.find_entry_time(class, position));
+        service.host.get_time().monotonic - read_at > MAX_WAIT || entry_time.is_some()
+    };
     if wait_start.is_some_and(is_overdue) { Err(create_overloaded_error()) } else { Ok(()) }
 }
 
@@ -81,4 +99,5 @@ pub(crate) fn check_backlog(
 
 fn create_overloaded_error() -> Error {
     Error::new(ErrorCode::Overloaded, "earlier changes have yet to reach other cells")
+        .with_retry_after(RETRY_DELAY)
 }

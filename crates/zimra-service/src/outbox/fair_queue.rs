@@ -1,7 +1,8 @@
 //! [`FairQueue`]: the topics of one cell that wait for their first attempt.
 //!
 //! Each account's topics leave in order, and the accounts take turns. So one account's burst delays
-//! another's topic by at most one of its own.
+//! another's topic by at most one of its own. Its deletions take separate turns, because one erasure
+//! publishes many at once, and new messages would wait for all of them.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +12,7 @@ use zimra_protocol::{AccountKey, ConversationKey};
 use zimra_social::outbox::{Topic, Versions};
 use zimra_social::{messaging, publishing};
 
-/// Identifies the topics that leave in order.
+/// Identifies the topics of one account.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Flow {
     /// The groups that this account created.
@@ -69,17 +70,24 @@ impl FirstAttempt {
     }
 }
 
+/// A flow, and whether these are its deletions.
+type QueueKey = (Flow, bool);
+
 #[derive(Default)]
 pub(super) struct FairQueue {
     topics: BTreeMap<Topic, FirstAttempt>,
     /// No flow is empty.
-    flows: FxHashMap<Flow, VecDeque<Topic>>,
-    flow_order: VecDeque<Flow>,
+    flows: FxHashMap<QueueKey, VecDeque<Topic>>,
+    flow_order: VecDeque<QueueKey>,
 }
 
 impl FairQueue {
     pub(super) fn is_empty(&self) -> bool {
         self.topics.is_empty()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.topics.len()
     }
 
     /// Adds `attempt`. If it merges with an earlier one of its topic, returns that as it was.
@@ -96,7 +104,8 @@ impl FairQueue {
             }
             Entry::Vacant(entry) => {
                 entry.insert(attempt);
-                let flow = Flow::from_topic(topic);
+                let is_deletion = matches!(topic, Topic::Messaging(messaging::Topic::Deletion(..)));
+                let flow = (Flow::from_topic(topic), is_deletion);
                 let topics = self.flows.entry(flow).or_default();
                 self.flow_order.extend(topics.is_empty().then_some(flow));
                 topics.push_back(topic);
@@ -128,6 +137,7 @@ impl FairQueue {
     /// Returns the position of the oldest entry that a new topic of `conversation` would follow.
     pub(super) fn find_oldest_position(&self, conversation: ConversationKey) -> Option<u64> {
         let flow = Flow::from_conversation(conversation);
-        Some(self.topics.get(self.flows.get(&flow)?.front()?)?.position)
+        let find_position = |key| Some(self.topics.get(self.flows.get(&key)?.front()?)?.position);
+        [(flow, false), (flow, true)].into_iter().filter_map(find_position).min()
     }
 }

@@ -207,11 +207,18 @@ impl Pump {
     }
 
     pub(super) fn settle_if_due(&self, service: &Service, cell: CellId, trigger: SettleTrigger) {
-        if let Some(source) = self.sources.borrow().get(&cell)
-            && let Some(command) =
-                source.borrow_mut().start_settlement(trigger, service.host.get_time())
-        {
-            let source = Rc::downgrade(source);
+        let (Some(source), now) = (self.get_source(cell), service.host.get_time()) else { return };
+        let removal = service.host.peek_cell(cell).and_then(|state| {
+            source.borrow_mut().poll_removal(
+                state.outbox.get_queue(self.class),
+                trigger,
+                now.monotonic,
+            )
+        });
+        // The next removal includes the entries of one that fails.
+        drop(removal.map(|command| service.propose_in_background(cell, command)));
+        if let Some(command) = source.borrow_mut().start_settlement(trigger, now) {
+            let source = Rc::downgrade(&source);
             service.spawn_task(async move |service| {
                 commit_settlement(&service, cell, source, command).await
             });

@@ -5,21 +5,29 @@
 //! settlement is proposed at a time, until it is applied.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{CellId, ConversationKey, MonotonicTime, Now};
 use zimra_social::CellState;
 use zimra_social::messaging::Topic::{GroupChange, OwnMessage};
-use zimra_social::outbox::{DeliveryClass, Queue, Settle, Topic, Versions};
+use zimra_social::outbox::{DeliveryClass, Queue, RemoveEntries, Settle, Topic, Versions};
 
 use super::age::AgeCommits;
 use super::budget::{NOTICE_COST, get_step_cost, get_window_cost};
-use super::fair_queue::{FairQueue, FirstAttempt};
+use super::fair_queue::{FairQueue, FirstAttempt, Flow};
 use super::retries::{Retries, Retry};
 
 /// The failures, and the retries, of one settlement.
 const MAX_SETTLED_ENTRIES: usize = 4096;
 /// The delivered entries that are worth a command. After a failover, all unsettled ones are sent again.
 const SETTLE_ENTRY_COUNT: u64 = 16;
+/// Once an entry has held the settled position back for this long, those behind it are removed at
+/// this interval.
+const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REMOVED_ENTRIES: usize = 64 * 1024;
+/// Covers a commit on a busy worker.
+const RESERVATION_DURATION: Duration = Duration::from_millis(250);
 
 /// The occasion on which a source may settle.
 #[derive(Clone, Copy)]
@@ -57,6 +65,7 @@ pub(super) struct Source {
     /// The entries below this position have been read.
     read_position: u64,
     waiting_topics: FairQueue,
+    reservations: FxHashMap<Flow, MonotonicTime>,
     open_entries: BTreeMap<u64, OpenEntry>,
     /// That of the first attempts.
     unanswered_cost: usize,
@@ -64,6 +73,7 @@ pub(super) struct Source {
     /// The position after the last read entry whose settlement is awaited.
     awaited_position: u64,
     is_settling: bool,
+    next_removal_at: MonotonicTime,
     failures: VecDeque<Failure>,
     redelivered: VecDeque<(CellId, Topic, u64)>,
     retries: Retries,
@@ -76,11 +86,13 @@ impl Source {
             class,
             read_position: 0,
             waiting_topics: FairQueue::default(),
+            reservations: FxHashMap::default(),
             open_entries: BTreeMap::new(),
             unanswered_cost: 0,
             settled_position: 0,
             awaited_position: 0,
             is_settling: false,
+            next_removal_at: MonotonicTime::default(),
             failures: VecDeque::new(),
             redelivered: VecDeque::new(),
             retries: Retries::default(),
@@ -117,10 +129,32 @@ impl Source {
         self.awaited_position = self.read_position;
     }
 
-    /// Returns since when the topics wait that a new one of `conversation` would follow.
-    pub(super) fn find_wait_start(&self, conversation: ConversationKey) -> Option<MonotonicTime> {
+    /// Returns the position and the read time of the oldest entry that a new topic of `conversation`
+    /// would follow.
+    pub(super) fn find_wait_start(
+        &self,
+        conversation: ConversationKey,
+    ) -> Option<(u64, MonotonicTime)> {
         let position = self.waiting_topics.find_oldest_position(conversation)?;
-        Some(self.open_entries.get(&position)?.read_at)
+        Some((position, self.open_entries.get(&position)?.read_at))
+    }
+
+    pub(super) fn count_waiting_topics(&self) -> usize {
+        self.waiting_topics.len()
+    }
+
+    /// Returns whether the flow of `conversation` has no waiting topic, and no other reservation for
+    /// one whose command may be in flight.
+    pub(super) fn reserve_topic(
+        &mut self,
+        conversation: ConversationKey,
+        now: MonotonicTime,
+    ) -> bool {
+        self.reservations.retain(|_, time| now - *time < RESERVATION_DURATION);
+        let flow = Flow::from_conversation(conversation);
+        self.find_wait_start(conversation).is_none()
+            && !self.reservations.contains_key(&flow)
+            && self.reservations.insert(flow, now).is_none()
     }
 
     /// Reads the new entries of its queue, as far as one step could send them.
@@ -298,6 +332,35 @@ impl Source {
             redelivered: take_prefix(&mut self.redelivered),
             now: now.wall,
         })
+    }
+
+    /// Returns a command if one is due. Flows take turns, so the settled position advances only at
+    /// the rate of one, and the next holder would send again what all others have delivered.
+    pub(super) fn poll_removal(
+        &mut self,
+        queue: &Queue,
+        trigger: SettleTrigger,
+        now: MonotonicTime,
+    ) -> Option<RemoveEntries> {
+        let is_due = now - self.find_read_time(0)? >= REMOVAL_INTERVAL
+            && (now >= self.next_removal_at || matches!(trigger, SettleTrigger::Handoff));
+        // The deferrals of a settlement must be committed before their entries are removed.
+        if self.is_settling || !is_due {
+            return None;
+        }
+        self.next_removal_at = now + REMOVAL_INTERVAL;
+        // An entry may have merged with an open one of its flow. The last entry that was read stays,
+        // so that the next holder settles beyond the end position of every `DateEntries`.
+        let mut open_flows = FxHashSet::default();
+        let entries = queue.list_entries(self.get_delivered_position());
+        let entries = entries.take_while(|(position, ..)| position + 1 < self.read_position);
+        let positions = entries.filter_map(|(position, topic, _)| {
+            let flow = Flow::from_topic(topic);
+            open_flows.extend(self.open_entries.contains_key(&position).then_some(flow));
+            (!open_flows.contains(&flow)).then_some(position)
+        });
+        let positions = Vec::from_iter(positions.take(MAX_REMOVED_ENTRIES));
+        (!positions.is_empty()).then_some(RemoveEntries { class: self.class, positions })
     }
 
     pub(super) fn finish_settlement(&mut self, command: &Settle) {

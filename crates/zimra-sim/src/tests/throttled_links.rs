@@ -22,7 +22,8 @@ fn find_holder(cluster: &Cluster, cell: CellId) -> Option<SatelliteId> {
 }
 
 /// Limits the successor's link, and writes from 6 s before its handoff until 8 s after it.
-fn count_failed_writes(bytes_per_second: u64) -> usize {
+/// Checks that the successor then has the lease, or else sends its clients away.
+fn count_failed_writes(bytes_per_second: u64, is_sufficient: bool) -> usize {
     let cluster = &mut start_cluster();
     let (cell, frame) = build_sign_up();
     let first = cluster.schedule.get_tenure(cell, cluster.get_time());
@@ -54,14 +55,23 @@ fn count_failed_writes(bytes_per_second: u64) -> usize {
         replies.push(cluster.open_connection(WorkerAddress { satellite, worker: 0 }, frame).1);
         run_for(cluster, WRITE_INTERVAL);
     }
+    assert_ne!(satellite, tenure.owner);
+    assert_eq!(satellite == successor, is_sufficient);
+    let address = WorkerAddress {
+        satellite: successor,
+        worker: cell.select_worker(cluster.config.get_worker_layout()),
+    };
+    let (_, mut frames) = cluster.open_connection(address, ClientFrame::Ping);
     run_for(cluster, Duration::from_secs(2));
+    assert_eq!(frames.try_recv() == Ok(ServerFrame::SlowLink), !is_sufficient);
     let replies = replies.iter_mut().map(|frames| frames.try_recv());
     replies.filter(|it| !matches!(it, Ok(ServerFrame::Response { result: Ok(_), .. }))).count()
 }
 
 #[test]
 fn throttled_successor_fails_no_write() {
-    assert_eq!(count_failed_writes(125_000_000), 0);
-    let counts = [125_000, 175_000, 200_000, 250_000, 300_000].map(count_failed_writes);
+    assert_eq!(count_failed_writes(125_000_000, true), 0);
+    let counts =
+        [125_000, 175_000, 200_000, 250_000, 300_000].map(|it| count_failed_writes(it, false));
     assert_eq!(counts, [0; 5], "the throttled successor failed writes");
 }

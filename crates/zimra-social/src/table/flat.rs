@@ -57,6 +57,11 @@ impl<K: Ord, V> FlatTable<K, V> {
         self.entries.drain(..index);
     }
 
+    /// Keeps the entries whose keys `is_kept` accepts. It sees them in order.
+    pub(crate) fn retain(&mut self, mut is_kept: impl FnMut(&K) -> bool) {
+        self.entries.retain(|(key, _)| is_kept(key));
+    }
+
     /// Iterates over all entries in key order.
     pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = &(K, V)> {
         self.entries.iter()

@@ -175,3 +175,10 @@ fn write_with_unknown_outcome_outlasts_an_overload_that_ends_other_retries() {
     assert_eq!(harness.wait_for_reply(refused_write).0, Err(ErrorCode::Overloaded.into()));
     assert!(harness.wait_for_reply(interrupted_write).0.is_ok());
 }
+
+#[test]
+fn unknown_outcome_keeps_the_retry_delay_of_the_satellite() {
+    let error = Error::from(ErrorCode::OutcomeUnknown).with_retry_after(Duration::from_millis(250));
+    let mut harness = start_with(Behaviour::Failing(error));
+    assert_eq!(harness.execute_write().0.unwrap_err().retry_after_ms, 250);
+}

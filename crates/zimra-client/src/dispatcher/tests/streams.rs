@@ -152,6 +152,17 @@ fn stream_opens_although_every_satellite_confirms_slowly() {
 }
 
 #[test]
+fn first_batch_may_take_the_whole_timeout() {
+    let mut harness = Harness::start(0);
+    harness.get_network().batch_ms = TIMEOUT.as_millis() as u64 - 100;
+    let mut reader = Reader::open(&mut harness, 0);
+    harness.get_network().event_count += 1;
+    harness.run_for(20_000);
+    assert_eq!(reader.read_events(), Ok(1));
+    assert_eq!(harness.get_network().subscriptions.len(), 1);
+}
+
+#[test]
 fn closing_stream_unsubscribes() {
     let mut harness = Harness::start(0);
     let _reader = Reader::open(&mut harness, 7);

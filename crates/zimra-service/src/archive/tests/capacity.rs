@@ -39,13 +39,16 @@ fn full_tail_refuses_messages_and_then_all_writes_until_it_is_archived() {
     let (member_ids, title) = (vec![remote_user.id], Some("Group".into()));
     let group = chat.user.execute(ConversationRequest::CreateConversation { member_ids, title });
     let Ok(Response::Conversation(group)) = group else { panic!("expected a conversation") };
-    for text in ["first", "second"] {
-        chat.send_request(&chat.build_send(text)).unwrap();
+    let stored_sends = ["first", "second"].map(|text| chat.build_send(text));
+    for request in &stored_sends {
+        chat.send_request(request).unwrap();
     }
     chat.set_reachable_holders(&[]);
     chat.import_posts(APPEND_LIMIT_BYTES);
     let request = chat.build_send("third");
     assert_eq!(chat.send_request(&request), Err(ErrorCode::Overloaded));
+    assert_ne!(cluster.execute_request(&request).unwrap_err().retry_after_ms, 0);
+    chat.send_request(&stored_sends[1]).unwrap();
     let remote_chat = Chat { user: remote_user, conversation_id: group.conversation_id, ..chat };
     assert_eq!(chat.send_request(&remote_chat.build_send("text")), Err(ErrorCode::Overloaded));
     chat.delete_message(1).unwrap();

@@ -1,7 +1,7 @@
 //! The messages of a deleted account.
 
 use zimra_protocol::StateMachine;
-use zimra_protocol::api::MessageContent;
+use zimra_protocol::api::{MessageContent, PostRequest};
 
 use super::*;
 use crate::testing::NetworkFaults;
@@ -208,4 +208,45 @@ fn erasure_without_progress_is_reported_until_it_continues() {
     peer.set_cell_reachable(true);
     cluster.advance_time(Duration::from_secs(10));
     assert_eq!(count_stalls(), Some(0));
+}
+
+#[test]
+fn follows_end_without_waiting_for_the_erasure_of_messages() {
+    let cluster = create_cluster();
+    let members = fill_groups(&cluster, 1, 1000);
+    let user = members[0];
+    let group = user.create_conversation(&members, Some("title")).unwrap();
+    (0..3000).for_each(|_| drop(user.send_text(group, "secret").unwrap()));
+    for author in &members[1..] {
+        let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
+        user.execute(follow).unwrap();
+    }
+    user.delete_account(PASSWORD).unwrap();
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(cluster.get_state(user.key.cell).erasures.accounts.is_empty());
+    assert!(!is_erased(user));
+}
+
+#[test]
+fn erasures_in_the_groups_of_many_cells_share_one_rate() {
+    let cluster = create_cluster();
+    let members = fill_groups(&cluster, 0, 500);
+    for index in 0..8 {
+        let home = (LIMA.0 + f64::from(index), LIMA.1);
+        let creator = TestUser::sign_up(&cluster, &format!("creator{index}"), home);
+        cluster.move_lease_to(creator.key.cell, zimra_protocol::SatelliteId(index));
+        let group = creator.create_conversation(&members, Some("title")).unwrap();
+        (0..150).for_each(|_| drop(members[0].send_text(group, "secret").unwrap()));
+    }
+    cluster.advance_time(DELIVERY_TIME);
+    let get_position = || {
+        cluster.get_state(members[1].key.cell).messaging.inboxes.get_last_position(members[1].key)
+    };
+    let first_position = get_position();
+    members[0].delete_account(PASSWORD).unwrap();
+    cluster.advance_time(Duration::from_secs(1));
+    let update_count = (get_position() - first_position) * members.len() as u64;
+    assert!(update_count <= 300_000, "{update_count} inboxes were updated within 1 s");
+    cluster.advance_time(Duration::from_secs(10));
+    assert!(is_erased(members[0]));
 }
