@@ -89,16 +89,15 @@ impl Ballot {
         for voter in recovered.voters.iter_mut().chain(&mut recovered.outgoing) {
             voter.replica = self.find_grant(voter.satellite)?.replica.unwrap_or(voter.replica);
         }
-        // Two satellites with bad disks may have held the only copies of an entry. The disks
-        // of a fixed group look alike until its first commit.
-        (self.list_unusable_grants(log).len() <= 1 || !self.shows_commit())
+        // The disks of a fixed group look alike until its first commit.
+        (!self.has_unusable_majority(log) || !self.shows_commit())
             .then(|| ElectionResult::Recovery(Box::new(recovered)))
     }
 
     /// Returns the satellites that have not granted, or whose grant shows a bad disk: they know
     /// nothing of the group, or only what they knew before their voter existed. A fixed group's
     /// replica on an empty disk reports term 0.
-    pub(super) fn list_unusable_grants(&self, log: &Log) -> Vec<SatelliteId> {
+    fn list_unusable_grants(&self, log: &Log) -> Vec<SatelliteId> {
         let membership = log.get_membership();
         let has_usable_grant = |voter: Member| {
             self.find_grant(voter.satellite).is_some_and(|grant| {
@@ -112,6 +111,13 @@ impl Ballot {
         satellites
             .retain(|&satellite| !membership.find_voter(satellite).is_some_and(has_usable_grant));
         satellites
+    }
+
+    /// Returns whether two satellites of one set of voters, which may have held the only copies of
+    /// an entry, have no usable grant. A joint membership can have one in each set on the same host.
+    pub(super) fn has_unusable_majority(&self, log: &Log) -> bool {
+        let unusable = self.list_unusable_grants(log);
+        !log.get_membership().has_quorum(|voter| !unusable.contains(&voter.satellite))
     }
 
     /// Returns whether a satellite has granted from a bad disk.

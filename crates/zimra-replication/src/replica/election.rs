@@ -7,9 +7,10 @@
 //!   voters, so no disk is trusted.
 //! - **Recovery.** Every satellite grants, through whichever replica or tombstone it has now. The
 //!   first committed entry that the candidate lacks would be on two of these satellites, and with
-//!   at most one bad disk one of them would refuse. A surviving leader or bound follower refuses
-//!   too, so no lease survives. The winner's first entry makes the responding replicas the voters.
-//!   Every surviving old voter is among them, so old and new quorums intersect.
+//!   at most one bad disk in each set of voters one of them would refuse. A surviving leader or
+//!   bound follower refuses too, so no lease survives. The winner's first entry makes the
+//!   responding replicas the voters. Every surviving old voter is among them, so old and new
+//!   quorums intersect.
 //!   The candidate first asks other satellites for a newer membership: `witnesses.rs`.
 //!
 //! A voter's vote waits for no sync, so that a slow disk does not prolong a failover. A voter never
@@ -217,7 +218,7 @@ impl<M: StateMachine> Replica<M> {
             matches!(ballot.count_votes(&self.log, self.member), Some(ElectionResult::Recovery(_)));
         if Defect::RecoverWithoutWitnesses.is_enabled() {
             None
-        } else if is_recovery && ballot.list_unusable_grants(&self.log).len() > 1 {
+        } else if is_recovery && ballot.has_unusable_majority(&self.log) {
             // A fixed group starts empty, although it may have existed.
             Some(WitnessQuorum::All)
         } else if self.log.get_last().index == 0 {

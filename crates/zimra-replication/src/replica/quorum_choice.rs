@@ -42,7 +42,8 @@ impl<M: StateMachine> Replica<M> {
         (peer.hedged_until <= context.now).then_some(QuorumChoice { follower, hedge_at })
     }
 
-    /// Returns the nearest voter that answers, if the group has reached its placement.
+    /// Returns the nearest voter that answers, if the group has reached its placement. One on
+    /// another host is preferred, because a host's satellites may share a disk.
     fn find_nearest_voter(&self, context: &Context<M>) -> Option<SatelliteId> {
         let RoleState::Leader(leader) = &self.role else { return None };
         let (placement, membership) = (leader.placement.as_ref()?, self.log.get_membership());
@@ -53,12 +54,14 @@ impl<M: StateMachine> Replica<M> {
         {
             return None;
         }
-        let mut nearest: Option<(u128, SatelliteId)> = None;
+        let mut nearest: Option<((bool, u128), SatelliteId)> = None;
         for satellite in placement.voters.into_iter().filter(|&voter| voter != placement.leader) {
             let (progress, peer) =
                 (leader.find_progress(satellite)?, context.peers.get(satellite)?);
             progress.get_member().filter(|&member| membership.contains(member))?;
-            let distance = peer.get_round_trip().as_millis() / ROUND_TRIP_STEP.as_millis();
+            let shares_host = !context.are_hosts_distinct([satellite, placement.leader]);
+            let step_count = peer.get_round_trip().as_millis() / ROUND_TRIP_STEP.as_millis();
+            let distance = (shares_host, step_count);
             if peer.is_reachable() && nearest.is_none_or(|(other, _)| distance < other) {
                 nearest = Some((distance, satellite));
             }

@@ -366,3 +366,36 @@ fn orphaned_new_voters_accept_the_checkpoint_of_a_winner_with_an_older_commit_in
         .wait_until(from_ms(20_000), |cluster| (3..5).all(|node| cluster.get_role(node).is_none()));
     cluster.heal_and_check().unwrap();
 }
+
+#[test]
+fn host_loses_its_disk_at_each_step_of_a_handoff_within_that_host() {
+    for step_count in 0..90 {
+        let mut cluster = Cluster::new(4, Config::default(), 1);
+        cluster.hosts = vec![0, 1, 2, 0];
+        cluster.create_group();
+        cluster.wait_for_convergence();
+        cluster.set_placement(build_placement(1, [1, 2, 3], &[]));
+        for _ in 0..step_count {
+            cluster.step(cluster.now + from_ms(1000));
+        }
+        [0, 3].into_iter().for_each(|node| cluster.nodes[node].disk.operations.clear());
+        cluster.restart_all();
+        cluster.heal_and_check().unwrap();
+    }
+}
+
+#[test]
+fn write_of_a_holder_that_shares_its_host_is_acknowledged_by_the_other_host() {
+    let mut cluster = Cluster::new(3, Config::default(), 1);
+    cluster.hosts = vec![0, 0, 1];
+    cluster.create_group();
+    cluster.wait_for_convergence();
+    cluster.run_for(from_ms(1000));
+    cluster.write(0, 0);
+    cluster.cut_links.insert((0, 2));
+    (0..2).for_each(|node| cluster.restart_with_old_disk(node, 0));
+    cluster.run_for(from_ms(1000));
+    cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
+    cluster.run_for(from_ms(1000));
+    assert_eq!(cluster.count_commands(2), Some(2));
+}

@@ -1,6 +1,6 @@
 //! The safety properties, checked through the engine's public interface.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zimra_protocol::LeaseNumber;
 
@@ -10,6 +10,8 @@ use crate::LeaseHint;
 #[derive(Default)]
 pub(crate) struct Checker {
     holders: BTreeMap<LeaseNumber, usize>,
+    /// Each node that has sent a transfer, with the lease number that it offered.
+    pub(super) transfers: BTreeSet<(usize, LeaseNumber)>,
     /// The hashes of the longest sequence of commands that any replica has applied.
     prefix_hashes: Vec<u64>,
     /// The number of commands that an acknowledgement or a read has revealed.
@@ -31,8 +33,12 @@ impl Checker {
         });
     }
 
-    /// A replica never follows a satellite in a lease that another one has acquired.
+    /// A replica never follows a satellite in a lease that another one has acquired. The sender of
+    /// a transfer names its successor, although an election may have taken that number first.
     pub(super) fn check_hint(&mut self, node: usize, hint: LeaseHint) {
+        if self.transfers.contains(&(node, hint.lease_number)) {
+            return;
+        }
         let holder = self.holders.get(&hint.lease_number).copied();
         let named_holder = hint.holder.map(|satellite| usize::from(satellite.0));
         self.require(holder.zip(named_holder).is_none_or(|(it, named)| it == named), || {

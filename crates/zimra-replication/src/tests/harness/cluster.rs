@@ -358,6 +358,9 @@ impl Cluster {
                     engine.set_placement(self.now, GROUP, placement.clone());
                 }
             }
+            Event::LeaseReleased { lease_number, successor: Some(_), .. } => {
+                self.checker.transfers.insert((node, lease_number + 1));
+            }
             Event::Readable { .. } => self.nodes[node].is_readable_owed = false,
             Event::ReplicaInstalled { .. } => self.statistics.installation_count += 1,
             Event::SuspicionChanged { .. } => self.statistics.suspicion_change_count += 1,
