@@ -10,7 +10,7 @@ use zimra_protocol::SatelliteId;
 use zimra_protocol::admin::AdminRequest;
 
 use crate::maintenance::{POLL_INTERVAL, REQUEST_TIMEOUT};
-use crate::status::{COPY_COUNT, MISSED_BATCH_GAUGE, QUORUM_SIZE};
+use crate::status::{COPY_COUNT, MISSED_BATCH_GAUGE, QUORUM_SIZE, STALLED_BATCH_GAUGE};
 use crate::{AdminClient, ArchiveShardStatus, ClusterStatus, GroupName, GroupStatus};
 
 impl AdminClient {
@@ -147,7 +147,11 @@ impl<'a> Drain<'a> {
     }
 
     fn is_needed_by_archive(&self, shard: &ArchiveShardStatus) -> bool {
-        let may_lack_batch = self.status.faults.iter().any(|it| it.metric == MISSED_BATCH_GAUGE);
+        let may_lack_batch = self
+            .status
+            .faults
+            .iter()
+            .any(|it| [MISSED_BATCH_GAUGE, STALLED_BATCH_GAUGE].contains(&it.metric));
         shard.holders.iter().any(|holder| self.drained.contains(holder))
             && (may_lack_batch || !self.has_remaining_quorum(&shard.holders, &shard.unconfirmed))
     }
@@ -164,7 +168,7 @@ mod tests {
     use zimra_orbit::ScheduleParameters;
 
     use super::*;
-    use crate::SatelliteStatus;
+    use crate::{SatelliteFault, SatelliteStatus};
 
     fn create_satellite(id: SatelliteId, is_draining: bool) -> SatelliteStatus {
         SatelliteStatus {
@@ -180,6 +184,23 @@ mod tests {
             mismatched_setting: None,
             error: None,
             metrics: Default::default(),
+        }
+    }
+
+    #[test]
+    fn stalled_batch_makes_every_archive_holder_needed() {
+        let schedule = Schedule::new(ScheduleParameters { host_count: 3, ..Default::default() });
+        let schedule = schedule.unwrap();
+        let holders = schedule.get_archive_satellites(0);
+        let fault =
+            SatelliteFault { satellite: holders[0], metric: STALLED_BATCH_GAUGE, description: "" };
+        for faults in [Vec::new(), vec![fault]] {
+            let shard = ArchiveShardStatus { archive_shard: 0, holders, unconfirmed: Vec::new() };
+            let (satellites, archive_shards) =
+                (holders.map(|id| create_satellite(id, false)).into(), vec![shard]);
+            let status = ClusterStatus { satellites, archive_shards, faults, ..Default::default() };
+            let drain = Drain::new(&schedule, schedule.get_host(holders[0]), &status);
+            assert_eq!(drain.list_dependents().len(), status.faults.len());
         }
     }
 

@@ -1,43 +1,26 @@
 //! The forced recovery of a group that has lost two replicas.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tokio::time::{self, Instant};
+use tokio::time::Instant;
 use zimra_protocol::admin::{AdminRequest, CoreRequest};
 
-use crate::maintenance::{POLL_INTERVAL, REQUEST_TIMEOUT};
-use crate::status::{COPY_COUNT, QUORUM_SIZE};
+use crate::maintenance::REQUEST_TIMEOUT;
 use crate::{AdminClient, ClusterStatus, GroupName, GroupStatus};
 
 const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl AdminClient {
     /// Recovers the unavailable group `name` from its reachable replicas, which loses the writes
-    /// that only the others have. It returns when the group can commit again. For a directory shard
-    /// it also registers the cells, or completes the registration of an earlier call.
+    /// that only the others have. It returns when the group can commit again.
     pub async fn force_recovery(&self, name: GroupName, timeout: Duration) -> Result<()> {
         let status = self.get_cluster_status().await;
-        match status.find_group(name) {
-            Some(group) if group.is_available() => ensure!(
-                matches!(name, GroupName::DirectoryShard(_)) && status.unregistered.contains(&name),
-                "{name} is available and needs no recovery"
-            ),
-            group => self.restart_group(name, group, timeout).await?,
-        }
-        match name {
-            GroupName::DirectoryShard(shard) => self.register_cells(shard, timeout).await,
-            GroupName::Cell(_) => Ok(()),
-        }
-    }
-
-    async fn restart_group(
-        &self,
-        name: GroupName,
-        group: Option<&GroupStatus>,
-        timeout: Duration,
-    ) -> Result<()> {
+        let group = status.find_group(name);
+        ensure!(
+            !group.is_some_and(GroupStatus::is_available),
+            "{name} is available and needs no recovery"
+        );
         let (satellite, group) = group
             .and_then(|group| group.newest_replica)
             .with_context(|| format!("no reachable satellite has a replica of {name}"))?;
@@ -57,46 +40,5 @@ impl AdminClient {
                  that it waits for"
             );
         }
-    }
-
-    /// Restores the entries of the directory shard `shard`. A cell without one could be created again.
-    async fn register_cells(&self, shard: u16, timeout: Duration) -> Result<()> {
-        let start = Instant::now();
-        while let Err(error) = self.register_reported_cells(shard).await {
-            ensure!(
-                start.elapsed() < timeout,
-                "directory shard {shard} is recovered, but permits no new cell until this command \
-                 is repeated: {error}"
-            );
-            time::sleep(POLL_INTERVAL).await;
-        }
-        Ok(())
-    }
-
-    async fn register_reported_cells(&self, shard: u16) -> Result<()> {
-        let status = self.get_cluster_status().await;
-        let holder = status.find_group(GroupName::DirectoryShard(shard)).and_then(|it| it.holder);
-        // An attempt that has not grown cannot have been claimed.
-        let cells = (status.groups.iter())
-            .filter(|group| group.holder.is_some() || group.voters.len() >= QUORUM_SIZE)
-            .filter_map(|group| Some(group.newest_replica?.1));
-        let is_complete = !self.may_hide_cell(&status);
-        let request = CoreRequest::RegisterCells { shard, cells: cells.collect(), is_complete };
-        let holder = holder.context("it has no holder")?;
-        self.send_request(holder, AdminRequest::Core(request), REQUEST_TIMEOUT).await?;
-        ensure!(
-            is_complete,
-            "the {} unreachable satellites may have every replica of a cell, so first start them, \
-             on empty disks if necessary",
-            status.unreachable.len()
-        );
-        Ok(())
-    }
-
-    /// Returns whether the unreachable satellites could be the three voters of a cell.
-    fn may_hide_cell(&self, status: &ClusterStatus) -> bool {
-        let hosts = status.unreachable.iter().map(|id| self.cluster.schedule.get_host(*id));
-        status.unreachable.len() >= COPY_COUNT
-            && BTreeSet::from_iter(hosts).len() >= COPY_COUNT.min(self.cluster.config.hosts.len())
     }
 }

@@ -9,12 +9,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use zimra_protocol::{CellId, Error, ErrorCode, GroupId, Priority};
 use zimra_service::{CallOptions, RETRY_DELAY};
 
 use crate::caller::CallSender;
-use crate::directory::{DirectoryEntry, DirectoryKey, DirectoryState};
+use crate::directory::{DirectoryEntry, DirectoryKey};
 use crate::group_state::ACTIVATE_COMMAND;
 use crate::groups::Groups;
 use crate::wire::{HolderCall, Target};
@@ -95,30 +94,6 @@ impl Creation {
             Err(_) => (ErrorCode::Unavailable, "its directory shard must be recovered first"),
         };
         Err(Error::new(code, format!("cannot recover cell {cell}: {detail}")))
-    }
-
-    /// Restores those entries of `cells` that belong in the held directory shard `shard`. If
-    /// `is_complete`, the shard then permits the creation of cells again.
-    pub(crate) async fn register_cells(
-        &self,
-        shard: u16,
-        cells: Vec<GroupId>,
-        is_complete: bool,
-    ) -> Result<(), Error> {
-        let propose_command = |command| {
-            self.groups.propose_command(GroupId::Directory(shard), command, Priority::Interactive)
-        };
-        let claims = cells.into_iter().filter_map(|group| {
-            let GroupId::Cell { cell, attempt } = group else { return None };
-            let key = DirectoryKey::Cell(cell);
-            (key.select_shard(self.worker.cluster.directory_shard_count) == shard)
-                .then(|| DirectoryState::encode_claim(&key, DirectoryEntry::Attempt(attempt)))
-        });
-        try_join_all(claims.map(propose_command)).await?;
-        if is_complete {
-            propose_command(DirectoryState::encode_registration(false)).await?;
-        }
-        Ok(())
     }
 
     /// Repeats the claim of a cell whose replica was on the disk at the start. A forced recovery of

@@ -8,10 +8,12 @@ use futures::future::LocalBoxFuture;
 use rand::RngCore;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, JobPool, MonotonicTime, Now, Priority, SatelliteId,
-    WorkClass, WorkerAddress, codec,
+    AccountKey, CellId, Error, ErrorCode, GroupId, JobPool, MonotonicTime, Now, Priority,
+    SatelliteId, WorkClass, WorkerAddress, codec,
 };
-use zimra_service::{CallOptions, CellCall, CellReply, Host, Permit, WorkerCall, WorkerReply};
+use zimra_service::{
+    CallOptions, CellCall, CellReplica, CellReply, Host, Permit, WorkerCall, WorkerReply,
+};
 use zimra_social::{CellState, Command, Outcome};
 
 use crate::caller::CallSender;
@@ -153,6 +155,16 @@ impl Host for WorkerHost {
     fn create_cell(&self, cell: CellId) -> HostFuture<()> {
         let creation = self.creation.clone();
         Box::pin(async move { creation.create_cell(cell).await })
+    }
+
+    fn list_replicas(&self) -> Vec<CellReplica> {
+        let groups = self.groups.engine.borrow().list_groups().into_iter();
+        let cells = groups.filter(|group| matches!(group, GroupId::Cell { .. }));
+        let has_grown = |group| self.groups.get_status(group).is_some_and(|it| it.voters.len() > 1);
+        cells
+            .map(|group| CellReplica { group, is_active: self.groups.is_active(group) })
+            .filter(|replica| replica.is_active || has_grown(replica.group))
+            .collect()
     }
 
     fn claim_handle(&self, handle: &str, account: AccountKey) -> HostFuture<AccountKey> {

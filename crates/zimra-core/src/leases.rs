@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use futures::future::join3;
+use futures::future::{join, join3};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::admin::LeaseEvent;
@@ -16,6 +16,7 @@ use zimra_service::Service;
 
 use crate::caller::CallSender;
 use crate::creation::Creation;
+use crate::directory::Registration;
 use crate::group_state::{GroupOutput, GroupState};
 use crate::groups::Groups;
 use crate::io::{ConnectionId, Outputs};
@@ -232,7 +233,12 @@ impl Leases {
                     join3(placement, activation, leases.link_probes.check_owners(group, cell))
                         .await;
                 }
-                GroupId::Directory(shard) => leases.placer.place_directory_shard(shard).await,
+                GroupId::Directory(shard) => {
+                    let Self { worker, groups, service, placer, .. } = &*leases;
+                    let registration = Registration { worker, groups, service, shard };
+                    let registration = Box::pin(registration.register_cells());
+                    join(placer.place_directory_shard(shard), registration).await;
+                }
             }
         });
         let lease = Lease { number, watchers: BTreeSet::new(), _task: task };

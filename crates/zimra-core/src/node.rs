@@ -467,9 +467,6 @@ async fn execute_admin_request(
 ) -> Result<(), Error> {
     let Creation { worker, groups, .. } = creation;
     match request {
-        CoreRequest::RegisterCells { shard, cells, is_complete } => {
-            creation.register_cells(shard, cells, is_complete).await
-        }
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
         CoreRequest::Archive { cell } => service.archive_cell(cell).await,
         CoreRequest::Suspend { account, is_suspended, key } => {

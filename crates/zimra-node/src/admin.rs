@@ -14,7 +14,7 @@ use zimra_protocol::admin::{
     AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, NodeStatus,
     ReplicaFilter, ReplicaStatus,
 };
-use zimra_protocol::{Error, ErrorCode, GroupId, Timestamp};
+use zimra_protocol::{Error, ErrorCode, Timestamp};
 use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
 use crate::event_loop::EventLoop;
@@ -131,9 +131,6 @@ impl Admin {
                 cell.select_worker(layout)
             }
             CoreRequest::ForceRecovery { group } => group.select_worker(layout),
-            CoreRequest::RegisterCells { shard, .. } => {
-                GroupId::Directory(*shard).select_worker(layout)
-            }
             CoreRequest::Suspend { .. } => 0,
         };
         let id = self.add_pending(requester, 1, AdminResponse::Done);

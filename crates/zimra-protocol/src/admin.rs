@@ -60,9 +60,6 @@ pub enum CoreRequest {
     /// Archives the records of `cell` that are due, without waiting for its next inspection. Any
     /// worker of any satellite routes it.
     Archive { cell: CellId },
-    /// Restores those entries of `cells` that belong in the directory shard `shard`. If `is_complete`,
-    /// the shard then permits the creation of cells again. It is sent to the shard's holder.
-    RegisterCells { shard: u16, cells: Vec<GroupId>, is_complete: bool },
 }
 
 /// How an operator names an account.

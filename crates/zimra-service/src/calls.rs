@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::import::ImportBatch;
 
-use crate::{accounts, archive, messaging, outbox, publishing};
+use crate::{accounts, archive, messaging, outbox, publishing, recovery};
 
 /// The round trip from a cell to the nearest holder of most archive partitions.
 const ARCHIVE_ROUND_TRIP: Duration = Duration::from_millis(150);
@@ -42,6 +42,7 @@ pub enum WorkerCall {
     Outbox(outbox::WorkerCall),
     Archive(archive::WorkerCall),
     Accounts(accounts::WorkerCall),
+    Recovery(recovery::WorkerCall),
 }
 
 /// The reply to a [`WorkerCall`].
@@ -51,6 +52,7 @@ pub enum WorkerReply {
     Outbox(outbox::WorkerReply),
     Archive(archive::WorkerReply),
     Accounts(accounts::WorkerReply),
+    Recovery(recovery::WorkerReply),
 }
 
 impl WorkerReply {

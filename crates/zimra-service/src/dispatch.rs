@@ -11,6 +11,7 @@ use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 use crate::validation::create_field_error;
 use crate::{
     CallOptions, CellCall, CellReply, ReplyWindow, Service, StreamRequest, WorkerCall, WorkerReply,
+    recovery,
 };
 use crate::{accounts, archive, clock, handoff_flush, messaging, outbox, publishing};
 
@@ -157,6 +158,9 @@ impl Service {
             }
             WorkerCall::Archive(call) => {
                 archive::handle_worker_call(self, call).await.map(WorkerReply::Archive)
+            }
+            WorkerCall::Recovery(call) => {
+                Ok(WorkerReply::Recovery(recovery::handle_worker_call(self, call)))
             }
         }
     }

@@ -13,7 +13,7 @@ use zimra_protocol::{
 };
 use zimra_social::{CellState, Command, Outcome};
 
-use crate::{CellCall, CellReply, WorkerCall, WorkerReply};
+use crate::{CellCall, CellReplica, CellReply, WorkerCall, WorkerReply};
 
 /// The time in which a request ends. It leaves time for the ground link within the 2 s in
 /// which a write must be answered.
@@ -105,6 +105,9 @@ pub trait Host {
 
     /// Creates `cell` unless it exists, and resolves once it is active.
     fn create_cell(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
+
+    /// Lists this worker's replicas of cells, except attempts that cannot have been claimed yet.
+    fn list_replicas(&self) -> Vec<CellReplica>;
 
     /// Assigns a normalized `handle` to `account` unless it is taken, and returns its owner.
     fn claim_handle(

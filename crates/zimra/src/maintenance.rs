@@ -120,6 +120,9 @@ impl RecoverArguments {
         );
         admin.force_recovery(name, Duration::from_secs(self.timeout.into())).await?;
         println!("Recovered {name}.");
+        if shard.is_some() {
+            println!("It permits new cells once the lost satellites run again, on any disk.");
+        }
         Ok(())
     }
 }

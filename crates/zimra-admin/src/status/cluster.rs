@@ -8,7 +8,6 @@ use zimra_protocol::admin::{NodeStatus, ReplicaFilter};
 use zimra_protocol::{SatelliteId, Timestamp};
 
 use super::group::summarize_groups;
-use super::registration::{list_served_shards, list_unregistered};
 use super::satellite_faults::{MISSED_BATCH_GAUGE, list_archive_shards, list_faults};
 use super::{
     ArchiveShardStatus, COPY_COUNT, GroupName, GroupStatus, QUORUM_SIZE, RECHECK_COUNT,
@@ -91,7 +90,7 @@ impl AdminClient {
         let groups = self.collect_groups(&reports).await;
         let late_handoffs = groups.iter().filter(|it| self.is_handoff_late(it, start, &reports));
         let late_handoffs = late_handoffs.cloned().collect();
-        let unregistered = self.collect_unregistered(&reports).await;
+        let unregistered = self.collect_unregistered(&groups, &reports).await;
         self.recheck_missed_batches(&mut reports).await;
         let select_groups = |predicate: &dyn Fn(&GroupStatus) -> bool| -> Vec<_> {
             groups.iter().filter(|group| predicate(group)).cloned().collect()
@@ -179,20 +178,6 @@ impl AdminClient {
             groups.extend(rechecked.filter(|(_, group)| group.is_available()));
         }
         groups.into_values().collect()
-    }
-
-    /// Returns [`ClusterStatus::unregistered`]. A new cell may have been created after its shard's
-    /// report, so the shards are asked again.
-    async fn collect_unregistered(&self, reports: &Reports) -> Vec<GroupName> {
-        let shard_count = self.cluster.config.directory_shard_count;
-        let unregistered = list_unregistered(reports, reports, shard_count);
-        if unregistered.is_empty() {
-            return unregistered;
-        }
-        let holders = list_served_shards(reports).filter_map(|shard| shard.holder);
-        let holders = Vec::from_iter(BTreeSet::from_iter(holders));
-        let directory_reports = self.fetch_reports(holders, ReplicaFilter::All).await;
-        list_unregistered(reports, &directory_reports, shard_count)
     }
 
     /// Updates the metrics of the satellites that report a missed archive batch, until each has

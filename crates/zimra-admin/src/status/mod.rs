@@ -16,8 +16,8 @@ use zimra_protocol::{Error, ErrorCode, SatelliteId};
 pub use self::cell::{CellState, CellStatus};
 pub use self::cluster::ClusterStatus;
 pub use self::group::{GroupName, GroupStatus, serialize_cell};
-pub(crate) use self::satellite_faults::MISSED_BATCH_GAUGE;
 pub use self::satellite_faults::{ArchiveShardStatus, SatelliteFault};
+pub(crate) use self::satellite_faults::{MISSED_BATCH_GAUGE, STALLED_BATCH_GAUGE};
 use crate::AdminClient;
 
 /// The number of copies of a group or an archive shard.

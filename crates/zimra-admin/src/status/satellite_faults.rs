@@ -16,6 +16,8 @@ struct FaultGauge {
 
 /// The holder of a cell reports it, and does not know which holder of the archive shard is outdated.
 pub(crate) const MISSED_BATCH_GAUGE: &str = "archive_under_replicated_partitions";
+/// Likewise, for a batch that fewer than two holders have stored.
+pub(crate) const STALLED_BATCH_GAUGE: &str = "archive_stalled_partitions";
 
 const FAULT_GAUGES: [FaultGauge; 8] = [
     FaultGauge {
@@ -29,7 +31,7 @@ const FAULT_GAUGES: [FaultGauge; 8] = [
         affects_archive: false,
     },
     FaultGauge {
-        name: "archive_stalled_partitions",
+        name: STALLED_BATCH_GAUGE,
         description: "serves a cell that cannot archive its history",
         affects_archive: false,
     },

@@ -2,10 +2,12 @@
 //!
 //! Its shards are replication groups on fixed satellites. No send, post or feed load reads it.
 
+mod registration;
 mod state;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use registration::Registration;
 pub(crate) use state::{DirectoryEntry, DirectoryKey, DirectoryState};
 
 /// Returns the entry of `key`, after setting it to `claim` if it has none.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{Either, OptionFuture, join, maybe_done, select};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp, WorkClass};
 use zimra_social::CellState;
 use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
@@ -44,6 +44,8 @@ pub(super) struct Archiver {
     held_cells: RefCell<BTreeSet<CellId>>,
     /// The incomplete partitions of leases that have ended lately, with the end of their reporting.
     released_partitions: RefCell<VecDeque<(Partition, MonotonicTime)>>,
+    /// The versions of the batches that this worker has sealed, during their first attempt.
+    new_versions: RefCell<Vec<u64>>,
     is_ticking: Cell<bool>,
     queue: RefCell<VecDeque<Inspection>>,
     /// The partitions whose inspection is queued or running. Its end drops the waiters' senders.
@@ -123,9 +125,13 @@ pub(super) fn count_under_replicated(service: &Service) -> u64 {
 
 pub(super) fn count_stalled(service: &Service) -> u64 {
     let now = service.host.get_time().wall;
-    count_reported_partitions(service, |partition| {
-        partition.sealed_batch.as_ref().is_some_and(|it| it.get_seal_time() + STALL_AGE < now)
-    })
+    let new_versions = service.archive.archiver.new_versions.borrow();
+    // After a clock was ahead, versions are too, so only a failed or inherited batch shows a stall.
+    let is_stalled = |batch: &Manifest| match batch.get_seal_time() {
+        time if time > now + STALL_AGE => !new_versions.contains(&batch.version),
+        time => time + STALL_AGE < now,
+    };
+    count_reported_partitions(service, |it| it.sealed_batch.as_deref().is_some_and(is_stalled))
 }
 
 fn count_reported_partitions(service: &Service, is_counted: impl Fn(&Partition) -> bool) -> u64 {
@@ -244,11 +250,15 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
     if !has_more
         && let Some((manifest, is_full)) = plan_due_batch(service, id, is_any_size_due).await?
     {
-        service.propose_command(id.cell, SealBatch { partition: id.number, manifest }).await?;
+        let (new_versions, version) = (&service.archive.archiver.new_versions, manifest.version);
+        new_versions.borrow_mut().push(version);
+        let seal = service.propose_command(id.cell, SealBatch { partition: id.number, manifest });
+        let result = seal.and_then(|()| archive_sealed_batch(service, id)).await;
+        new_versions.borrow_mut().retain(|other| *other != version);
+        result?;
         has_more = is_full;
-    }
-    if let Some(manifest) = get_partition(service, id)?.sealed_batch {
-        archive_batch(service, id, &manifest).await?;
+    } else {
+        archive_sealed_batch(service, id).await?;
     }
     let partition = get_partition(service, id)?;
     // An audit follows the last batch of old records, but a tail may exceed its size for any time.
@@ -302,12 +312,10 @@ async fn plan_due_batch(
     Ok(is_due.then_some((plan.manifest, plan.is_full)))
 }
 
-/// Sends a sealed batch to the three holders, and trims it once two have synced it.
-async fn archive_batch(
-    service: &Service,
-    partition: PartitionId,
-    manifest: &Manifest,
-) -> Result<(), Error> {
+/// Sends the sealed batch, if there is one, to the three holders, and trims it once two have synced it.
+async fn archive_sealed_batch(service: &Service, partition: PartitionId) -> Result<(), Error> {
+    let Some(manifest) = get_partition(service, partition)?.sealed_batch else { return Ok(()) };
+    let manifest = &*manifest;
     let records = service.host.read_cell(partition.cell)?.streams.copy_batch_records(manifest);
     let record_count = records.len() as u64;
     let call =

@@ -171,6 +171,10 @@ impl Host for TestHost {
             .boxed_local()
     }
 
+    fn list_replicas(&self) -> Vec<crate::CellReplica> {
+        unreachable!("only the node core registers cells")
+    }
+
     fn claim_handle(&self, handle: &str, account: AccountKey) -> Pending<AccountKey> {
         let owner = *self.world.handles.borrow_mut().entry(handle.to_owned()).or_insert(account);
         self.world.sleep_for(COMMIT_DELAY).map(move |()| Ok(owner)).boxed_local()

@@ -200,14 +200,18 @@ fn recovery_continues_from_the_newest_log_and_not_from_a_retired_replica() {
 fn recovered_directory_shard_commits_and_survives_a_restart_on_the_last_host() {
     let environment = create_three_host_cluster();
     let [first, second, third] = start_healthy_hosts(&environment);
+    // A recovered shard permits no new cell while the other hosts are down.
+    User::sign_up(&third, "chidi");
+    environment.expect_success("status --wait-healthy");
     [first, second].into_iter().for_each(|host| _ = host.stop(Signal::TERM));
-    wait_until("both directory shards are unavailable", || {
-        environment.get_status("")["unavailable"].as_array().unwrap().len() == 2
+    wait_until("both directory shards and the cell are unavailable", || {
+        environment.get_status("")["unavailable"].as_array().unwrap().len() == 3
     });
     for shard in 0..2 {
         environment
             .expect_success(&format!("recover --directory-shard {shard} --accept-data-loss"));
     }
+    environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
     let mut ada = User::sign_up_with_retries(&third, "ada");
 
     third.stop(Signal::TERM);

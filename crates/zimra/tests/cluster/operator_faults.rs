@@ -35,8 +35,6 @@ struct LaggingDirectory {
     _server: Server,
     /// The terminal in that cell.
     terminal: Server,
-    /// The first account of that cell.
-    user: User,
     lost: [SatelliteId; 2],
     survivor: SatelliteId,
     /// The satellites that have a replica of that cell.
@@ -54,7 +52,7 @@ impl LaggingDirectory {
         let [lost @ .., survivor] = config.build_schedule().unwrap().get_directory_satellites(0);
         kill_satellite(&environment, survivor, UNLIMITED_MS);
         let terminal = environment.start_terminal(DHAKA);
-        let user = User::sign_up_with_retries(&terminal, "ada");
+        User::sign_up_with_retries(&terminal, "ada");
         lost.iter().for_each(|id| kill_satellite(&environment, id, UNLIMITED_MS));
         kill_satellite(&environment, survivor, 1);
         let mut cell = Value::Null;
@@ -65,7 +63,7 @@ impl LaggingDirectory {
         let voters = cell["replicas"].as_array().unwrap().iter().chain([&cell["owner"]]);
         let ids = voters.map(|voter| &voter["id"]).chain(cell["learners"].as_array().unwrap());
         let cell_replicas = ids.cloned().collect();
-        Self { _server, terminal, user, lost, survivor, cell_replicas, environment }
+        Self { _server, terminal, lost, survivor, cell_replicas, environment }
     }
 
     fn kill_cell_replicas(&self, duration_ms: u32) {
@@ -88,38 +86,44 @@ impl LaggingDirectory {
 fn recovered_directory_shard_has_the_cell_that_its_voter_missed() {
     let cluster = LaggingDirectory::new();
     cluster.environment.expect_success(RECOVER_SHARD);
-    assert_eq!(cluster.environment.get_status("")["unregistered"], json!([]));
+    wait_until("the cell is registered", || {
+        cluster.environment.get_status("")["unregistered"] == json!([{"directory_shard": 0}])
+    });
     cluster.kill_cell_replicas(UNLIMITED_MS);
     cluster.wait_until_cell_is_unavailable();
 }
 
+/// While the third host is down, the cell has all of its voters on the other two.
 #[test]
 fn recovered_directory_shard_creates_no_cell_while_one_may_be_unreachable() {
-    let cluster = LaggingDirectory::new();
-    let LaggingDirectory { environment, terminal, user, .. } = &cluster;
-    cluster.kill_cell_replicas(UNLIMITED_MS);
-    wait_until("the shard is recovered", || {
-        let output = environment.run_command(&format!("{RECOVER_SHARD} --timeout 1"));
-        assert!(!output.status.success(), "the registration is complete");
-        String::from_utf8(output.stderr).unwrap().contains("may have every replica of a cell")
-    });
-    assert_eq!(environment.get_status("")["unregistered"], json!([{"directory_shard": 0}]));
-    let body =
-        json!({"handle": "rafi", "password": PASSWORD, "latitude": 23.81, "longitude": 90.41});
-    let lagos = environment.start_terminal(LAGOS);
-    let mut client = user.with_token("");
-    client.set_terminal(&lagos);
-    for _ in 0..3 {
-        assert_eq!(client.send_request("POST", "/v1/accounts", "", body.clone()).0, 503);
+    let environment = &create_three_host_cluster();
+    let [first, second, third] = start_healthy_hosts(environment);
+    third.stop(Signal::TERM);
+    let mut ada = User::sign_up_with_retries(&first, "ada");
+    [first, second].into_iter().for_each(|host| _ = host.stop(Signal::TERM));
+    let third = start_host(environment, 3);
+    for shard in 0..2 {
+        environment
+            .expect_success(&format!("recover --directory-shard {shard} --accept-data-loss"));
     }
-    cluster.kill_cell_replicas(1);
-    environment.expect_success(RECOVER_SHARD);
-    assert_ne!(User::sign_up_with_retries(terminal, "rafi").account_id, user.account_id);
-    User::sign_up_with_retries(&lagos, "chidi");
-    environment.expect_error(RECOVER_SHARD, "needs no recovery");
+    ada.set_terminal(&third);
+    let body = json!({"handle": "rafi", "password": PASSWORD});
+    for _ in 0..3 {
+        assert_eq!(
+            ada.with_token("").send_request("POST", "/v1/accounts", "", body.clone()).0,
+            503
+        );
+    }
+    let shards = json!([{"directory_shard": 0}, {"directory_shard": 1}]);
+    assert_eq!(environment.get_status("")["unregistered"], shards);
+
+    let _hosts = [1, 2].map(|number| start_host(environment, number));
+    environment.expect_success("status --wait-healthy");
+    assert_ne!(User::sign_up_with_retries(&third, "rafi").account_id, ada.account_id);
+    User::sign_up_with_retries(&environment.start_terminal(DHAKA), "chidi");
 }
 
-/// The cell's replicas are absent from the registration, as those behind a drained host can be.
+/// The cell's replicas are absent from the registration, as if their disks had been lost.
 #[test]
 fn cell_that_returns_after_the_registration_claims_its_entry_again() {
     let cluster = LaggingDirectory::new();
@@ -138,8 +142,9 @@ fn cell_that_returns_after_the_registration_claims_its_entry_again() {
     };
     move_disks("", ".saved");
     environment.expect_success(RECOVER_SHARD);
-    move_disks(".saved", "");
     cluster.lost.iter().for_each(|id| kill_satellite(environment, id, 1));
+    environment.expect_success("status --wait-healthy");
+    move_disks(".saved", "");
     environment.expect_success("status --wait-healthy");
     assert_eq!(environment.get_status("")["cell_count"], 1);
     cluster.kill_cell_replicas(UNLIMITED_MS);
@@ -175,10 +180,7 @@ fn directory_shard_that_is_recovered_from_a_substitute_commits_again() {
     });
     kill_satellite(environment, holder, UNLIMITED_MS);
     wait_until("the shard is unavailable", || find_shard("unavailable").is_some());
-    wait_until("the shard is recovered", || {
-        let output = environment.run_command(&format!("{RECOVER_SHARD} --timeout 5"));
-        String::from_utf8(output.stderr).unwrap().contains("shard 0 is recovered")
-    });
+    environment.expect_success(RECOVER_SHARD);
     User::sign_up_with_retries(terminal, "rafi");
 }
 

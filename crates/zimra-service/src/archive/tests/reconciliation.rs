@@ -97,6 +97,25 @@ fn batch_that_no_two_holders_store_is_reported_as_stalled() {
 }
 
 #[test]
+fn stall_is_reported_after_a_clock_was_ahead() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    cluster.set_clock_offset(1);
+    chat.archive_texts(&["first"]);
+    cluster.set_clock_offset(0);
+    let satellite = cluster.get_holder(chat.user.key.cell).address.satellite;
+    chat.send_request(&chat.build_send(&"x".repeat(5000))).unwrap();
+    while chat.get_partition().tail_bytes > 0 {
+        assert_eq!(cluster.get_metric(satellite, "archive_stalled_partitions"), 0);
+        cluster.advance_time(Duration::from_millis(10));
+    }
+    chat.set_reachable_holders(&[0]);
+    chat.send_request(&chat.build_send(&"x".repeat(5000))).unwrap();
+    cluster.advance_time(Duration::from_secs(30));
+    assert_eq!(cluster.get_metric(satellite, "archive_stalled_partitions"), 1);
+}
+
+#[test]
 fn batch_that_takes_longer_than_a_call_is_repaired_over_a_slow_link() {
     let cluster = create_slow_cluster();
     let chat = Chat::new(&cluster);
