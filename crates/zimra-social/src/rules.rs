@@ -49,6 +49,7 @@ pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules, effect
         state.clock.rules = Some(rules);
         accounts::restart_erasures(state, effects);
         state.messaging.inboxes.require_recounts();
+        crate::messaging::copy_feed_revisions(state);
         accounts::track_sign_ups(state);
     }
 }

@@ -54,7 +54,9 @@ pub use peer_names::{
     Names, NamesNotice, NamesUpdate, VersionedNames, build_names_notices, find_peer_names,
     get_peer_revision,
 };
-pub(crate) use peer_names::{apply_names_notice, merge_names, publish_names, publish_revision};
+pub(crate) use peer_names::{
+    apply_names_notice, copy_feed_revisions, merge_names, publish_names, publish_revision,
+};
 pub use pending::PendingRecords;
 pub(crate) use pending::settle_records;
 pub use previews::{

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::{AccountKey, CellId, ConversationKey};
 
-use super::Topic;
 use super::inbox::RowChanges;
+use super::{Messaging, Topic};
 use crate::outbox::{self, DeliveryClass, Outbox};
-use crate::publishing::Publishing;
+use crate::publishing::{Publishing, Source};
 use crate::{CellState, Effects, Rules, Table};
 
 /// No handle contains it.
@@ -235,6 +235,25 @@ pub(crate) fn merge_names(state: &mut CellState, account: AccountKey, names: Ver
     let stored = state.messaging.peer_names.get_or_insert_with(account, || names.clone());
     if stored.is_older_than(&names) {
         *stored = names;
+    }
+}
+
+/// Gives the names from before [`Rules::V0_5`], which have no revision, that of their readers' feeds.
+pub(crate) fn copy_feed_revisions(state: &mut CellState) {
+    let Messaging { inboxes, peer_revisions, .. } = &mut state.messaging;
+    for index in state.accounts.list_indexes() {
+        let reader = AccountKey { cell: state.cell, index };
+        for (_, Source { author, revision, .. }) in
+            state.publishing.feeds.get_feed(index).list_sources()
+        {
+            if revision > 0
+                && author.cell != state.cell
+                && inboxes.get_row(reader, ConversationKey::from_pair(reader, author)).is_some()
+            {
+                let stored = peer_revisions.get_or_default(author);
+                *stored = revision.max(*stored);
+            }
+        }
     }
 }
 

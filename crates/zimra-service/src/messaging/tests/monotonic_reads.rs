@@ -247,3 +247,21 @@ fn active_row_of_an_unreachable_cell_stays_complete_across_a_failover() {
     cluster.move_lease(member.key.cell);
     assert_eq!(get_listed_kind(member), build_group_kind("Old"), "the row lost its title");
 }
+
+#[test]
+fn row_of_a_followed_peer_stays_complete_across_an_upgrade() {
+    let cluster = create_cluster();
+    cluster.set_old_rules(true);
+    let (reader, peer, conversation_id) = create_posting_peer(&cluster);
+    reader.execute(PostRequest::SetFollowing { account_id: peer.id, is_following: true }).unwrap();
+    // Under those rules, the deletion of a post raises only the feed's revision.
+    let request = PostRequest::CreatePost { text: "deleted".into(), reply_to: None };
+    let Ok(Response::Post(post, _)) = peer.execute(request) else { panic!("expected a post") };
+    peer.execute(PostRequest::DeletePost { post_id: post.decode().unwrap().post_id }).unwrap();
+    cluster.advance_time(10 * DELIVERY_TIME);
+    peer.set_cell_reachable(false);
+    cluster.set_old_rules(false);
+    cluster.move_lease(reader.key.cell);
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(read_name(reader, peer, conversation_id, Route::List).as_deref(), Some("bashir"));
+}
