@@ -1,6 +1,6 @@
-# A second forced recovery from an older replica reused ids, or lost to the first (K14)
+# A second forced recovery from an older replica reused ids, or lost to the first (K14, core5-4)
 
-**Found by** a model reviewer, by reading, and reproduced on simulated engines.
+**Found by** a model reviewer, by reading, and by a model tester of the core, on real processes. There the first recovery's host made the running cell delete all of its replicas.
 
 **Symptom.** A cell was recovered, lost again, and recovered from a replica that lacked the first recovery. It issued the first recovery's ids again. When the
 first recovery's voters returned, they could overwrite the second.
@@ -9,12 +9,14 @@ first recovery's voters returned, they could overwrite the second.
 
 **Fix.** The term is 3.5 x 10^13 for each recovery of the group, plus the wall time in units of 100 us (`recovery_term.rs`). A recovery reads the highest term from the arbiters
 (lost-voters-that-start-first.md), and commits the skip once for each recovery that its state lacks. Recoveries that reach no common satellite have the same count, and the time orders them.
+On three hosts that is the usual case, so `zimra recover` also keeps each recovery's lease number in its data directory, and passes it to the next.
 A recovery no longer lets a tombstone remove the replica that it starts from, which the added requests would have made likely.
 
-**Tests.** `later_of_two_recoveries_overwrites_the_earlier_one` and `recovery_from_before_the_previous_recovery_counts_both` fail without the fix.
+**Tests.** `later_of_two_recoveries_overwrites_the_earlier_one` and `recovery_from_before_the_previous_recovery_counts_both` fail without the fix, and so does
+`second_recovery_on_another_host_issues_no_number_of_the_first_again`, on real processes. The tester's script keeps all 10 messages.
 `recovery_from_a_replica_that_lacks_the_previous_recovery_issues_no_id_again` shows that two skips give new ids; its test cluster now repeats the skip as the engine does.
 
 **Cost.** Lease numbers after a recovery have 14 digits, which adds 6 bytes to each entry and message of that group.
 
-**Open.** A recovery that reaches no satellite of the previous one cannot know of it, and skips the same numbers. Ranges chosen by the time would need more than the 250 that
+**Open.** A recovery from another data directory that reaches no satellite of the previous one cannot know of it, and skips the same numbers. Ranges chosen by the time would need more than the 250 that
 the ids have room for. `recovery_that_reaches_no_satellite_of_the_previous_recovery_counts_both` is expected to fail. The terms of 0.4.0's recoveries hold no count.

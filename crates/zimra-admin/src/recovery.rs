@@ -1,11 +1,16 @@
 //! The forced recovery of a group that has lost two replicas.
 
+use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::Instant;
+use zimra_protocol::LeaseNumber;
 use zimra_protocol::admin::{AdminRequest, CoreRequest};
+use zimra_storage::create_directory;
 
+use crate::cluster::write_atomically;
 use crate::maintenance::REQUEST_TIMEOUT;
 use crate::{AdminClient, ClusterStatus, GroupName, GroupStatus};
 
@@ -24,14 +29,20 @@ impl AdminClient {
         let (satellite, group) = group
             .and_then(|group| group.newest_replica)
             .with_context(|| format!("no reachable satellite has a replica of {name}"))?;
-        let request = AdminRequest::Core(CoreRequest::ForceRecovery { group });
+        let previous_lease_number = self.load_recovery(name).unwrap_or(0);
+        let request =
+            AdminRequest::Core(CoreRequest::ForceRecovery { group, previous_lease_number });
         let is_recovered =
             |status: &ClusterStatus| status.find_group(name).is_some_and(GroupStatus::is_available);
         let start = Instant::now();
         loop {
             // This is repeated because a holder without a quorum ignores it until it has resigned.
             self.send_request(satellite, request.clone(), REQUEST_TIMEOUT).await?;
-            if is_recovered(&self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_recovered).await) {
+            let status = self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_recovered).await;
+            if let Some(group) = status.find_group(name).filter(|group| group.is_available()) {
+                if let Err(error) = self.save_recovery(name, group.lease_number) {
+                    tracing::warn!("{name} is recovered, but that was not recorded: {error:#}");
+                }
                 return Ok(());
             }
             ensure!(
@@ -40,5 +51,19 @@ impl AdminClient {
                  that it waits for"
             );
         }
+    }
+
+    fn get_recovery_path(&self, name: GroupName) -> PathBuf {
+        self.cluster.directory.get_recoveries_directory().join(name.to_string().replace(' ', "-"))
+    }
+
+    fn load_recovery(&self, name: GroupName) -> Option<LeaseNumber> {
+        fs::read_to_string(self.get_recovery_path(name)).ok()?.parse().ok()
+    }
+
+    /// The next recovery may reach none of the satellites that know of this one.
+    fn save_recovery(&self, name: GroupName, lease_number: LeaseNumber) -> Result<()> {
+        create_directory(&self.cluster.directory.get_recoveries_directory())?;
+        write_atomically(&self.get_recovery_path(name), lease_number.to_string().as_bytes())
     }
 }

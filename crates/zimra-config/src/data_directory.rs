@@ -37,6 +37,11 @@ impl DataDirectory {
         self.root.join("last-profile.toml")
     }
 
+    /// Returns the directory with the lease number of each group's last `zimra recover` from here.
+    pub fn get_recoveries_directory(&self) -> PathBuf {
+        self.root.join("recoveries")
+    }
+
     /// Returns the directory of certificates and keys.
     pub fn get_credentials_directory(&self) -> PathBuf {
         self.root.join("credentials")

@@ -472,9 +472,11 @@ async fn execute_admin_request(
         CoreRequest::Suspend { account, is_suspended, key } => {
             service.suspend_account(account, is_suspended, key).await
         }
-        CoreRequest::ForceRecovery { group } => {
+        CoreRequest::ForceRecovery { group, previous_lease_number } => {
             creation.claim_before_recovery(group).await?;
-            groups.engine.borrow_mut().force_recovery(worker.get_time().monotonic, group);
+            let (now, mut engine) = (worker.get_time().monotonic, groups.engine.borrow_mut());
+            engine.record_past_lease(now, group, previous_lease_number);
+            engine.force_recovery(now, group);
             Ok(())
         }
     }

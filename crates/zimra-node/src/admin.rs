@@ -130,7 +130,7 @@ impl Admin {
             CoreRequest::Import { cell, .. } | CoreRequest::Archive { cell } => {
                 cell.select_worker(layout)
             }
-            CoreRequest::ForceRecovery { group } => group.select_worker(layout),
+            CoreRequest::ForceRecovery { group, .. } => group.select_worker(layout),
             CoreRequest::Suspend { .. } => 0,
         };
         let id = self.add_pending(requester, 1, AdminResponse::Done);

@@ -55,8 +55,9 @@ pub enum CoreRequest {
     /// command have the same random `key`, so that a delayed one cannot reverse a later command.
     Suspend { account: AccountSelector, is_suspended: bool, key: [u8; 16] },
     /// Recovers `group` from the replicas that are reachable, which may lose data. It is sent to
-    /// the worker that has a replica.
-    ForceRecovery { group: GroupId },
+    /// the worker that has a replica. `previous_lease_number` is from the group's last forced
+    /// recovery, which no reachable satellite may know of, or 0.
+    ForceRecovery { group: GroupId, previous_lease_number: LeaseNumber },
     /// Archives the records of `cell` that are due, without waiting for its next inspection. Any
     /// worker of any satellite routes it.
     Archive { cell: CellId },

@@ -11,7 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zimra_protocol::codec::DecodeError;
-use zimra_protocol::{GroupId, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine};
+use zimra_protocol::{
+    GroupId, LeaseNumber, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine,
+};
 
 use crate::checkpoint::Repair;
 use crate::context::Context;
@@ -232,6 +234,20 @@ impl<M: StateMachine> Engine<M> {
             Some(tombstone) => self.context.write_tombstone(group, tombstone),
             None => _ = self.update_replica(group, |replica, _| replica.request_checkpoint()),
         }
+    }
+
+    /// Tells a replica without a holder that the group has had `lease_number`. A forced recovery
+    /// then counts the recoveries before it.
+    pub fn record_past_lease(
+        &mut self,
+        now: MonotonicTime,
+        group: GroupId,
+        lease_number: LeaseNumber,
+    ) {
+        self.set_time(now);
+        self.update_replica(group, |replica, context| {
+            replica.record_past_term(context, lease_number)
+        });
     }
 
     /// Restarts a group that cannot elect a holder from the newest log that is reachable, which may

@@ -478,6 +478,12 @@ impl<M: StateMachine> Replica<M> {
         );
     }
 
+    pub(crate) fn record_past_term(&mut self, context: &mut Context<M>, term: Term) {
+        if matches!(self.role, RoleState::Leaderless(_)) {
+            self.raise_term(context, term);
+        }
+    }
+
     /// Starts a forced recovery. It has no effect on a replica that has a leader or no state.
     pub(crate) fn force_recovery(&mut self, context: &Context<M>) {
         if let RoleState::Leaderless(election) = &mut self.role

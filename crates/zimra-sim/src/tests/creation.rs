@@ -86,7 +86,10 @@ fn recovered_creation_attempt_is_named_by_the_directory() {
     let group = groups.find(|group| matches!(group, GroupId::Cell { .. })).unwrap();
     let worker = group.select_worker(cluster.config.get_worker_layout());
     let address = WorkerAddress { satellite: successor, worker };
-    let mut reply = cluster.send_admin_request(address, CoreRequest::ForceRecovery { group });
+    let mut reply = cluster.send_admin_request(
+        address,
+        CoreRequest::ForceRecovery { group, previous_lease_number: 0 },
+    );
     run_for(&mut cluster, Duration::from_secs(10));
     assert_eq!(reply.try_recv(), Ok(Some(Ok(()))));
     let replicas = list_replicas(&cluster);

@@ -330,3 +330,29 @@ fn cell_that_lost_every_replica_is_unavailable_and_not_absent() {
     assert_eq!(environment.get_lagos_status()["state"], "unavailable");
     assert_eq!(environment.get_status(&format!("--at {DHAKA}"))["state"], "absent");
 }
+
+#[test]
+fn second_recovery_on_another_host_issues_no_number_of_the_first_again() {
+    let environment = create_three_host_cluster();
+    let [first, second, third] = start_healthy_hosts(&environment);
+    let mut ada = User::sign_up(&first, "ada");
+    let mut conversation = Conversation::create(&ada, &User::sign_up(&first, "chidi"));
+    conversation.send_message(&ada);
+    let get_lease_number = || environment.get_lagos_status()["lease_number"].as_u64().unwrap();
+    let lease_number = get_lease_number();
+    wait_until("every voter has the message", || get_lease_number() >= lease_number + 3);
+    environment.expect_success("status --wait-healthy");
+    let mut recover_on = |host: &Server, sequence_floor| {
+        wait_until("the cell is unavailable", || {
+            environment.get_lagos_status()["state"] == "unavailable"
+        });
+        environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
+        ada.set_terminal(host);
+        conversation.skip_sequences_through(sequence_floor);
+        conversation.send_message_with_retries(&ada);
+    };
+    [second, third].into_iter().for_each(|host| _ = host.stop(Signal::KILL));
+    recover_on(&first, 1_000_000_000);
+    first.stop(Signal::TERM);
+    recover_on(&start_host(&environment, 2), 2_000_000_000);
+}
