@@ -7,7 +7,7 @@ use zimra_protocol::{ConversationKey, Error, Timestamp, codec};
 
 use crate::{
     AdvanceClock, KeyedWrite, RecordedWrite, SetRules, TypedRequest, accounts, messaging, outbox,
-    publishing, streams,
+    publishing, recovery, streams,
 };
 
 /// An entry of a cell's log.
@@ -27,6 +27,7 @@ pub enum Command {
     Import(ImportBatch),
     SetRules(SetRules),
     Recorded(RecordedWrite),
+    Recovery(recovery::Command),
 }
 
 /// An [`ImportBatch`] as versions up to 0.3.0 logged it. Only replay uses it.
@@ -75,6 +76,7 @@ pub enum Outcome {
     Skipped,
     ClockAdvanced,
     RulesSet,
+    Recovery(recovery::Outcome),
     /// An earlier copy of the request was applied.
     Repeated,
     /// Nothing was applied, because the archive may hold the result of an earlier copy.

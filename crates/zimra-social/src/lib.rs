@@ -19,7 +19,7 @@ pub mod messaging;
 pub mod outbox;
 pub mod publishing;
 mod recorded_write;
-mod recovery;
+pub mod recovery;
 mod rules;
 mod state;
 pub mod streams;

@@ -179,6 +179,9 @@ impl CellState {
                 recovery::skip_lost_numbers(self);
                 Ok(Outcome::Skipped)
             }
+            Command::Recovery(command) => {
+                Ok(Outcome::Recovery(recovery::apply_command(self, command, effects)))
+            }
             Command::Keyed(write) => write.apply_command(self, effects),
             Command::Recorded(write) => write.apply_command(self, effects),
             Command::AdvanceClock(command) => {

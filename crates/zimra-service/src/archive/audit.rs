@@ -12,6 +12,7 @@ use zimra_social::streams::{Audit, EvictReplyLists, RecordAudit, TrimBatch};
 use super::PartitionId;
 use super::archiver::{compute_period, get_inspection_interval, get_partition};
 use super::calls::{AuditPartition, BACKGROUND_OPTIONS};
+use super::lost_erasures::repeat_lost_erasures;
 use crate::Service;
 use crate::steps::Pacer;
 
@@ -66,6 +67,7 @@ async fn check_holders(
     id: PartitionId,
     verified_version: Option<u64>,
 ) -> Result<(u64, Vec<u8>), Error> {
+    repeat_lost_erasures(service, id).await?;
     let partition = get_partition(service, id)?;
     let version = partition.version;
     if version == 0 {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Error, ErrorCode, JobPool, Priority, SatelliteId, StoreError};
 use zimra_social::define_requests;
-use zimra_social::streams::{Record, RecordId, StreamId};
+use zimra_social::streams::{Manifest, Record, RecordId, StreamId};
 
 use super::holder::{Batch, Holder, HolderError, VersionPage};
 use super::key_index::IndexedKey;
@@ -75,6 +75,13 @@ pub struct ListPartitions {
     pub(super) first: Option<PartitionId>,
 }
 
+/// Returns the holder's first manifest within `versions` that has erasures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindErasures {
+    pub(super) partition: PartitionId,
+    pub(super) versions: Range<u64>,
+}
+
 define_requests! {
     Archive: WorkerCall -> WorkerReply {
         WriteBatch -> (),
@@ -85,6 +92,7 @@ define_requests! {
         PushRecords -> (),
         PushedRecords -> (),
         ListPartitions -> VersionPage,
+        FindErasures -> Option<Manifest>,
     }
 }
 
@@ -97,6 +105,7 @@ pub(crate) async fn handle_worker_call(
         | WorkerCall::ReadRecords(ReadRecords { partition, .. })
         | WorkerCall::FindKey(FindKey { partition, .. })
         | WorkerCall::AuditPartition(AuditPartition { partition, .. })
+        | WorkerCall::FindErasures(FindErasures { partition, .. })
         | WorkerCall::ReadBatches(ReadBatches { partition, .. }) => partition,
         WorkerCall::ListPartitions(ref call) => {
             return list_partitions(service, call).await.map(WorkerReply::ListPartitions);
@@ -167,6 +176,9 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
                 })
                 .map(WorkerReply::AuditPartition)
         }
+        WorkerCall::FindErasures(FindErasures { partition, versions }) => holder
+            .read_partition(partition, 0, |stored| stored.find_erasures(versions))
+            .map(WorkerReply::FindErasures),
         // Any intact batch is valid, so holders with damage in different batches repair each other.
         WorkerCall::ReadBatches(ReadBatches { partition, version }) => holder
             .read_partition(partition, 0, |stored| stored.read_intact_batches(version, STEP_BYTES))

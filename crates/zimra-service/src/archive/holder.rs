@@ -4,7 +4,8 @@
 //! have checksums, so a lost or corrupt record is detected when it is read. The partition's version
 //! then drops to 0: it answers no further read, and repair overwrites it batch by batch.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use serde::de::DeserializeOwned;
@@ -219,11 +220,32 @@ impl StoredPartition<'_> {
         let build_key = |version| self.partition.build_manifest_key(version);
         let manifests =
             self.scan_values(&build_key(base_version + 1), &build_key(last_version), usize::MAX)?;
-        let entries = manifests.into_iter().map(|manifest: Manifest| {
-            let manifest = Manifest { ranges: Vec::new(), erasures: Vec::new(), ..manifest };
+        let lost_ids = BTreeSet::from_iter(manifests.iter().flat_map(Manifest::list_ids));
+        let entries = manifests.into_iter().map(|mut manifest: Manifest| {
+            // The cell repeats the erasures of the records that it has kept.
+            manifest.erasures.retain(|id| !lost_ids.contains(id));
+            manifest.ranges.clear();
             encode_entry(build_key(manifest.version), &manifest)
         });
         Ok(entries.collect())
+    }
+
+    /// Returns the first manifest within `versions` that has erasures.
+    pub(super) fn find_erasures(
+        &self,
+        mut versions: Range<u64>,
+    ) -> Result<Option<Manifest>, HolderError> {
+        while !versions.is_empty() {
+            let [first_key, last_key] =
+                [versions.start, versions.end - 1].map(|it| self.partition.build_manifest_key(it));
+            match self.scan_values::<Manifest>(&first_key, &last_key, 1)?.pop() {
+                Some(manifest) if manifest.erasures.is_empty() => {
+                    versions.start = manifest.version + 1
+                }
+                manifest => return Ok(manifest),
+            }
+        }
+        Ok(None)
     }
 
     /// Verifies the manifests, records and index entries after `version`, and returns the last

@@ -19,6 +19,7 @@ mod chunks;
 mod holder;
 mod key_index;
 mod layout;
+mod lost_erasures;
 mod memory_store;
 mod placement;
 mod prefetch;

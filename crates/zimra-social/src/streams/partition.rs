@@ -142,14 +142,18 @@ impl Streams {
         self.erasures.range((first, 0)..=(last, u64::MAX)).map(|(id, ())| *id)
     }
 
+    /// Returns a number above the version of every batch from before the last forced recovery.
+    pub(crate) fn get_version_floor(&self) -> u64 {
+        u64::from(self.gaps.count_recoveries()) << VERSION_TIME_BITS
+    }
+
     /// Starts the plan of a batch with the pending erasures of `partition`.
     pub fn start_plan(&self, partition: u32, now: Timestamp) -> BatchPlan {
         let (first, last) = StreamId::get_range(StreamId::list_owners(partition)).into_inner();
         let erasures: Vec<_> =
             self.list_pending_erasures(partition).take(MAX_BATCH_RECORDS).collect();
         let base_version = self.get_partition(partition).map_or(0, |partition| partition.version);
-        let recovery_floor = u64::from(self.gaps.count_recoveries()) << VERSION_TIME_BITS;
-        let version = (recovery_floor + now.0).max(base_version + 1);
+        let version = (self.get_version_floor() + now.0).max(base_version + 1);
         let is_full = erasures.len() == MAX_BATCH_RECORDS;
         BatchPlan {
             is_full,
@@ -251,7 +255,8 @@ impl Streams {
         let manifest = partition.sealed_batch.take_if(|batch| batch.version == command.version);
         if manifest.is_some() || partition.version == command.version {
             partition.version = command.version;
-            partition.is_under_replicated = command.is_under_replicated;
+            partition.is_under_replicated = command.is_under_replicated
+                || self.gaps.lost_batches.find_versions(command.partition).is_some();
         }
         let Some(manifest) = manifest else { return };
         for id in &manifest.erasures {

@@ -177,3 +177,24 @@ fn missed_batch_is_reported_although_a_status_request_spans_a_handoff() {
         cluster.advance_time(Duration::from_secs(4));
     }
 }
+
+#[test]
+fn deletion_that_a_recovery_lost_reaches_the_holder_that_missed_it() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["secret", "kept"]);
+    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.set_reachable_holders(&[1, 2]);
+    chat.delete_message(1).unwrap();
+    cluster.advance_time(Duration::from_secs(5));
+    assert_eq!(chat.count_copies("secret"), 1);
+    chat.set_reachable_holders(&[0]);
+    recover_cell();
+    chat.move_lease();
+    chat.send_request(&chat.build_send(&"x".repeat(5000))).unwrap();
+    cluster.advance_time(Duration::from_secs(10));
+    chat.set_reachable_holders(&[0, 1, 2]);
+    cluster.advance_time(AUDIT_TIME);
+    assert_eq!((chat.count_copies("secret"), chat.count_copies("kept")), (0, 3));
+    assert!(!chat.get_partition().is_under_replicated);
+}

@@ -8,11 +8,15 @@
 //! Counters of accounts jump at once. A stream may have been lost whole, so it jumps with its next
 //! record, to a floor that follows from the number of recoveries.
 
+mod lost_batches;
+
 use std::ops::Range;
+
+pub use lost_batches::{LostBatches, RepeatErasures};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::streams::{RecordId, StreamId, StreamKey};
-use crate::{CellState, Table};
+use crate::{CellState, Effects, Rules, Table, define_requests};
 
 /// The bits of a post's sequence number, and of its author's revision, below the recovery count.
 pub const POST_NUMBER_BITS: u32 = 24;
@@ -32,9 +36,11 @@ pub struct Gaps {
     account_indexes: Table<u32, ()>,
     /// By the first record after a gap, the first sequence number in that gap.
     sequences: Table<RecordId, u64>,
+    /// The archive batches that may have been lost, until their erasures are repeated.
+    pub lost_batches: LostBatches,
 }
 
-checkpoint_fields!(Gaps { account_indexes, sequences });
+checkpoint_fields!(Gaps { account_indexes, sequences, lost_batches.ends });
 
 impl Gaps {
     /// Returns whether the cell has never had a forced recovery.
@@ -97,6 +103,28 @@ pub(crate) fn skip_lost_numbers(state: &mut CellState) {
     state.publishing.skip_versions();
     state.streams.gaps.account_indexes.insert(state.accounts.get_next_index(), ());
     apply_index_gaps(state);
+    if state.clock.get_rules() >= Rules::V0_5 {
+        lost_batches::record_lost_batches(&mut state.streams);
+    }
+}
+
+define_requests! {
+    Recovery: Command -> Outcome {
+        RepeatErasures -> (),
+    }
+}
+
+pub(crate) fn apply_command(
+    state: &mut CellState,
+    command: Command,
+    effects: &mut Effects,
+) -> Outcome {
+    match command {
+        Command::RepeatErasures(command) => {
+            lost_batches::repeat_erasures(state, command, effects);
+            Outcome::RepeatErasures(())
+        }
+    }
 }
 
 /// Tells each table by account index which indexes it has no values for.
