@@ -12,7 +12,11 @@ One is not enough, because it may be a new machine. A generation from before the
 
 Raising the generation automatically was rejected: a directory that was only moved would lose every id, and the hosts would have to agree on a value.
 
-**Cost.** After moving a directory to another file system, the operator deletes the file, unless the other hosts run. A backup from 0.4.0 has no such file.
+**Cost.** After moving a directory to another file system, the operator deletes the file, unless the other hosts run.
+
+**Found later** by a model tester (core6-2, core6-3). A full disk prevented the start; a failed write of the file is now a warning (`host_starts_although_it_cannot_record_its_start`).
+Two kinds of copy stay undetected, like a snapshot. A backup from 0.4.0 has no such file. And a copy that was made before an earlier restore's mark, and is put in place by `mv` while `--profile`
+has that mark, counts as marked: `mv` changes only the directory's ctime, which copying `cluster.toml` into it changes too.
 
 **Tests.** `copy_of_the_only_host_starts_only_if_it_is_marked_or_moved` and `copy_of_one_of_three_hosts_starts_only_beside_both_others` failed without the fix.
 

@@ -84,7 +84,11 @@ impl Cluster {
             );
         }
         zimra_storage::create_directory_with_mode(&directory, 0o777)?;
-        StartRecord::save(&path, generation)
+        // A host with a full disk must start. The old record still reveals any copy to a new file.
+        if let Err(error) = StartRecord::save(&path, generation) {
+            tracing::warn!("{error:#}");
+        }
+        Ok(())
     }
 }
 

@@ -12,7 +12,7 @@ use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, Credentials, Operation, Password, Request, Response};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
-use zimra_protocol::{Cursor, Error, ErrorCode, STRICT_GENERATION_FLAG, Token, codec};
+use zimra_protocol::{Cursor, Error, ErrorCode, Token, codec};
 
 use crate::command_queue::CommandQueue;
 use crate::dispatcher::{Command, Reply};
@@ -44,7 +44,7 @@ pub struct Client {
 
 pub(crate) struct Shared {
     location: Location,
-    is_cluster_restored: bool,
+    cluster: Cluster,
     pub(crate) commands: CommandQueue,
     request_permits: Semaphore,
     byte_permits: Semaphore,
@@ -83,8 +83,7 @@ impl Client {
         };
         let shared = Arc::new(Shared {
             location,
-            is_cluster_restored: cluster.get_config().restore_generation & STRICT_GENERATION_FLAG
-                != 0,
+            cluster: cluster.clone(),
             commands: CommandQueue::default(),
             request_permits: Semaphore::new(MAX_PENDING_REQUESTS),
             byte_permits: Semaphore::new(MAX_PENDING_BYTES),
@@ -185,10 +184,10 @@ impl Client {
         self.shared.location
     }
 
-    /// Returns whether the cluster has been restored from a backup, according to its configuration.
-    /// A restore by a version up to 0.4.0 does not count: see [`STRICT_GENERATION_FLAG`].
+    /// Returns whether the cluster has been restored from a backup, which may read `cluster.toml`.
+    /// A restore by a version up to 0.4.0 does not count: see [`zimra_protocol::STRICT_GENERATION_FLAG`].
     pub fn is_cluster_restored(&self) -> bool {
-        self.shared.is_cluster_restored
+        self.shared.cluster.is_restored()
     }
 
     /// Returns whether a connection to a satellite is established.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use zimra_config::{ClusterConfig, ConfigError, DataDirectory};
 use zimra_orbit::{Location, Schedule};
-use zimra_protocol::{SatelliteId, WorkerAddress};
+use zimra_protocol::{STRICT_GENERATION_FLAG, SatelliteId, WorkerAddress};
 use zimra_transport::{
     Connector, Credential, CredentialError, Role, TerminalConnection, TransportError,
 };
@@ -28,6 +28,8 @@ pub enum OpenError {
 #[derive(Clone, Debug)]
 pub struct Cluster {
     config: Arc<ClusterConfig>,
+    /// Where `config` was read, if it was.
+    directory: Option<Arc<DataDirectory>>,
     schedule: Arc<Schedule>,
     connector: Connector,
     batch_interval: Duration,
@@ -51,7 +53,7 @@ impl Cluster {
         let directory = DataDirectory::new(data_directory);
         let config = directory.load_config()?;
         let credential = Credential::load(&directory.get_credentials_directory(), role)?;
-        Ok(Self::new(Arc::new(config), credential)?)
+        Ok(Self { directory: Some(directory.into()), ..Self::new(Arc::new(config), credential)? })
     }
 
     /// Builds the schedule of `config`. `credential` must have the terminal or admin role.
@@ -60,11 +62,20 @@ impl Cluster {
         let connector = Connector::new(credential, config.clone(), schedule.clone());
         Ok(Self {
             config,
+            directory: None,
             schedule,
             connector,
             batch_interval: Duration::ZERO,
             failed_satellites: Arc::default(),
         })
+    }
+
+    /// It reads `cluster.toml` again, because a terminal keeps running through a restore.
+    pub(crate) fn is_restored(&self) -> bool {
+        let is_marked =
+            |config: &ClusterConfig| config.restore_generation & STRICT_GENERATION_FLAG != 0;
+        let load_config = || self.directory.as_ref()?.load_config().ok();
+        is_marked(&self.config) || load_config().as_ref().is_some_and(is_marked)
     }
 
     /// Makes each new client write at most once in `interval`. After an idle interval, a request

@@ -64,7 +64,7 @@ struct MessageQuery {
 }
 
 impl MessageQuery {
-    fn get_range(&self, id: ConversationId, is_restored: bool) -> Result<MessageRange> {
+    fn get_range(&self, id: ConversationId, client: &Client) -> Result<MessageRange> {
         for (field, sequence) in [("after", self.after), ("before", self.before)] {
             if sequence.is_some_and(|sequence| i64::try_from(sequence).is_err()) {
                 return Err(create_syntax_problem(field, format!("must be at most {}", i64::MAX)));
@@ -74,7 +74,7 @@ impl MessageQuery {
             (None, None, None) => Ok(MessageRange::Newest),
             (Some(sequence), None, None) => Ok(MessageRange::After(sequence)),
             (None, Some(sequence), None) => Ok(MessageRange::Before(sequence)),
-            (None, None, Some(cursor)) => parse_cursor(cursor, id, is_restored),
+            (None, None, Some(cursor)) => parse_cursor(cursor, id, client),
             (.., None) => Err(create_syntax_problem("before", "cannot be combined with after")),
             _ => Err(create_syntax_problem("cursor", "cannot be combined with after or before")),
         }
@@ -83,7 +83,7 @@ impl MessageQuery {
 
 /// A cursor names its conversation, whose id changes with each restore from a backup. As for other
 /// lists, a restored cluster cannot tell another list's cursor from an earlier one.
-fn parse_cursor(cursor: &str, id: ConversationId, is_restored: bool) -> Result<MessageRange> {
+fn parse_cursor(cursor: &str, id: ConversationId, client: &Client) -> Result<MessageRange> {
     let create_invalid = || create_field_problem(ErrorCode::InvalidCursor, "cursor", ParseIdError);
     let mut parts = cursor.trim().splitn(3, '-');
     let range = match (parts.next(), parts.next().map(str::parse)) {
@@ -93,7 +93,7 @@ fn parse_cursor(cursor: &str, id: ConversationId, is_restored: bool) -> Result<M
     };
     match parts.next().map(str::parse).transpose().map_err(|ParseIdError| create_invalid())? {
         Some::<ConversationId>(cursor_id) if cursor_id == id => Ok(range),
-        _ if is_restored => {
+        _ if client.is_cluster_restored() => {
             let reason = "it predates a restore from a backup, or is of another conversation";
             Err(create_field_problem(ErrorCode::CursorExpired, "cursor", reason))
         }
@@ -137,7 +137,7 @@ async fn list_messages(
     Path(conversation_id): Path<ConversationId>,
     Query(query): Query<MessageQuery>,
 ) -> Result<Json<MessageList>> {
-    let range = query.get_range(conversation_id, client.is_cluster_restored())?;
+    let range = query.get_range(conversation_id, &client)?;
     let limit = query.limit.unwrap_or(DEFAULT_MESSAGE_PAGE_ITEMS);
     let request = ConversationRequest::ListMessages { conversation_id, range, limit };
     let page: MessagePage = caller.execute(request).await?;

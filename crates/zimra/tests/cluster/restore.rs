@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::faults::Fixture;
-use crate::harness::{Environment, Server, copy_directory};
+use crate::harness::{Environment, LAGOS, Server, copy_directory, wait_until};
 use crate::http::{Conversation, PASSWORD, User, get_text, list_texts, resume_cluster};
 use crate::maintenance::{create_three_host_cluster, start_healthy_hosts, start_host};
 
@@ -262,4 +262,33 @@ fn id_of_a_lost_account_names_nobody_after_an_unmarked_restore_of_a_snapshot() {
         account_id
     });
     assert_ne!(newcomer, lost, "the id of a lost account names another person");
+}
+
+/// A directory in the record's place fails its replacement, as a full disk does.
+#[test]
+fn host_starts_although_it_cannot_record_its_start() {
+    let environment = create_three_host_cluster();
+    fs::create_dir_all(environment.get_path("zimra-data/satellites/last-start.json")).unwrap();
+    environment.start_server("up --host 127.0.0.1");
+}
+
+#[test]
+fn terminal_that_runs_through_a_restore_reports_an_expired_message_cursor() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let terminal = environment.start_terminal(LAGOS);
+    let user = User::sign_up(&terminal, "ada");
+    let mut conversation = Conversation::create(&user, &User::sign_up(&terminal, "chidi"));
+    (0..4).for_each(|_| _ = conversation.send_message(&user));
+    let cursor = get_message_cursor(&user);
+    server.stop(Signal::TERM);
+    environment.expect_success("mark-restored");
+    let _server = environment.start_cluster("");
+    wait_until("the terminal has reconnected", || {
+        user.send_request("GET", "/v1/conversations", "", Value::Null).0 == 200
+    });
+    expect_errors(
+        &user,
+        &[(format!("{}?cursor={cursor}", get_messages_path(&user)), "cursor_expired")],
+    );
 }
