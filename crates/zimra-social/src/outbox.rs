@@ -384,8 +384,9 @@ pub(crate) fn apply_command(
         }
         Command::Settle(mut command) => {
             command.now = state.clock.resolve_time(command.now);
-            let queue = state.outbox.get_queue(command.class);
-            messaging::settle_records(&mut state.messaging.unsettled_records, queue, &command);
+            let entries = state.outbox.get_queue(command.class).list_entries(0);
+            let entries = entries.take_while(|entry| entry.0 < command.end_position);
+            messaging::settle_records(&mut state.messaging.unsettled_records, entries);
             state.outbox.settle_entries(command);
             Outcome::Settle(())
         }
@@ -394,8 +395,11 @@ pub(crate) fn apply_command(
             Outcome::DateEntries(())
         }
         Command::RemoveEntries(RemoveEntries { class, positions }) => {
-            let entries = &mut state.outbox.get_queue_mut(class).entries;
-            entries.retain(|position| positions.binary_search(position).is_err());
+            let is_removed = |position: &u64| positions.binary_search(position).is_ok();
+            let queue = state.outbox.get_queue_mut(class);
+            let entries = queue.list_entries(0).filter(|entry| is_removed(&entry.0));
+            messaging::settle_records(&mut state.messaging.unsettled_records, entries);
+            queue.entries.retain(|position| !is_removed(position));
             Outcome::RemoveEntries(())
         }
     }

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use zimra_protocol::api::{ConversationRequest, PostRequest, Response};
 use zimra_protocol::limits::{MAX_GROUP_MEMBERS, MAX_TEXT_BYTES};
 use zimra_protocol::{ConversationId, ConversationKey, ErrorCode, SatelliteId};
+use zimra_social::messaging::PendingRecords;
 use zimra_social::outbox::DeliveryClass;
 
 use crate::testing::TestCluster;
@@ -331,6 +332,8 @@ fn bursts_of_many_accounts_drain_across_handoffs() {
     assert_eq!(get_row(members[0], last_group), (1, 0));
     for &(_, group) in groups {
         assert!(members.iter().all(|&it| get_row(it, group) == (CHANGE_COUNT as u64, 0)));
+        let (state, key) = (cluster.get_state(admin.key.cell), decrypt_conversation(admin, group));
+        assert_eq!(PendingRecords::from_queue(&state, key, u64::MAX).changes, []);
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, ConversationKey};
 
 use super::delivery::Topic;
-use crate::outbox::{self, DeliveryClass, Queue, Settle};
+use crate::outbox::{self, DeliveryClass};
 use crate::{CellState, Table};
 
 /// Indexes the outbox's unsettled entries by conversation and sequence number. It has the sender of
@@ -102,9 +102,11 @@ fn push_range(ranges: &mut Vec<Range<u64>>, new: Range<u64>) {
     }
 }
 
-/// Removes the records of the entries that `command` is about to remove from `queue`.
-pub(crate) fn settle_records(records: &mut UnsettledRecords, queue: &Queue, command: &Settle) {
-    let entries = queue.list_entries(0).take_while(|entry| entry.0 < command.end_position);
+/// Removes the records of the `entries` that are about to leave their queue.
+pub(crate) fn settle_records(
+    records: &mut UnsettledRecords,
+    entries: impl Iterator<Item = (u64, outbox::Topic, u64)>,
+) {
     for (_, topic, sequence) in entries {
         if let outbox::Topic::Messaging(Topic::Records(key) | Topic::GroupChange(key, _)) = topic {
             records.remove(&(key, sequence));
