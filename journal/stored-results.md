@@ -31,3 +31,7 @@ effect after the expiry, and now assert that it does not.
 **Cost.** About 35 bytes of archive and an index entry for each follow, block, profile change, group change, sign-in and refusal, and one stream header in
 the cell for each account that has any. One more table lookup for each send. Such a write with a key other than a fresh UUIDv7 takes a second commit and a
 round trip to two archive holders once its sender has an archived result, and gets 503 without them. No throughput was measured.
+
+**A regression.** In seed 2702 of 3,000, which a model developer ran, opening an existing far direct conversation with a text key took over 1.8 s. Searches for
+refusals took 280 ms in that run, and came before the read of the conversation. The two now overlap
+(`search_for_a_refusal_does_not_delay_the_read_of_an_open_direct_conversation`). A far send with a text key can still make two searches in series.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, Member, MessageRange, Request, Response,
@@ -52,12 +53,19 @@ pub(super) async fn create_conversation(
         (&[peer], None) => {
             let conversation = ConversationKey::from_pair(caller, peer);
             let is_open = || Ok(get_row(Membership { service, caller, conversation })?.is_some());
-            if !is_open()? {
+            let was_open = is_open()?;
+            if !was_open {
                 take_conversation_token(service, caller, is_open).await?;
             }
             let identity = request.idempotency_key.as_ref().map(|key| (key, (key, conversation)));
             let command = OpenDirect { index, peer, now: now.wall };
-            service.propose_write(WriteRequest::new(caller, identity), command).await?;
+            let write = service.propose_write(WriteRequest::new(caller, identity), command);
+            if was_open {
+                // The command only looks for a refusal, which can take a round trip to the archive.
+                let read = finish_creation(Membership { service, caller, conversation });
+                return Ok(try_join(write, read).await?.1);
+            }
+            write.await?;
             conversation
         }
         (_, title) => {
@@ -77,9 +85,13 @@ pub(super) async fn create_conversation(
             service.propose_write(WriteRequest::new(caller, Some((key, write))), command).await?
         }
     };
-    let response = get_conversation(Membership { service, caller, conversation })
-        .await
-        .map_err(Error::into_unknown_outcome)?;
+    finish_creation(Membership { service, caller, conversation }).await
+}
+
+/// Returns the reply for a conversation that exists.
+async fn finish_creation(membership: Membership<'_>) -> Result<Response, Error> {
+    let Membership { service, caller, conversation } = membership;
+    let response = get_conversation(membership).await.map_err(Error::into_unknown_outcome)?;
     if let (Response::Conversation(it), Some(account)) = (&response, conversation.find_peer(caller))
         && matches!(&it.kind, ConversationKind::Direct { peer } if peer.handle.is_empty())
     {

@@ -204,6 +204,26 @@ fn refused_direct_conversation_is_refused_after_the_peer_has_opened_it() {
 }
 
 #[test]
+fn search_for_a_refusal_does_not_delay_the_read_of_an_open_direct_conversation() {
+    let cluster = create_cluster();
+    let (user, peer, conversation_id) = create_far_pair(&cluster);
+    user.execute(ConversationRequest::MarkRead { conversation_id, sequence: 1 }).unwrap_err();
+    user.archive_results();
+    let measure_duration = |key| {
+        let (member_ids, title) = (vec![peer.id], None);
+        let request =
+            user.build_request(ConversationRequest::CreateConversation { member_ids, title });
+        let start = cluster.get_time().monotonic;
+        cluster.execute_request(&Request { idempotency_key: Some(key), ..request }).unwrap();
+        cluster.get_time().monotonic - start
+    };
+    let fresh_duration = measure_duration(crate::testing::user::generate_key());
+    let text_duration = measure_duration("text".parse().unwrap());
+    let round_trip = 2 * crate::testing::LINK_DELAY;
+    assert!(text_duration < fresh_duration + round_trip, "{text_duration:?}, {fresh_duration:?}");
+}
+
+#[test]
 fn concurrent_copies_of_a_group_creation_take_one_token_of_the_rate_limit() {
     let cluster =
         TestCluster::with_config(|config| config.limits.account_new_conversations.burst = 1);
