@@ -19,6 +19,11 @@ fn host_that_is_short_of_packets_keeps_its_goodput() {
 }
 
 #[test]
+fn host_that_is_short_of_cpu_time_keeps_its_goodput() {
+    assert_seed_passes(LoadScenario::HostOverload, 1);
+}
+
+#[test]
 fn burst_of_sessions_leaves_no_overload() {
     assert_seed_passes(LoadScenario::ColdStart, 6);
 }
@@ -26,6 +31,16 @@ fn burst_of_sessions_leaves_no_overload() {
 #[test]
 fn busy_owner_loses_power_and_no_write_fails() {
     assert_seed_passes(LoadScenario::OwnerPowerLoss, 5);
+}
+
+#[test]
+#[should_panic(expected = "failed writes")]
+fn owner_at_70_percent_of_its_capacity_loses_power_and_no_write_fails() {
+    let options = LoadOptions { utilization: Some(70), ..LoadOptions::default() };
+    for seed in 0..8 {
+        let load = simulate_load(LoadScenario::OwnerPowerLoss, seed, options);
+        assert!(load.report.violations.is_empty(), "{load}");
+    }
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! Checks one reader's feed.
 //!
 //! A feed is ordered by arrival and grows only at its newest end. Pages that a device joins by
-//! their cursors form a *view*: a contiguous part of the feed. Cursors stay opaque, and three
+//! their cursors form a *view*: a contiguous part of the feed. Cursors stay opaque, and four
 //! facts replace positions:
 //!
 //! - No post is in a view twice, unless a new follow of its author came in between.
 //! - Among stable posts, the next newer one is the same in every view.
+//! - An author's posts arrive in order, so a first page that has one has the next once that is due.
 //! - If a post of a view had arrived by some time, every post sent after that time is newer. A view
 //!   that reaches the newest end must contain each such post once it is due. Older posts are not
 //!   required, which allows for the feed's capacity.
@@ -181,7 +182,8 @@ impl<'a> FeedCheck<'a> {
         view.checked_count = due_count;
         // A known successor is newer than the view even if the time at which it was sent is not.
         let successor = view.stable_ends.and_then(|(_, newest)| self.successors[newest]);
-        let absence = (successor.map(|(index, _)| (index, true)).into_iter().chain(absent))
+        let newer = successor.map(|(index, _)| index).into_iter().chain(self.list_next_posts(load));
+        let absence = (newer.map(|index| (index, true)).chain(absent))
             .filter(|(index, _)| *index < due_count && !view.posts.contains_key(index))
             .filter(|(index, _)| !self.lost_posts.contains(&posts[*index].key))
             .map(|(index, is_certain)| match posts[index].classify_absence(load) {
@@ -200,6 +202,17 @@ impl<'a> FeedCheck<'a> {
             };
             self.violations.push(kind, &operations, description);
         }
+    }
+
+    /// Lists the stable posts that follow, in their authors' streams, those of the first page `load`.
+    fn list_next_posts(&self, load: &Operation) -> impl Iterator<Item = usize> {
+        let page = match (load.call, &load.reply) {
+            (Call::GetFeed(FeedPosition::Newest), Reply::Feed { posts, .. }) => &posts[..],
+            _ => &[],
+        };
+        let FeedExpectations { posts, indexes, .. } = &self.expectations;
+        let next_keys = page.iter().map(|&(key, _)| PostKey { sequence: key.sequence + 1, ..key });
+        next_keys.filter_map(|key| indexes.get(&key).copied()).filter(|&it| posts[it].is_stable)
     }
 
     /// Returns whether the view that `load` completed would contain `post` if it had arrived.

@@ -229,8 +229,11 @@ fn each_follow_may_deliver_a_post_once() {
 /// A post is on Bob's first page when an earlier one, 10 s overdue, pushes it off.
 #[test]
 fn late_post_that_displaces_another_breaks_only_the_lag_limit() {
-    for author in [ALICE, BOB] {
+    for author in [AccountKey { index: 1, ..ALICE }, BOB] {
         let mut history = create_history(1);
+        if let Record::ImportedAccount { following, .. } = &mut history.other_records[0] {
+            following.extend((author != BOB).then_some(author));
+        }
         history.advance_ms(20_000);
         history.append_text(author, StreamKey::Posts(author), 2, 2);
         let load = history.load_page(FeedPosition::Newest, &[2], true);
@@ -238,6 +241,18 @@ fn late_post_that_displaces_another_breaks_only_the_lag_limit() {
         posts[0].0.author = author;
         history.load_page(FeedPosition::Newest, &[1], true);
         history.assert_violations(&[LateFeedEntry]);
+    }
+}
+
+#[test]
+fn earlier_post_of_the_same_author_displaces_none_however_late_it_is() {
+    for interval_ms in [0, 20_000] {
+        let mut history = create_history(1);
+        history.advance_ms(interval_ms);
+        history.publish_post(2);
+        history.load_page(FeedPosition::Newest, &[2], true);
+        history.load_page(FeedPosition::Newest, &[1], true);
+        history.assert_violations(&[BackwardRead]);
     }
 }
 

@@ -9,6 +9,8 @@ mod plan;
 mod population;
 mod sessions;
 mod terminal;
+#[cfg(test)]
+mod tests;
 mod timeline;
 mod verdict;
 
