@@ -5,6 +5,7 @@
 //! record of a [`StreamKey::Results`], which is archived and searched like a conversation.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,9 @@ use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, Timestamp, co
 use super::refusals::create_repeat_error;
 use super::{Body, Record, StreamId, StreamKey, Streams};
 use crate::CellClock;
+
+/// Far more than clocks differ, and less than a record stays in the tail.
+const MAX_KEY_LEAD: Duration = Duration::from_secs(1);
 
 /// Divides an account's results, so that a frequent write searches a stream that is usually empty.
 /// The discriminants are part of a [`StreamId`].
@@ -112,6 +116,12 @@ impl ResultQuery {
     /// Returns whether the stream also holds successes.
     pub(crate) fn covers_success(&self) -> bool {
         self.kind == ResultKind::Changes
+    }
+
+    /// Returns whether the time of the key is ahead of the holder's. Once such a result is archived,
+    /// its sender's new keys need a search of the archive until that time.
+    pub(crate) fn has_future_key(&self) -> bool {
+        self.key_time_ms > (self.created_at + MAX_KEY_LEAD).0 / 1000
     }
 
     /// Returns a record that has the sender and key of the result's.

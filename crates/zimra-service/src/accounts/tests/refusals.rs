@@ -1,6 +1,8 @@
 //! A refused request has stored nothing and never will, and a wrong password never succeeds.
 
 use futures::future::join;
+use zimra_protocol::IdempotencyKey;
+use zimra_social::streams::{ResultKind, ResultQuery, StreamKey};
 
 use super::*;
 
@@ -54,6 +56,40 @@ fn late_copy_of_a_refused_sign_in_opens_no_session() {
     user.execute(build_password_change(PASSWORD, "second password")).unwrap();
     drop(cluster.execute_request(&request));
     assert_eq!(list_sessions(&user).len(), 1, "the copy opened a session");
+}
+
+#[test]
+fn wrong_password_with_a_future_key_makes_no_write_of_the_owner_search_the_archive() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let build_key = |offset: Duration| {
+        let time_ms = u128::from((cluster.get_time().wall + offset).0 / 1000);
+        IdempotencyKey::TimeOrdered((time_ms << 80).to_be_bytes())
+    };
+    let idempotency_key = Some(build_key(Duration::from_secs(1 << 30)));
+    let guess = Request { idempotency_key, ..build_sign_in("amara", "wrong one") };
+    let error = cluster.execute_request(&guess).unwrap_err();
+    user.archive_results();
+    let (location, key) = ((user.key, ResultKind::Changes), build_key(Duration::ZERO));
+    let query = ResultQuery::new(location, user.key, &key, &key, Timestamp(0));
+    let streams = &cluster.get_state(user.key.cell).streams;
+    assert!(!streams.may_have_archived_key(query.get_stream(), &query.build_probe()));
+    // The client learns that the refusal is not stored.
+    assert_eq!(
+        (error.code, error.field.as_deref()),
+        (ErrorCode::InvalidCredentials, Some("handle"))
+    );
+}
+
+#[test]
+fn copies_of_a_wrong_password_store_one_result() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let stream = StreamKey::Results(user.key, ResultKind::Changes);
+    let count_results = || cluster.get_state(user.key.cell).streams.get_last_sequence(stream);
+    let previous_count = count_results();
+    execute_concurrently(&cluster, &vec![build_keyed_sign_in("wrong one"); 20]);
+    assert_eq!(count_results(), previous_count + 1);
 }
 
 #[test]
