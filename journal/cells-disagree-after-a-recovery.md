@@ -1,13 +1,31 @@
-# Cells disagree after a forced recovery
+# Cells disagreed after a forced recovery
 
-**Open.** Found by model testers on real processes of 0.4.0, after `zimra recover --accept-data-loss`; K14 by an earlier test and by reading. Each test asserts the promise and is expected to fail. No fix was tried.
+**Found by** model testers on real processes of 0.4.0, after `zimra recover --accept-data-loss`; the lost group in a list (K14) by an earlier test.
 
-| Id | Symptom | Cause | Test |
-|---|---|---|---|
-| New | The recovered cell lacks other cells' blocks and follows, even after the request is repeated. | A repeat changes nothing in its own cell, so it publishes no notice. | `repeated_block_reaches_the_recovered_cell`, `repeated_follow_reaches_the_recovered_cell` |
-| New | A lost block cannot be lifted in the other cell, and a lost follow stays counted. | The same, in the recovered cell. | `lost_block_can_be_lifted_in_the_other_cell`, `lost_follow_can_be_ended_in_the_other_cell` |
-| New | The recovered cell lacks the conversations and posts that healthy cells had delivered. | Nobody tells those cells of the recovery, and they have removed the delivered entries. | `recovered_cell_lists_the_conversations_that_other_cells_had_delivered`, `recovered_feed_has_the_posts_that_other_cells_had_delivered` |
-| New, K14 | A lost post stays in other cells' feeds, and a lost group in their lists. | Their cached bodies and previews stay valid. | `lost_post_leaves_the_feeds_of_other_cells`, `list_of_another_cell_omits_a_lost_group_that_was_not_opened` |
-| New | `removed_post_ids` omits a deleted post from before the recovery. | By reading: an entry's number is counted back from the author's newest, which has jumped. | `refresh_reports_the_deletion_of_a_post_that_survived_a_recovery` |
+**Symptom.** The recovered cell lacked the blocks, follows, posts and conversations that other cells had delivered, even after a request was repeated. Other cells kept
+enforcing a lost block, counted a lost follow, and showed lost posts and groups.
 
-Three of these tests passed at first: a delivered entry stays in its outbox until the next handoff, and sending it again repairs the loss.
+**Cause.** A delivered notice is never sent again, a repeated request that changes nothing publishes none, and nobody told the other cells of the recovery.
+
+**Fix.** The recovered cell's holder reads all cells from the directory, and publishes a notice to each through the outbox. A cell that receives one:
+
+| State | Action |
+|---|---|
+| Its blocks and follows of that cell's accounts; conversations and names that concern them | Publishes them again |
+| That cell's blocks and follower counts | Asks for each again. Resetting them instead would lift a surviving block for a moment. |
+| Previews and names from that cell | Drops them, so that lists fetch them |
+
+The recovered cell raises every author's revision, and answers each follower count with the head. Feeds accept that head although its newest post is older, and their cached bodies expire.
+A cell that was recovered by an earlier release announces that once, after the upgrade.
+
+**Cost.** Every cell visits its whole state once, in one command, for each batch of announcements. Nothing is announced while a directory shard is unavailable or unregistered.
+
+**Tests.** The tests of `publishing::tests::reconciliation`, `list_of_another_cell_omits_a_lost_group_that_was_not_opened` and
+`recovered_cell_lists_the_conversations_that_other_cells_had_delivered` were expected to fail before. `list_and_stream_pass_over_a_lost_account_and_group` no longer opens the lost group
+first. `block_that_a_recovery_lost_ends_in_the_other_cell` runs on real processes.
+
+## Open
+
+- **`removed_post_ids` omits an author's earlier posts,** which leave feeds when the author's numbers jump. An entry's number is counted back from the author's newest. A fix must record the
+  jump in each feed; it was not tried. `refresh_reports_the_deletion_of_a_post_that_survived_a_recovery` is expected to fail.
+- By reading, without a test: the recovered cell counts the records that it is sent again as unread, including its accounts' own messages and changes to groups, since it lost the read positions too.

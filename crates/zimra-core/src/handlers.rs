@@ -60,6 +60,9 @@ impl Handlers {
                 .execute_directory_call(GroupId::Directory(shard), call)
                 .await
                 .map(Reply::Directory),
+            (Target::Directory(shard), HolderCall::ListCells) => {
+                self.list_cells(GroupId::Directory(shard)).map(Reply::Cells)
+            }
             _ => Err(ErrorCode::Internal.into()),
         };
         if !result.as_ref().is_err_and(|error| error.code == ErrorCode::NotHolder) {
@@ -67,6 +70,16 @@ impl Handlers {
         }
         self.worker.timers.sleep_until(self.worker.get_time().monotonic).await;
         None
+    }
+
+    fn list_cells(&self, group: GroupId) -> Result<Vec<GroupId>, Error> {
+        match self.groups.engine.borrow().read_state(self.worker.get_time().monotonic, group) {
+            Some(GroupState::Directory(state)) if state.is_registration_pending() => {
+                Err(ErrorCode::Unavailable.into())
+            }
+            Some(GroupState::Directory(state)) => Ok(state.list_cells()),
+            _ => Err(ErrorCode::NotHolder.into()),
+        }
     }
 
     async fn execute_directory_call(

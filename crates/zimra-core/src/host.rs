@@ -157,6 +157,26 @@ impl Host for WorkerHost {
         Box::pin(async move { creation.create_cell(cell).await })
     }
 
+    fn list_cells(&self) -> HostFuture<Vec<CellId>> {
+        let (sender, shard_count) =
+            (self.sender.clone(), self.worker.cluster.directory_shard_count);
+        Box::pin(async move {
+            let mut cells = Vec::new();
+            for target in (0..shard_count).map(Target::Directory) {
+                let call =
+                    sender.call_holder(target, &HolderCall::ListCells, CallOptions::default());
+                let Reply::Cells(groups) = call.await? else {
+                    return Err(ErrorCode::Internal.into());
+                };
+                cells.extend(groups.into_iter().filter_map(|group| match group {
+                    GroupId::Cell { cell, .. } => Some(cell),
+                    GroupId::Directory(_) => None,
+                }));
+            }
+            Ok(cells)
+        })
+    }
+
     fn list_replicas(&self) -> Vec<CellReplica> {
         let groups = self.groups.engine.borrow().list_groups().into_iter();
         let cells = groups.filter(|group| matches!(group, GroupId::Cell { .. }));

@@ -180,6 +180,8 @@ pub(crate) enum HolderCall {
     Directory(DirectoryCall),
     /// Succeeds as soon as the cell is served.
     CreateCell,
+    /// Returns the cells of a directory shard.
+    ListCells,
 }
 
 impl HolderCall {
@@ -199,7 +201,7 @@ impl HolderCall {
                 may_write_after_refusal: call.may_write_after_refusal(),
                 ..CallTraits::default()
             },
-            Self::Directory(_) => CallTraits::default(),
+            Self::Directory(_) | Self::ListCells => CallTraits::default(),
             Self::CreateCell => CallTraits { creates_cell: true, ..CallTraits::default() },
         }
     }
@@ -236,4 +238,5 @@ pub(crate) enum Reply {
     Directory(Option<DirectoryEntry>),
     CellCreated,
     Worker(WorkerReply),
+    Cells(Vec<GroupId>),
 }

@@ -106,6 +106,9 @@ pub trait Host {
     /// Creates `cell` unless it exists, and resolves once it is active.
     fn create_cell(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
 
+    /// Lists the cells that the directory names.
+    fn list_cells(&self) -> LocalBoxFuture<'static, Result<Vec<CellId>, Error>>;
+
     /// Lists this worker's replicas of cells, except attempts that cannot have been claimed yet.
     fn list_replicas(&self) -> Vec<CellReplica>;
 

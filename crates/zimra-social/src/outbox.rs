@@ -17,7 +17,7 @@ use zimra_protocol::{AccountKey, CellId, Timestamp};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::table::FlatTable;
-use crate::{CellState, Effects, Table, define_requests, messaging, publishing};
+use crate::{CellState, Effects, Table, define_requests, messaging, publishing, recovery};
 
 /// A piece of state whose changes other cells must learn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ use crate::{CellState, Effects, Table, define_requests, messaging, publishing};
 pub enum Topic {
     Messaging(messaging::Topic),
     Publishing(publishing::Topic),
+    /// The cell's forced recoveries, for this other cell.
+    Recovery(CellId),
 }
 
 impl Topic {
@@ -42,6 +44,7 @@ impl Topic {
         match self {
             Self::Messaging(topic) => topic.get_delivery_class(),
             Self::Publishing(topic) => topic.get_delivery_class(),
+            Self::Recovery(_) => DeliveryClass::Bulk,
         }
     }
 }
@@ -59,6 +62,7 @@ pub enum Notice {
     Names(AccountKey, messaging::VersionedNames),
     Overtaking(Box<messaging::OvertakingNotice>),
     PeerNames(Box<messaging::NamesNotice>),
+    Recovery(recovery::RecoveryNotice),
 }
 
 impl Notice {
@@ -70,7 +74,7 @@ impl Notice {
             Self::Conversation(it) => it.notice.count_recipients(),
             Self::Overtaking(it) => it.notice.count_recipients(),
             Self::PeerNames(it) => it.recipients.len(),
-            Self::Publishing(_) | Self::Names(..) => 0,
+            Self::Publishing(_) | Self::Recovery(_) | Self::Names(..) => 0,
         }
     }
 }
@@ -365,7 +369,7 @@ pub(crate) fn apply_command(
                 _ => None,
             });
             messaging::prefetch_notices(state, messaging_notices);
-            let mut publishing_notices = Vec::new();
+            let (mut publishing_notices, mut recovery_notices) = (Vec::new(), Vec::new());
             for notice in notices {
                 match notice {
                     Notice::Conversation(it) => {
@@ -376,10 +380,12 @@ pub(crate) fn apply_command(
                     Notice::PeerNames(it) => messaging::apply_names_notice(state, *it, effects),
                     Notice::Records(it) => messaging::apply_notice(state, &it, &[], effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
+                    Notice::Recovery(notice) => recovery_notices.push(notice),
                     Notice::DeletionV2(it) => messaging::apply_deletion_v2(state, *it, effects),
                 }
             }
             publishing::apply_notices(state, publishing_notices, effects);
+            recovery::apply_notices(state, recovery_notices);
             Outcome::ApplyNotices(())
         }
         Command::Settle(mut command) => {

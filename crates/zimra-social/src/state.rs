@@ -42,6 +42,8 @@ pub struct CellState {
     pub sign_in_limits: SignInLimits,
     /// What remains to be erased of deleted accounts.
     pub erasures: Erasures,
+    /// The forced recoveries that the cell has acted on.
+    pub announcements: recovery::Announcements,
     /// What the follows of each feed skipped and replaced.
     pub follow_histories: FollowHistories,
     /// The indexes of the accounts that may not own their handles.
@@ -84,6 +86,7 @@ checkpoint_fields!(CellState {
     follow_histories,
     unfinished_sign_ups,
     saved_buckets,
+    announcements,
 });
 
 impl CellState {
@@ -100,6 +103,7 @@ impl CellState {
             clock: CellClock::default(),
             sign_in_limits: SignInLimits::default(),
             erasures: Erasures::default(),
+            announcements: Default::default(),
             follow_histories: FollowHistories::default(),
             unfinished_sign_ups: Table::default(),
             saved_buckets: Table::default(),

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use zimra_protocol::CellId;
 use zimra_social::CellState;
 use zimra_social::outbox::{Notice, Topic, Versions};
+use zimra_social::recovery::RecoveryNotice;
 
 use crate::{Service, messaging, publishing};
 
@@ -46,6 +47,10 @@ pub(super) fn build_envelopes(
     match topic {
         Topic::Messaging(topic) => {
             messaging::build_envelopes(state, topic, versions, destination, envelopes);
+        }
+        Topic::Recovery(cell) => {
+            let notice = Notice::Recovery(RecoveryNotice::from_state(state));
+            envelopes.push(Envelope { notice, attachment: None, destinations: smallvec![cell] });
         }
         Topic::Publishing(topic) => {
             publishing::build_envelopes(

@@ -25,6 +25,8 @@ pub(super) enum Flow {
     Relations(AccountKey),
     /// An upgrade publishes the names of all accounts at once.
     Names,
+    /// The announcements and queries that follow a forced recovery.
+    Recovery,
 }
 
 impl Flow {
@@ -33,7 +35,9 @@ impl Flow {
     }
 
     pub(super) fn from_topic(topic: Topic) -> Self {
-        use publishing::Topic::{Block, FollowerCount, Head, MissedHead, Reply};
+        use publishing::Topic::{
+            Block, BlockQuery, FollowerCount, FollowerCountQuery, Head, MissedHead, Reply,
+        };
         match topic {
             Topic::Messaging(topic) => match topic.get_conversation() {
                 Some(ConversationKey::Group { creator, .. }) => Self::Groups(creator),
@@ -47,6 +51,8 @@ impl Flow {
                 FollowerCount { author: account } | Block { target: account, .. },
             ) => Self::Relations(account),
             Topic::Publishing(Reply(link)) => Self::Relations(link.parent.author),
+            Topic::Publishing(BlockQuery { .. } | FollowerCountQuery { .. })
+            | Topic::Recovery(_) => Self::Recovery,
         }
     }
 }

@@ -171,6 +171,10 @@ impl Host for TestHost {
             .boxed_local()
     }
 
+    fn list_cells(&self) -> Pending<Vec<CellId>> {
+        ready(Ok(self.world.cells.borrow().keys().copied().collect())).boxed_local()
+    }
+
     fn list_replicas(&self) -> Vec<crate::CellReplica> {
         unreachable!("only the node core registers cells")
     }

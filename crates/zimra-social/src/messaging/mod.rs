@@ -22,6 +22,7 @@ mod intents;
 mod peer_names;
 mod pending;
 mod previews;
+mod reconciliation;
 mod row;
 mod sends;
 mod unread;
@@ -62,6 +63,7 @@ pub(crate) use pending::settle_records;
 pub use previews::{
     LatePreview, Preview, Previews, Summary, find_record, find_summary, is_copy_current,
 };
+pub(crate) use reconciliation::reconcile_with_cells;
 pub use row::{Row, RowRange};
 pub(crate) use sends::prefetch_sends;
 pub use unread::ReadState;

@@ -221,6 +221,11 @@ impl Previews {
         self.size_bytes -= self.previews.remove(&conversation).map_or(0, |it| it.measure_entry());
     }
 
+    pub(super) fn remove_previews(&mut self, is_selected: impl Fn(&ConversationKey) -> bool) {
+        let selected = self.previews.iter().map(|(key, _)| *key).filter(is_selected);
+        Vec::from_iter(selected).into_iter().for_each(|key| self.remove_preview(key));
+    }
+
     /// Replaces the record `sequence` of one of the cell's own conversations with its tombstone.
     pub(super) fn erase_record(&mut self, conversation: ConversationKey, sequence: u64) {
         let Some(stored) = self.previews.get_mut(&conversation) else { return };

@@ -79,6 +79,20 @@ impl Blocks {
         self.incoming.insert((index, other), IncomingBlock { version: u64::MAX, is_blocked: true });
     }
 
+    /// Lists the topics that send or ask for every block with the accounts that `is_selected` accepts.
+    pub(super) fn list_topics(
+        &self,
+        is_selected: impl Fn(&AccountKey) -> bool + Copy,
+    ) -> impl Iterator<Item = Topic> {
+        let own = self.outgoing.iter().chain(self.ended.iter()).map(|(key, _)| *key);
+        let own = own.filter(move |(_, target)| is_selected(target));
+        let foreign = self.incoming.iter().map(|(key, _)| *key);
+        let foreign = foreign.filter(move |(_, blocker)| is_selected(blocker));
+        own.map(|(blocker_index, target)| Topic::Block { blocker_index, target }).chain(
+            foreign.map(|(target_index, blocker)| Topic::BlockQuery { target_index, blocker }),
+        )
+    }
+
     pub(super) fn build_notice(&self, blocker: AccountKey, target: AccountKey) -> BlockNotice {
         let is_blocked = self.is_blocking(blocker.index, target);
         let block = IncomingBlock { version: self.version, is_blocked };

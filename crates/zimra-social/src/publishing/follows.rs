@@ -10,8 +10,8 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, Timestamp};
 
 use super::feed::FormerEntries;
 use super::{AuthorHead, Topic, is_local_account, publish_topic};
-use crate::CellState;
 use crate::accounts::{WriteFingerprint, create_not_found_error};
+use crate::{CellState, Rules};
 
 /// Follows or unfollows another account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,10 +115,15 @@ pub(super) fn count_followers(
 }
 
 pub(super) fn record_follower_count(state: &mut CellState, notice: FollowerCount) {
+    let author_index = notice.author.index;
     if !is_local_account(state, notice.author) {
+        if state.clock.get_rules() >= Rules::V0_5
+            && state.streams.gaps.contains_account(author_index)
+        {
+            publish_topic(state, Topic::MissedHead { author_index, destination: notice.cell }, 0);
+        }
         return;
     }
-    let author_index = notice.author.index;
     let author = state.publishing.authors.get_or_default(author_index);
     author.set_follower_count(notice.cell, notice.count, notice.version);
     // A count that a later one overtook still names a follower that may be behind.

@@ -16,6 +16,7 @@ mod import;
 mod notices;
 mod packed_rows;
 mod posts;
+mod reconciliation;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, Error};
@@ -40,6 +41,9 @@ pub use posts::{
     build_post_finder,
 };
 pub(crate) use posts::{handle_display_name_changed, set_author_hidden};
+pub(crate) use reconciliation::{
+    query_follower_counts, reconcile_with_cells, supersede_lost_heads,
+};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::recovery::SKIPPED_POSITION_COUNT;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId};
 
+use super::reconciliation::find_lost_head;
 use super::{
     Author, AuthorHead, BlockNotice, FollowerCount, ReplyLink, blocks, feeds, follows, posts,
 };
@@ -24,6 +25,10 @@ pub enum Topic {
     Block { blocker_index: u32, target: AccountKey },
     /// A local reply, for the cell of its parent.
     Reply(ReplyLink),
+    /// Asks `destination` for its [`Self::FollowerCount`] of a local author, after a forced recovery.
+    FollowerCountQuery { author_index: u32, destination: CellId },
+    /// Likewise, asks the cell of `blocker` for its [`Self::Block`] of a local account.
+    BlockQuery { target_index: u32, blocker: AccountKey },
 }
 
 impl Topic {
@@ -50,6 +55,8 @@ pub enum Notice {
     Block(BlockNotice),
     /// A reply to a post of the cell.
     Reply(ReplyLink),
+    /// Makes the cell publish this topic of its own.
+    Query(Topic),
 }
 
 /// Returns the notice that covers the versions of `topic` from `first_version` on, and the cells
@@ -57,7 +64,10 @@ pub enum Notice {
 pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Notice, Vec<CellId>) {
     let publishing = &state.publishing;
     let to_key = |index| AccountKey { cell: state.cell, index };
-    let build_head = |index| Notice::Head(to_key(index), publishing.get_head(index));
+    let build_head = |index| {
+        let head = find_lost_head(state, index).unwrap_or_else(|| publishing.get_head(index));
+        Notice::Head(to_key(index), head)
+    };
     match topic {
         Topic::Head { author_index } => {
             let author = publishing.authors.get(author_index);
@@ -75,6 +85,14 @@ pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Not
             (Notice::Block(notice), vec![target.cell])
         }
         Topic::Reply(link) => (Notice::Reply(link), vec![link.parent.author.cell]),
+        Topic::FollowerCountQuery { author_index, destination } => (
+            Notice::Query(Topic::FollowerCount { author: to_key(author_index) }),
+            vec![destination],
+        ),
+        Topic::BlockQuery { target_index, blocker } => {
+            let topic = Topic::Block { blocker_index: blocker.index, target: to_key(target_index) };
+            (Notice::Query(topic), vec![blocker.cell])
+        }
     }
 }
 
@@ -86,6 +104,7 @@ pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects
             Notice::FollowerCount(count) => follows::record_follower_count(state, count),
             Notice::Block(notice) => blocks::record_block(state, notice),
             Notice::Reply(link) => posts::record_reply_link(state, link, effects),
+            Notice::Query(topic) => publish_topic(state, topic, 0),
         }
     }
     feeds::expand_heads(&mut state.publishing, &heads, effects);

@@ -8,10 +8,13 @@
 //! Counters of accounts jump at once. A stream may have been lost whole, so it jumps with its next
 //! record, to a floor that follows from the number of recoveries.
 
+mod announcements;
 mod lost_batches;
 
 use std::ops::Range;
 
+pub(crate) use announcements::apply_notices;
+pub use announcements::{AnnounceRecovery, Announcements, RecoveryNotice};
 pub use lost_batches::{LostBatches, RepeatErasures};
 
 use crate::checkpoint::checkpoint_fields;
@@ -57,6 +60,11 @@ impl Gaps {
 
     pub(crate) fn contains_sequence(&self, stream: StreamKey, sequence: u64) -> bool {
         !self.is_empty() && self.list_sequences(stream).any(|gap| gap.contains(&sequence))
+    }
+
+    /// Returns whether a recovery has skipped the account `index`, which it may have lost.
+    pub(crate) fn contains_account(&self, index: u32) -> bool {
+        self.list_account_indexes().any(|gap| gap.contains(&index))
     }
 
     /// Returns the number of the cell's forced recoveries.
@@ -111,6 +119,7 @@ pub(crate) fn skip_lost_numbers(state: &mut CellState) {
 define_requests! {
     Recovery: Command -> Outcome {
         RepeatErasures -> (),
+        AnnounceRecovery -> (),
     }
 }
 
@@ -120,6 +129,10 @@ pub(crate) fn apply_command(
     effects: &mut Effects,
 ) -> Outcome {
     match command {
+        Command::AnnounceRecovery(command) => {
+            announcements::announce_recovery(state, command);
+            Outcome::AnnounceRecovery(())
+        }
         Command::RepeatErasures(command) => {
             lost_batches::repeat_erasures(state, command, effects);
             Outcome::RepeatErasures(())

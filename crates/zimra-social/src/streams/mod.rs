@@ -21,7 +21,7 @@ mod watermarks;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, Error, ErrorCode};
+use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
 
 pub use audits::{Audit, RecordAudit};
 pub use key::{StreamId, StreamKey};
@@ -241,6 +241,12 @@ impl Streams {
             self.erasures.insert(id, ());
         }
         true
+    }
+
+    /// Lists the conversations that have a record.
+    pub(crate) fn list_conversations(&self) -> impl Iterator<Item = ConversationKey> {
+        let tails = self.tails.list_tails(StreamId::get_range(0..=u32::MAX));
+        tails.filter_map(|tail| tail.stream.to_conversation(self.cell))
     }
 
     fn require_local_stream(&self, stream: StreamKey) -> Result<StreamId, Error> {

@@ -26,6 +26,19 @@ fn kill_satellite(environment: &Environment, id: impl Display, duration_ms: u32)
     environment.expect_success(&format!("fault kill --satellite {id} --duration-ms {duration_ms}"));
 }
 
+fn kill_satellites(environment: &Environment, ids: &[Value], duration_ms: u32) {
+    // A paused holder stages no replacement for the replicas that are killed before it.
+    let satellites = list_satellites(environment).into_iter().filter(|it| ids.contains(&it["id"]));
+    satellites.filter_map(|it| it["pid"].as_u64()).for_each(|pid| send_signal(pid, Signal::STOP));
+    ids.iter().for_each(|id| kill_satellite(environment, id, duration_ms));
+}
+
+fn list_replica_ids(cell: &Value) -> Vec<Value> {
+    let voters = cell["replicas"].as_array().unwrap().iter().chain([&cell["owner"]]);
+    let ids = voters.map(|voter| &voter["id"]).chain(cell["learners"].as_array().unwrap());
+    ids.filter(|id| !id.is_null()).cloned().collect()
+}
+
 const RECOVER_SHARD: &str = "recover --directory-shard 0 --accept-data-loss";
 /// The duration of a fault that lasts until the test ends it.
 const UNLIMITED_MS: u32 = 600_000;
@@ -60,18 +73,12 @@ impl LaggingDirectory {
             cell = environment.get_status(&format!("--at {DHAKA}"));
             cell["owner"].is_object() && environment.get_status("")["unreachable"] == json!(lost)
         });
-        let voters = cell["replicas"].as_array().unwrap().iter().chain([&cell["owner"]]);
-        let ids = voters.map(|voter| &voter["id"]).chain(cell["learners"].as_array().unwrap());
-        let cell_replicas = ids.cloned().collect();
+        let cell_replicas = list_replica_ids(&cell);
         Self { _server, terminal, lost, survivor, cell_replicas, environment }
     }
 
     fn kill_cell_replicas(&self, duration_ms: u32) {
-        // A paused holder stages no replacement for the replicas that are killed before it.
-        let satellites = list_satellites(&self.environment);
-        let replicas = satellites.iter().filter(|it| self.cell_replicas.contains(&it["id"]));
-        replicas.filter_map(|it| it["pid"].as_u64()).for_each(|pid| send_signal(pid, Signal::STOP));
-        self.cell_replicas.iter().for_each(|id| kill_satellite(&self.environment, id, duration_ms));
+        kill_satellites(&self.environment, &self.cell_replicas, duration_ms);
     }
 
     /// Without a reachable replica, only the directory shows that the cell exists.
@@ -182,6 +189,36 @@ fn directory_shard_that_is_recovered_from_a_substitute_commits_again() {
     wait_until("the shard is unavailable", || find_shard("unavailable").is_some());
     environment.expect_success(RECOVER_SHARD);
     User::sign_up_with_retries(terminal, "rafi");
+}
+
+#[test]
+fn block_that_a_recovery_lost_ends_in_the_other_cell() {
+    let environment = &Environment::new();
+    let server = environment.start_cluster("--time-scale 0.001");
+    let terminal = environment.start_terminal(DHAKA);
+    let [ada, rafi] = [User::sign_up(&server, "ada"), User::sign_up(&terminal, "rafi")];
+    environment.expect_success("status --wait-healthy");
+    let survivor = environment.get_lagos_status()["replicas"][0]["id"].take();
+    kill_satellite(environment, &survivor, UNLIMITED_MS);
+    let block_path = format!("/v1/blocks/{}", rafi.account_id);
+    wait_until("the block is stored", || {
+        ada.send_request("PUT", &block_path, "", Value::Null).0 == 204
+    });
+    let follow_path = format!("/v1/following/{}", ada.account_id);
+    let follow_ada = || rafi.send_request("PUT", &follow_path, "", Value::Null).0;
+    wait_until("the block is enforced", || follow_ada() == 403);
+
+    let mut lost = Vec::new();
+    wait_until("the survivor is replaced", || {
+        lost = list_replica_ids(&environment.get_lagos_status());
+        lost.len() >= 3 && !lost.contains(&survivor)
+    });
+    kill_satellites(environment, &lost, UNLIMITED_MS);
+    kill_satellite(environment, &survivor, 1);
+    let recover = format!("recover --at {LAGOS} --accept-data-loss");
+    wait_until("the cell is recovered", || environment.run_command(&recover).status.success());
+    kill_satellites(environment, &lost, 1);
+    wait_until("the lost block has ended", || follow_ada() == 204);
 }
 
 #[test]

@@ -79,12 +79,12 @@ fn list_and_stream_pass_over_a_lost_account_and_group() {
     recover_cell();
     cluster.move_lease(reader.key.cell);
 
-    // The reader's cell keeps its preview of the lost group until a read finds the loss.
-    assert_eq!(reader.get_conversation(lost_group_id), Err(ErrorCode::NotFound));
+    cluster.advance_time(DELIVERY_TIME);
     let rows = reader.list_conversations(SyncPosition::Newest, 20).items;
     let [_, direct] = &rows[..] else {
         panic!("expected a group and a direct conversation, got {rows:?}");
     };
+    assert_eq!(reader.get_conversation(lost_group_id), Err(ErrorCode::NotFound));
     let kind = reader.get_conversation(direct.conversation_id).unwrap().kind;
     let ConversationKind::Direct { peer } = kind else { panic!("expected a peer, got {kind:?}") };
     assert_eq!((peer.account_id, peer.handle.as_str()), (lost.id, ""));
@@ -210,7 +210,6 @@ fn retry_of_a_lost_message_whose_chunk_was_replaced_is_stored_again() {
 }
 
 #[test]
-#[should_panic(expected = "the list has a lost group")]
 fn list_of_another_cell_omits_a_lost_group_that_was_not_opened() {
     let cluster = create_cluster();
     let survivor = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -225,7 +224,6 @@ fn list_of_another_cell_omits_a_lost_group_that_was_not_opened() {
 }
 
 #[test]
-#[should_panic(expected = "the list lacks a group of a healthy cell")]
 fn recovered_cell_lists_the_conversations_that_other_cells_had_delivered() {
     let cluster = create_cluster();
     let reader = TestUser::sign_up(&cluster, "amara", LAGOS);

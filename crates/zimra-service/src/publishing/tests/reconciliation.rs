@@ -22,7 +22,6 @@ fn lose_writes<T>([user, other]: [TestUser; 2], write: impl FnOnce() -> T) {
 }
 
 #[test]
-#[should_panic(expected = "the other cell still enforces the lost block")]
 fn lost_block_can_be_lifted_in_the_other_cell() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
@@ -33,7 +32,6 @@ fn lost_block_can_be_lifted_in_the_other_cell() {
 }
 
 #[test]
-#[should_panic(expected = "the recovered cell does not enforce the block")]
 fn repeated_block_reaches_the_recovered_cell() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
@@ -44,7 +42,6 @@ fn repeated_block_reaches_the_recovered_cell() {
 }
 
 #[test]
-#[should_panic(expected = "the follower gets no post of the recovered cell")]
 fn repeated_follow_reaches_the_recovered_cell() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
@@ -56,7 +53,6 @@ fn repeated_follow_reaches_the_recovered_cell() {
 }
 
 #[test]
-#[should_panic(expected = "the other cell still counts the lost follow")]
 fn lost_follow_can_be_ended_in_the_other_cell() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
@@ -67,7 +63,6 @@ fn lost_follow_can_be_ended_in_the_other_cell() {
 }
 
 #[test]
-#[should_panic(expected = "the feed lacks a post of a healthy cell")]
 fn recovered_feed_has_the_posts_that_other_cells_had_delivered() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
@@ -77,7 +72,6 @@ fn recovered_feed_has_the_posts_that_other_cells_had_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "the feed has a lost post")]
 fn lost_post_leaves_the_feeds_of_other_cells() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
@@ -89,6 +83,36 @@ fn lost_post_leaves_the_feeds_of_other_cells() {
     recover_cell();
     wait_for_delivery(&cluster);
     assert!(load_feed(bob).is_empty(), "the feed has a lost post");
+}
+
+#[test]
+fn lost_notices_are_repaired_without_a_request() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    lose_writes([alice, bob], || set_following(bob, alice, false).unwrap());
+    assert_eq!(get_profile(alice).follower_count, 0);
+    set_blocked(bob, alice, true).unwrap();
+    lose_writes([alice, bob], || set_blocked(bob, alice, false).unwrap());
+    assert_eq!(set_following(alice, bob, true), Ok(()));
+}
+
+#[test]
+fn feeds_keep_surviving_posts_and_lose_those_of_a_lost_account() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    create_post(alice, "kept");
+    lose_writes([alice, bob], || {
+        let lost = TestUser::sign_up(&cluster, "lost", crate::testing::user::LAGOS);
+        assert_eq!(lost.key.cell, alice.key.cell);
+        set_following(bob, lost, true).unwrap();
+        create_post(lost, "lost account");
+        create_post(alice, "lost post");
+        wait_for_delivery(&cluster);
+        assert_eq!(load_feed(bob).len(), 3);
+    });
+    assert_eq!(load_feed(bob), ["kept"]);
 }
 
 #[test]

@@ -25,7 +25,7 @@ use zimra_protocol::{AccountKey, CellId, PostKey};
 use super::head::AuthorHead;
 use super::packed_rows::PackedRows;
 use crate::Rules;
-use crate::recovery::SKIPPED_POSITION_COUNT;
+use crate::recovery::{POST_NUMBER_BITS, SKIPPED_POSITION_COUNT};
 pub use evicted::EvictedPosts;
 use history::{Backfill, Replacement};
 pub use history::{FollowHistories, FollowHistory};
@@ -65,7 +65,11 @@ impl Source {
     }
 
     fn is_ahead_of(self, head: &AuthorHead) -> bool {
-        head.sequence < self.sequence || head.revision < self.revision
+        // A head from after a forced recovery can lack posts that were lost. Their entries stay, and
+        // loads omit them. Versions up to 0.4.0 sent no such head.
+        let follows_recovery =
+            head.revision >> POST_NUMBER_BITS > self.revision >> POST_NUMBER_BITS;
+        head.sequence < self.sequence && !follows_recovery || head.revision < self.revision
     }
 
     fn to_row(self) -> [u64; 5] {
@@ -277,7 +281,7 @@ impl Feed {
         if source.author != author || !source.is_active || source.is_ahead_of(head) {
             return;
         }
-        let AuthorHead { sequence, revision, .. } = *head;
+        let (sequence, revision) = (head.sequence.max(source.sequence), head.revision);
         self.replace_source(
             slot,
             source,

@@ -1,0 +1,52 @@
+//! Makes conversation lists agree between a recovered cell and the others.
+
+use std::collections::BTreeSet;
+
+use zimra_protocol::{AccountKey, CellId, ConversationKey};
+
+use super::Topic;
+use crate::{CellState, outbox};
+
+/// Sends the recovered `cells` the conversations and names that concern their accounts, and drops the
+/// copies of theirs, which lists then fetch.
+pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellId>) {
+    let messaging = &mut state.messaging;
+    messaging.previews.remove_previews(|it| cells.contains(&it.get_home_cell()));
+    let peers = messaging.peer_names.iter().map(|(peer, _)| *peer);
+    for peer in Vec::from_iter(peers.filter(|peer| cells.contains(&peer.cell))) {
+        messaging.peer_names.remove(&peer);
+        messaging.peer_revisions.remove(&peer);
+    }
+
+    let groups = state.messaging.conversations.groups.iter().map(|(group, _)| *group);
+    let conversations = BTreeSet::from_iter(groups.chain(state.streams.list_conversations()));
+    let mut topics =
+        Vec::from_iter(conversations.into_iter().flat_map(|it| list_topics(state, it, cells)));
+    for index in state.accounts.list_indexes() {
+        let peer_cells =
+            state.messaging.inboxes.list_peer_cells(AccountKey { cell: state.cell, index });
+        let destinations = peer_cells.into_iter().filter(|cell| cells.contains(cell));
+        topics.extend(destinations.map(|cell| (Topic::Names(index, Some(cell)), 0)));
+    }
+    for (topic, version) in topics {
+        state.outbox.publish_topic(outbox::Topic::Messaging(topic), version);
+    }
+}
+
+/// Lists the topics and versions that tell `cells` the end of `conversation`, if they have a member.
+fn list_topics(
+    state: &CellState,
+    conversation: ConversationKey,
+    cells: &BTreeSet<CellId>,
+) -> impl Iterator<Item = (Topic, u64)> {
+    let conversations = &state.messaging.conversations;
+    let has_member = conversations.list_member_cells(conversation).any(|it| cells.contains(&it));
+    let records = has_member.then(|| {
+        (Topic::Records(conversation), state.streams.get_last_sequence(conversation.into()))
+    });
+    let former_members = conversations.list_former_members(conversation, None);
+    let departures = former_members.filter(|(account, _)| cells.contains(&account.cell));
+    records.into_iter().chain(departures.filter_map(move |(account, spans)| {
+        Some((Topic::Departure(conversation, account), spans.last()?.last_sequence?))
+    }))
+}
