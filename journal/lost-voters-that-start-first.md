@@ -24,7 +24,8 @@ because the operator must stop the satellites that a recovery does not reach.
 The tester's script lost 0 of 388 messages. `recovery_on_good_disks_does_not_need_the_other_satellites` demanded the opposite of the first test from the same three nodes.
 It became one test with a surviving voter and one with half of the arbiters.
 
-**Cost.** When all three voters restart while more than half of the arbiters are down, the cell waits for them, or for `zimra recover`. A forced recovery that reaches no
+**Cost.** When all three voters restart while more than half of the arbiters are down, the cell waits for them, or for `zimra recover`. So does a cluster that was recovered on one
+of three hosts and restarts there, which 0.4.0 served: that host cannot tell whether a later recovery on another has replaced it (recovery-from-before-a-recovery.md). A forced recovery that reaches no
 majority takes 0.7 s longer. If its survivor dies before it has made a copy, returning voters need another `zimra recover`.
 
 **Open,** by the argument above: half of the arbiters or more were lost, and start before all others. `lost_majority_that_starts_first_elects_no_holder` is expected to fail.

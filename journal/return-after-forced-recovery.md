@@ -19,5 +19,5 @@ A recovery that 0.4.0 forced raised
 the term by only 1,000, so only the witnesses protect it.
 
 **A weak test.** The added messages changed every seed's run, and none of the 200 then exposed the deliberate defect `AcceptOldLease`. Each
-seed now ends with a partition of the holder under load. Its earlier rounds and the number of seeds are unchanged. The checker has since learned that a replica
-must not follow another satellite than its lease's holder. With that, seed 2 exposes the defect, and the test of the defects omits the partition again.
+seed now ends with a partition of the holder under load. Its earlier rounds and the number of seeds are unchanged. Later changes to the messages made seed 54 expose
+the defect again, by a stale read, so the test of the defects omits the partition as before. All other runs also check that no replica follows another satellite than its lease's holder.

@@ -27,3 +27,4 @@ likeliest.
 
 **Why the tests missed it (K5).** They allowed one bad disk in a run, or the next only while every satellite was running. The model check
 now has a missed retirement after an emptied disk, and must expose the defect `RecoverWithoutWitnesses`. So must `zimra-sim --missed-retirement`, whose first seed does.
+At 970f7a4, the search over two faults ran to its end: 2,701,783 executions, all safe and converging.

@@ -26,6 +26,8 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> (Cluster, Result<(), String>) 
         extra_count => Cluster::start_with(3 + extra_count as usize, config, seed),
     };
     cluster.panics_on_violation = false;
+    // A defect must show in what a client can observe.
+    cluster.checker.ignores_hints = defect.is_some();
     set_defect(defect);
     let result = (0..ROUND_COUNT).try_for_each(|_| {
         cluster.latency = from_ms(*[1, 3, 3, 15, 150].choose(&mut cluster.random).unwrap());

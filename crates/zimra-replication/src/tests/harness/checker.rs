@@ -12,6 +12,8 @@ pub(crate) struct Checker {
     holders: BTreeMap<LeaseNumber, usize>,
     /// Each node that has sent a transfer, with the lease number that it offered.
     pub(super) transfers: BTreeSet<(usize, LeaseNumber)>,
+    /// Whether a wrong lease hint is no violation.
+    pub(crate) ignores_hints: bool,
     /// The hashes of the longest sequence of commands that any replica has applied.
     prefix_hashes: Vec<u64>,
     /// The number of commands that an acknowledgement or a read has revealed.
@@ -36,7 +38,7 @@ impl Checker {
     /// A replica never follows a satellite in a lease that another one has acquired. The sender of
     /// a transfer names its successor, although an election may have taken that number first.
     pub(super) fn check_hint(&mut self, node: usize, hint: LeaseHint) {
-        if self.transfers.contains(&(node, hint.lease_number)) {
+        if self.ignores_hints || self.transfers.contains(&(node, hint.lease_number)) {
             return;
         }
         let holder = self.holders.get(&hint.lease_number).copied();
