@@ -62,7 +62,7 @@ impl StateMachine for GroupState {
     fn validate_command(group: GroupId, command: &[u8]) -> Result<(), DecodeError> {
         match group {
             GroupId::Cell { .. } if command == ACTIVATE_COMMAND => Ok(()),
-            GroupId::Cell { .. } => codec::decode::<Command>(command).map(drop),
+            GroupId::Cell { .. } => Command::validate_encoding(command),
             GroupId::Directory(_) => DirectoryState::decode_claim(command).map(drop),
         }
     }
@@ -135,6 +135,18 @@ mod tests {
         for group in [GROUP, GroupId::Directory(0)] {
             assert!(GroupState::validate_command(group, &[0xff]).is_err());
         }
+    }
+
+    #[test]
+    fn command_is_invalid_if_the_one_within_it_does_not_decode() {
+        use zimra_protocol::{AccountKey, Timestamp};
+        let sender = AccountKey { cell: CellId(1), index: 0 };
+        let inner = codec::Encoded::new(&Command::SkipLostNumbers);
+        let write = zimra_social::KeyedWrite::new(sender, &0, Timestamp(0), inner);
+        let mut command = codec::encode(&Command::Keyed(write)).to_vec();
+        assert!(GroupState::validate_command(GROUP, &command).is_ok());
+        *command.last_mut().unwrap() = 0xff;
+        assert!(GroupState::validate_command(GROUP, &command).is_err());
     }
 
     #[test]

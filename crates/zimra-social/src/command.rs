@@ -30,6 +30,17 @@ pub enum Command {
     Recovery(recovery::Command),
 }
 
+impl Command {
+    /// Returns an error unless `encoding` decodes, and so does the command that it wraps.
+    pub fn validate_encoding(encoding: &[u8]) -> Result<(), codec::DecodeError> {
+        match codec::decode(encoding)? {
+            Self::Keyed(KeyedWrite { command, .. })
+            | Self::Recorded(RecordedWrite { command, .. }) => command.decode().map(drop),
+            _ => Ok(()),
+        }
+    }
+}
+
 /// An [`ImportBatch`] as versions up to 0.3.0 logged it. Only replay uses it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImportBatchV1(Timestamp, Vec<ImportedAccount>, Vec<ImportedConversation>);

@@ -14,7 +14,7 @@ use crate::{CellState, Command, Effects, Outcome};
 pub struct KeyedWrite<C = Encoded<Command>> {
     /// A tombstone with the hash of the request.
     request: Record,
-    command: C,
+    pub(crate) command: C,
 }
 
 impl<C> KeyedWrite<C> {

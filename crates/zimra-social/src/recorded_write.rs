@@ -11,7 +11,7 @@ use crate::{CellState, Command, Effects, Outcome, Rules, accounts, messaging, pu
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordedWrite {
     query: ResultQuery,
-    command: Encoded<Command>,
+    pub(crate) command: Encoded<Command>,
 }
 
 impl RecordedWrite {

@@ -52,6 +52,23 @@ fn refresh_reports_a_deleted_post_whose_entry_a_second_follow_replaced() {
     assert!(refresh.removed_post_ids.contains(&post_id), "removed_post_ids lacks the deleted post");
 }
 
+#[test]
+fn cursor_outlasts_many_replaced_entries_until_a_full_feed_follows_it() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    create_posts(alice, 0..200);
+    wait_for_delivery(&cluster);
+    let cursor = load_page(bob, SyncPosition::Newest, 20).unwrap().since_cursor;
+    for number in [200, 220] {
+        set_following(bob, alice, false).unwrap();
+        create_posts(alice, number..number + 20);
+        set_following(bob, alice, true).unwrap();
+    }
+    let refresh = load_page(bob, SyncPosition::Since(cursor), 200).expect("the cursor expired");
+    assert_eq!(list_texts(&refresh.items), format_numbers((220..240).rev()));
+}
+
 /// Runs `change` on the cell of an author whose one post a reader has loaded, and drops its notice.
 /// Returns the author's profile and then the feed, as that reader gets them.
 fn read_before_notice(change: impl FnOnce(TestUser)) -> (Result<Response, ErrorCode>, Vec<Post>) {

@@ -56,7 +56,8 @@ impl FollowHistories {
 pub struct FollowHistory {
     /// By slot. A missing row is 0.
     last_skipped: PackedRows<1>,
-    /// Oldest first, with at most `MAX_FEED_ENTRIES` posts in all, each of them once.
+    /// Oldest first, with each post once. Those that a full feed of entries follows are dropped
+    /// while there are over `MAX_FEED_ENTRIES` posts in all.
     replacements: Vec<Replacement>,
     /// `replacements` is incomplete for the boundaries below this one.
     first_boundary: u64,
@@ -88,8 +89,11 @@ impl FollowHistory {
             earlier.sequences.end = earlier.sequences.end.min(replacement.sequences.start);
         }
         self.replacements.retain(|earlier| !earlier.sequences.is_empty());
+        let retained_boundary = replacement.boundary.saturating_sub(MAX_FEED_ENTRIES as u64);
         self.replacements.push(replacement);
-        while self.count_replaced_posts() > MAX_FEED_ENTRIES {
+        while self.replacements[0].boundary < retained_boundary
+            && self.count_replaced_posts() > MAX_FEED_ENTRIES
+        {
             self.first_boundary = self.replacements.remove(0).boundary + 1;
         }
     }
