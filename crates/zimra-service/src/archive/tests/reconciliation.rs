@@ -198,3 +198,19 @@ fn deletion_that_a_recovery_lost_reaches_the_holder_that_missed_it() {
     assert_eq!((chat.count_copies("secret"), chat.count_copies("kept")), (0, 3));
     assert!(!chat.get_partition().is_under_replicated);
 }
+
+#[test]
+#[should_panic(expected = "the partition never archives again")]
+fn partition_archives_again_after_every_copy_of_a_batch_is_lost() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let old_entries = chat.edit_store(0, |entries| entries.clone());
+    chat.archive_texts(&["lost"]);
+    chat.edit_store(0, |entries| *entries = old_entries);
+    (1..3).for_each(|index| chat.edit_store(index, Entries::clear));
+    cluster.prepare_forced_recovery(chat.user.key.cell)();
+    chat.send_request(&chat.build_send("new")).unwrap();
+    cluster.advance_time(4 * AUDIT_TIME);
+    assert_eq!(chat.get_partition().tail_bytes, 0, "the partition never archives again");
+}
