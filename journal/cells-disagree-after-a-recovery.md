@@ -26,6 +26,4 @@ first. `block_that_a_recovery_lost_ends_in_the_other_cell` runs on real processe
 
 ## Open
 
-- **`removed_post_ids` omits an author's earlier posts,** which leave feeds when the author's numbers jump. An entry's number is counted back from the author's newest. A fix must record the
-  jump in each feed; it was not tried. `refresh_reports_the_deletion_of_a_post_that_survived_a_recovery` is expected to fail.
 - By reading, without a test: the recovered cell counts the records that it is sent again as unread, including its accounts' own messages and changes to groups, since it lost the read positions too.

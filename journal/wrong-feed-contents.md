@@ -10,9 +10,6 @@ the ring forgets whose entry it overwrote, and the cursor's 64 bits are all used
 - Order displaced posts by arrival. The cell has no time for them, and the documented order is by time.
 - Store each source's last eviction. That is one more write for every delivery of every post.
 
-**A collision of the removal digest** (`removal_digests_differ_for_all_revisions`, expected to fail). The cursor has 29 bits for it, so one change in 500 million is
-reported only with the next. A counter would be exact, but needs a stored number for each feed, which an empty refresh would have to look up. It was not built.
-
 **Posts behind an unreachable one** (`behind_an_unreachable_post`, expected to fail). The body is only in the author's cell. A page that went on would omit an item, which
 the documents forbid, and an empty page with the same cursor would make a client loop. Storing bodies in every follower's cell would fix it, and is a new design.
 Such a load also holds one admission permit of its own cell for up to 1.5 s.

@@ -89,3 +89,21 @@ fn apply_once(
     }
     outcome
 }
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::{AccountKey, CellId, ErrorCode, IdempotencyKey, Timestamp};
+
+    use super::*;
+    use crate::streams::ResultKind;
+
+    #[test]
+    fn write_whose_result_belongs_to_another_cell_is_refused() {
+        let (owner, key) =
+            (AccountKey { cell: CellId(2), index: 0 }, IdempotencyKey::Text("key".into()));
+        let query = ResultQuery::new((owner, ResultKind::Changes), owner, &key, &0, Timestamp(0));
+        let write = RecordedWrite::new(query, &Command::SkipLostNumbers);
+        let outcome = CellState::from_cell(CellId(1)).execute_command(write.into()).outcome;
+        assert!(matches!(outcome, Outcome::Refused(it) if it.code == ErrorCode::InvalidRequest));
+    }
+}

@@ -50,6 +50,8 @@ pub struct CellState {
     pub unfinished_sign_ups: Table<u32, ()>,
     /// By account index, the rate limits that a holder has found in heavy use.
     pub saved_buckets: Table<(u32, AccountLimit), TokenBucket>,
+    /// The `memory_kib` and `iteration_count` of the hashes that password changes replaced at another cost.
+    pub former_hash_costs: Table<(u32, u32), ()>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -87,6 +89,7 @@ checkpoint_fields!(CellState {
     unfinished_sign_ups,
     saved_buckets,
     announcements,
+    former_hash_costs,
 });
 
 impl CellState {
@@ -107,6 +110,7 @@ impl CellState {
             follow_histories: FollowHistories::default(),
             unfinished_sign_ups: Table::default(),
             saved_buckets: Table::default(),
+            former_hash_costs: Table::default(),
         }
     }
 

@@ -5,7 +5,7 @@ use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_protocol::{AccountKey, PostKey, Timestamp};
 
 use super::{AccountHistory, END_OF_TIME, Relations, Streams};
-use crate::{Operation, Relation, Reply, StreamKey, ViolationKind};
+use crate::{Call, FeedPosition, Operation, Relation, Reply, StreamKey, ViolationKind};
 
 /// The `due_at` of a post that was in the feed before the first operation.
 pub(super) const IMPORT_TIME: Timestamp = Timestamp(0);
@@ -48,9 +48,9 @@ pub(super) struct FeedExpectations<'a> {
     relations: &'a Relations,
     /// An upper bound on the feed's entries that are hidden but count toward its capacity.
     hidden_entry_bound: usize,
-    /// Whether the feed may have continued with evicted posts, which are ordered by time, not by
-    /// arrival, and are a selection.
-    may_be_sparse: bool,
+    /// The time from which the feed may continue with evicted posts, which are ordered by time, not
+    /// by arrival, and are a selection.
+    sparse_from: Option<Timestamp>,
     /// In order of `due_at`.
     pub(super) posts: Vec<FeedPost<'a>>,
     /// The index of each element of `posts`.
@@ -63,20 +63,28 @@ impl<'a> FeedExpectations<'a> {
         streams: &'a Streams,
         relations: &'a Relations,
     ) -> Self {
-        let (hidden_entry_bound, may_be_sparse, posts, indexes) = Default::default();
+        let (hidden_entry_bound, sparse_from, posts, indexes) = Default::default();
         let mut this =
-            Self { history, streams, relations, hidden_entry_bound, may_be_sparse, posts, indexes };
+            Self { history, streams, relations, hidden_entry_bound, sparse_from, posts, indexes };
+        let mut hiding_times = Vec::new();
         let mut first_loads = find_first_loads(history);
         let mut authors = history.imported_following.clone();
         authors.extend(relations.list_targets(history.account).chain([history.account]));
         for author in authors {
-            this.hidden_entry_bound += this.count_possible_hidden_entries(author);
+            hiding_times.extend(this.list_hiding_times(author));
             for (sequence, ..) in streams.get(StreamKey::Posts(author)).list_acknowledged_after(0) {
                 first_loads.entry(PostKey { author, sequence: sequence as u32 }).or_default();
             }
         }
-        this.may_be_sparse = this.hidden_entry_bound >= MAX_FEED_ENTRIES / 2
-            && first_loads.len() + this.hidden_entry_bound > MAX_FEED_ENTRIES;
+        hiding_times.sort_unstable();
+        for (time, entry_count) in hiding_times {
+            this.hidden_entry_bound += entry_count;
+            if this.hidden_entry_bound >= MAX_FEED_ENTRIES / 2 {
+                this.sparse_from.get_or_insert(time);
+            }
+        }
+        this.sparse_from
+            .take_if(|_| first_loads.len() + this.hidden_entry_bound <= MAX_FEED_ENTRIES);
         this.posts = first_loads.iter().map(|(key, load)| this.build_post(*key, *load)).collect();
         this.posts.sort_by_key(|post| post.due_at);
         this.indexes = this.posts.iter().zip(0..).map(|(post, index)| (post.key, index)).collect();
@@ -86,6 +94,12 @@ impl<'a> FeedExpectations<'a> {
     /// Returns whether a feed that shows `visible_count` posts cannot have dropped any.
     pub(super) fn is_below_capacity(&self, visible_count: usize) -> bool {
         visible_count + self.hidden_entry_bound < MAX_FEED_ENTRIES
+    }
+
+    /// Returns whether the page of `load` certainly has no evicted post.
+    pub(super) fn is_in_arrival_order(&self, load: &Operation) -> bool {
+        matches!(load.call, Call::GetFeed(FeedPosition::Since(_)))
+            || self.sparse_from.is_none_or(|it| self.history.global_timing.is_before(load.end, it))
     }
 
     /// Returns whether the reader certainly did not follow `author`, or blocked it, during `load`.
@@ -122,14 +136,18 @@ impl<'a> FeedExpectations<'a> {
             && self.relations.find_first_block([reader, author]).is_none()
     }
 
-    fn count_possible_hidden_entries(&self, author: AccountKey) -> usize {
-        let stream = self.streams.get(StreamKey::Posts(author));
+    /// Lists the times from which entries of `author` may be hidden, each with a bound on their number.
+    fn list_hiding_times(&self, author: AccountKey) -> Vec<(Timestamp, usize)> {
+        let (reader, stream) = (self.history.account, self.streams.get(StreamKey::Posts(author)));
         if self.is_stable_author(author) {
-            return stream.count_possible_deletions();
+            return stream.list_deletion_times().map(|time| (time, 1)).collect();
         }
+        let follows = self.relations.get_timeline(reader, Relation::Follow, author);
+        let times = (stream.list_deletion_times().chain(follows.find_first_change(false)))
+            .chain(self.relations.find_first_block([reader, author]));
         // Each new follow may insert the author's posts again.
-        let follows = self.relations.get_timeline(self.history.account, Relation::Follow, author);
-        stream.count_possible_entries() * (1 + follows.count_changes(true))
+        let entry_count = stream.count_possible_entries() * (1 + follows.count_changes(true));
+        Vec::from_iter(times.min().map(|time| (time, entry_count)))
     }
 
     /// Returns the time until which the reader certainly follows `author`, if it does at `time`.
@@ -186,7 +204,7 @@ impl<'a> FeedExpectations<'a> {
             arrived_by,
             regression_kind,
             visible_until: hiding_times.fold(follow_end, Timestamp::min),
-            is_stable: is_stable_author && deletion_time.is_none() && !self.may_be_sparse,
+            is_stable: is_stable_author && deletion_time.is_none(),
             is_fanned_out: acknowledged_at.is_some() && key.author != account,
             first_load,
         }

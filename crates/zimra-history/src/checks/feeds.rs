@@ -140,7 +140,7 @@ impl<'a> FeedCheck<'a> {
             return self.violations.push(ViolationKind::ForeignFeedEntry, &[load], description);
         }
         let post = &self.expectations.posts[index];
-        if !post.is_stable {
+        if !post.is_stable || !self.expectations.is_in_arrival_order(load) {
             return;
         }
         let arrived_by = if post.due_at == IMPORT_TIME { IMPORT_TIME } else { post.arrived_by };
@@ -207,7 +207,11 @@ impl<'a> FeedCheck<'a> {
     /// Lists the stable posts that follow, in their authors' streams, those of the first page `load`.
     fn list_next_posts(&self, load: &Operation) -> impl Iterator<Item = usize> {
         let page = match (load.call, &load.reply) {
-            (Call::GetFeed(FeedPosition::Newest), Reply::Feed { posts, .. }) => &posts[..],
+            (Call::GetFeed(FeedPosition::Newest), Reply::Feed { posts, .. })
+                if self.expectations.is_in_arrival_order(load) =>
+            {
+                &posts[..]
+            }
             _ => &[],
         };
         let FeedExpectations { posts, indexes, .. } = &self.expectations;

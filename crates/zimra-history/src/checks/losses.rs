@@ -38,7 +38,7 @@ pub(super) fn find_lost_posts(
         // An author's posts arrive in order, so it also covers those after the author's oldest.
         let mut oldest_sequences = FxHashMap::<AccountKey, u32>::default();
         for post in posts.iter().map(|(key, _)| &expectations.posts[expectations.indexes[key]]) {
-            if post.is_stable {
+            if post.is_stable && expectations.is_in_arrival_order(load) {
                 covered_after = covered_after.min(post.arrived_by);
                 oldest_sequences.insert(post.key.author, post.key.sequence);
             }

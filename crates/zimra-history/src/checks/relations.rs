@@ -38,6 +38,11 @@ impl Timeline<'_> {
         self.0.iter().filter(|change| change.is_set == value).count()
     }
 
+    /// Returns the time from which a change to `value` may have taken effect.
+    pub(super) fn find_first_change(self, value: bool) -> Option<Timestamp> {
+        self.0.iter().filter(|change| change.is_set == value).map(|change| change.start).min()
+    }
+
     /// Returns whether a change to `value` may have taken effect within `start..=end`.
     pub(super) fn may_change_within(
         self,
@@ -129,8 +134,8 @@ impl Relations {
     pub(super) fn find_first_block(&self, pair: [AccountKey; 2]) -> Option<Timestamp> {
         [(pair[0], pair[1]), (pair[1], pair[0])]
             .into_iter()
-            .flat_map(|(source, target)| self.get_timeline(source, Relation::Block, target).0)
-            .filter_map(|change| change.is_set.then_some(change.start))
+            .map(|(source, target)| self.get_timeline(source, Relation::Block, target))
+            .filter_map(|blocks| blocks.find_first_change(true))
             .min()
     }
 

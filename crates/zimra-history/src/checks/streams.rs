@@ -232,8 +232,8 @@ impl Stream {
         self.imported.len() + self.writes.len()
     }
 
-    pub(super) fn count_possible_deletions(&self) -> usize {
-        self.deletions.len()
+    pub(super) fn list_deletion_times(&self) -> impl Iterator<Item = Timestamp> {
+        self.deletions.values().copied()
     }
 
     pub(super) fn get_entry(&self, sequence: u64) -> Option<&StoredEntry> {

@@ -370,3 +370,19 @@ fn only_a_feed_with_mostly_hidden_entries_may_change_its_order() {
         history.assert_violations(expected);
     }
 }
+
+#[test]
+fn order_is_checked_until_a_feed_may_be_sparse() {
+    let mut history = create_history(200);
+    for sequence in 1..=3 {
+        history.append_text(BOB, StreamKey::Posts(BOB), sequence, sequence.into());
+    }
+    for page in [[3, 2, 1], [2, 3, 1]] {
+        let load = history.load_page(FeedPosition::Newest, &page, true);
+        if let Reply::Feed { posts, .. } = &mut load.reply {
+            posts.iter_mut().for_each(|(post, _)| post.author = BOB);
+        }
+    }
+    history.set_relation(Relation::Follow, false);
+    history.assert_violations(&[ReorderedFeed]);
+}

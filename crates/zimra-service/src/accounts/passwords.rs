@@ -2,6 +2,8 @@
 //!
 //! Keyboards encode the same accented text in different Unicode forms, so a password is hashed in NFC.
 
+use std::collections::BTreeSet;
+
 use argon2::{Algorithm, Argon2, Params, Version};
 use subtle::ConstantTimeEq;
 use unicode_normalization::UnicodeNormalization;
@@ -166,8 +168,8 @@ struct PasswordChange<'a> {
 impl PasswordChange<'_> {
     /// Returns the fingerprint, which covers both passwords. `new_hash` is that of the new one.
     ///
-    /// The first copy may have had the cost of `stored_hash`. Versions up to 0.4.0 also covered only
-    /// the new password, and those up to 0.3.0 hashed it as it was sent.
+    /// The first copy may have had the cost of `stored_hash`, or of a hash before it. Versions up to
+    /// 0.4.0 also covered only the new password, and those up to 0.3.0 hashed it as it was sent.
     async fn compute_fingerprint(
         &self,
         service: &Service,
@@ -184,11 +186,11 @@ impl PasswordChange<'_> {
         if check_key(write)?.is_ok() {
             return Ok(write);
         }
-        let stored_cost =
-            PasswordHash { salt: new_hash.salt, output: new_hash.output, ..stored_hash };
-        let mut costs = vec![new_hash, stored_cost];
-        costs.dedup();
-        for cost in costs {
+        let mut costs = BTreeSet::from([new_hash.get_cost(), stored_hash.get_cost()]);
+        costs
+            .extend(service.host.read_cell(account.cell)?.former_hash_costs.iter().map(|it| *it.0));
+        for (memory_kib, iteration_count) in costs {
+            let cost = PasswordHash { memory_kib, iteration_count, ..new_hash };
             let [normalized, as_sent, confirmation] =
                 [normalize_new_password(password)?, password.clone(), current_password.clone()]
                     .map(|password| compute_hash(service, password, cost));

@@ -10,7 +10,7 @@ use crate::Service;
 use crate::page_position::{BOUNDARY_BITS, PagePosition};
 use crate::validation::{check_limit, decrypt_cursor};
 
-/// Marks a `since_cursor` whose upper bits are a removal digest, and not part of a [`PagePosition`].
+/// Marks a `since_cursor` whose upper bits are a removal count, and not part of a [`PagePosition`].
 const DIGEST_MARKER: u64 = 1 << 63;
 
 /// What a response has besides its posts' bodies.
@@ -20,7 +20,7 @@ pub(super) struct SelectedPage {
     /// The cursor of the next page, if that is among the evicted posts.
     pub(super) evicted_cursor: Option<Cursor>,
     /// It is 0 for an older page: the app may hold an earlier one, with posts that were removed since.
-    removal_digest: u32,
+    removal_count: u32,
     removed_post_ids: Vec<PostId>,
 }
 
@@ -40,17 +40,18 @@ pub(super) fn select_page(
     limit: u32,
 ) -> Result<SelectedPage, Error> {
     let feed = state.publishing.feeds.get_feed(reader.index);
+    let history = state.follow_histories.get_history(reader.index);
     let field = if matches!(position, SyncPosition::Since(_)) { "since" } else { "cursor" };
     let decrypt = |cursor| decrypt_cursor(service, CursorKind::Feed, reader, cursor, field);
     let create_expired_error = || Error::from(ErrorCode::CursorExpired).with_field(field);
-    let (mut removal_digest, mut first_page_boundary) = (feed.get_removal_digest(), 0);
+    let (mut removal_count, mut first_page_boundary) = (feed.count_removals(history), 0);
     let mut removed_post_ids = Vec::new();
     let range = match position {
         SyncPosition::Newest => FeedRange::Newest,
         SyncPosition::Before(cursor) => {
             let bits = decrypt(cursor)?;
             let PagePosition { boundary, since } = PagePosition::from_bits(bits);
-            (removal_digest, first_page_boundary) =
+            (removal_count, first_page_boundary) =
                 (0, if bits < DIGEST_MARKER { since } else { 0 });
             FeedRange::Before(boundary)
         }
@@ -58,10 +59,9 @@ pub(super) fn select_page(
             let bits = decrypt(cursor)?;
             let boundary = PagePosition::from_bits(bits).boundary;
             let cipher = &service.shared.cipher;
-            let has_removals = bits != encode_since(boundary, removal_digest);
+            let has_removals = bits != encode_since(boundary, removal_count);
             // A follow that replaces entries adds some, unless their posts are deleted.
             if has_removals || boundary < feed.get_newest_boundary() {
-                let history = state.follow_histories.get_history(reader.index);
                 let posts =
                     history.list_replaced_posts(boundary).ok_or_else(create_expired_error)?;
                 removed_post_ids.extend(posts.map(|it| cipher.encrypt_post(it)));
@@ -76,7 +76,7 @@ pub(super) fn select_page(
     let mut entries =
         feed.select_page(range, check_limit(limit)?).ok_or_else(create_expired_error)?;
     entries.newer_boundary = entries.newer_boundary.max(first_page_boundary);
-    Ok(SelectedPage { entries, evicted_cursor: None, removal_digest, removed_post_ids })
+    Ok(SelectedPage { entries, evicted_cursor: None, removal_count, removed_post_ids })
 }
 
 #[inline]
@@ -86,7 +86,7 @@ pub(super) fn build_response(
     page: SelectedPage,
     items: Encoded<Vec<Post>>,
 ) -> Response {
-    let SelectedPage { entries, evicted_cursor, removal_digest, removed_post_ids } = page;
+    let SelectedPage { entries, evicted_cursor, removal_count, removed_post_ids } = page;
     let encrypt = |bits| service.shared.cipher.encrypt_cursor(CursorKind::Feed, reader, bits);
     let since = entries.newer_boundary;
     let next_bits =
@@ -94,16 +94,16 @@ pub(super) fn build_response(
     Response::Feed(api::FeedPage {
         items,
         next_cursor: next_bits.map(encrypt).or(evicted_cursor),
-        since_cursor: encrypt(encode_since(since, removal_digest)),
+        since_cursor: encrypt(encode_since(since, removal_count)),
         has_more: entries.has_more || evicted_cursor.is_some(),
         removed_post_ids,
     })
 }
 
-/// Keeps the lowest 29 bits of `removal_digest`.
-fn encode_since(boundary: u64, removal_digest: u32) -> u64 {
-    match removal_digest {
+/// Keeps the lowest 29 bits of `removal_count`.
+fn encode_since(boundary: u64, removal_count: u32) -> u64 {
+    match removal_count {
         0 => boundary,
-        _ => DIGEST_MARKER | u64::from(removal_digest) << BOUNDARY_BITS | boundary,
+        _ => DIGEST_MARKER | u64::from(removal_count) << BOUNDARY_BITS | boundary,
     }
 }

@@ -27,6 +27,13 @@ pub struct PasswordHash {
     pub output: [u8; 32],
 }
 
+impl PasswordHash {
+    /// Returns `memory_kib` and `iteration_count`.
+    pub fn get_cost(&self) -> (u32, u32) {
+        (self.memory_kib, self.iteration_count)
+    }
+}
+
 impl fmt::Debug for PasswordHash {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("PasswordHash(redacted)")

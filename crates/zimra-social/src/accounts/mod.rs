@@ -37,7 +37,7 @@ pub(crate) use sign_ups::track_sign_ups;
 pub use token_bucket::{BucketRate, TokenBucket};
 
 use crate::checkpoint::checkpoint_fields;
-use crate::{CellClock, CellState, DenseTable, Effects, publishing};
+use crate::{CellClock, CellState, DenseTable, Effects, Rules, Table, publishing};
 
 /// The newest accounts among which a repeated [`CreateAccount`] is recognized. A later repeat only
 /// adds an account for [`FinishSignUp`] to delete.
@@ -171,7 +171,12 @@ impl Accounts {
         Ok(())
     }
 
-    fn change_password(&mut self, command: &ChangePassword, clock: CellClock) -> Result<(), Error> {
+    fn change_password(
+        &mut self,
+        command: &ChangePassword,
+        clock: CellClock,
+        former_costs: &mut Table<(u32, u32), ()>,
+    ) -> Result<(), Error> {
         let check = PasswordCheck { now: clock.resolve_time(command.check.now), ..command.check };
         let account = self.require_account_mut(command.index)?;
         let is_correct = is_password_correct(account, command.check);
@@ -188,7 +193,13 @@ impl Accounts {
         }
         apply_verdict(failures, &mut account.last_failed_attempt, check, is_correct)
             .map_err(|error| error.with_field("current_password"))?;
-        account.password = Some(Box::new(command.password));
+        let former = account.password.replace(Box::new(command.password));
+        if let Some(cost) = former.map(|hash| hash.get_cost())
+            && cost != command.password.get_cost()
+            && clock.get_rules() >= Rules::V0_5
+        {
+            former_costs.insert(cost, ());
+        }
         account.sessions.retain(|session| session.number == command.session_number);
         account.recent_writes.record_write(command.write, now, clock);
         Ok(())
@@ -294,7 +305,8 @@ pub(crate) fn apply_command(
             Outcome::RevokeSession(accounts.revoke_session(&command)?)
         }
         Command::ChangePassword(command) => {
-            Outcome::ChangePassword(accounts.change_password(&command, clock)?)
+            let former_costs = &mut state.former_hash_costs;
+            Outcome::ChangePassword(accounts.change_password(&command, clock, former_costs)?)
         }
         Command::SetSuspended(command) => Outcome::SetSuspended(set_suspended(state, &command)?),
         Command::DeleteAccount(command) => {

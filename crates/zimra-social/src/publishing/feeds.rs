@@ -14,7 +14,7 @@ use super::feed::FormerEntries;
 use super::follower_index::FollowerIndex;
 use super::{AuthorHead, Effect, Feed, FollowHistories, Follower, Publishing};
 use crate::checkpoint::{Encoder, Section};
-use crate::{DenseTable, Effects};
+use crate::{CellState, DenseTable, Effects};
 
 /// A notice for more followers than this is expanded by separate commands.
 const MAX_INLINE_FOLLOWERS: usize = 128;
@@ -91,7 +91,11 @@ impl Feeds {
     ) -> bool {
         let feed = self.feeds.get_or_default(index);
         if let Some((slot, _)) = feed.find_active_source(author) {
-            feed.deliver_head(slot, author, head);
+            histories.record_replacement(
+                index,
+                feed.deliver_head(slot, author, head),
+                former_entries,
+            );
             return false;
         }
         let backfill = feed.activate_source(author, head, former_entries);
@@ -109,7 +113,12 @@ impl Feeds {
     }
 
     /// A delivery's cost is mostly cache misses, so those of one batch are started together.
-    pub(super) fn deliver_heads(&mut self, deliveries: &[(Follower, AccountKey, &AuthorHead)]) {
+    pub(super) fn deliver_heads(
+        &mut self,
+        deliveries: &[(Follower, AccountKey, &AuthorHead)],
+        former_entries: FormerEntries,
+        histories: &mut FollowHistories,
+    ) {
         for batch in deliveries.chunks(PREFETCH_BATCH_LENGTH) {
             for (follower, ..) in batch {
                 self.feeds.prefetch_write(follower.index);
@@ -119,7 +128,8 @@ impl Feeds {
             }
             for &(follower, author, head) in batch {
                 if let Some(feed) = self.feeds.get_mut(follower.index) {
-                    feed.deliver_head(follower.slot, author, head);
+                    let replacement = feed.deliver_head(follower.slot, author, head);
+                    histories.record_replacement(follower.index, replacement, former_entries);
                 }
             }
         }
@@ -127,7 +137,7 @@ impl Feeds {
 
     /// Stores `feed` in place of the empty feed of the account `index`.
     pub(super) fn insert_feed(&mut self, index: u32, mut feed: Feed) {
-        feed.restore_removal_digest();
+        feed.restore_removal_count();
         let sources = feed.list_active_sources();
         self.followers.extend(sources.map(|(slot, it)| (it.author, Follower { index, slot })));
         *self.feeds.get_or_default(index) = feed;
@@ -155,18 +165,24 @@ impl Section for Feeds {
     }
 }
 
-pub(super) fn deliver_head(publishing: &mut Publishing, command: &DeliverHead) {
+fn deliver_heads(state: &mut CellState, deliveries: &[(Follower, AccountKey, &AuthorHead)]) {
+    let former_entries = FormerEntries::from_rules(state.clock.get_rules());
+    state.publishing.feeds.deliver_heads(deliveries, former_entries, &mut state.follow_histories);
+}
+
+pub(super) fn deliver_head(state: &mut CellState, command: &DeliverHead) {
     let DeliverHead { author, head, followers } = command;
     let deliveries: Vec<_> = followers.iter().map(|&follower| (follower, *author, head)).collect();
-    publishing.feeds.deliver_heads(&deliveries);
+    deliver_heads(state, &deliveries);
 }
 
 /// Delivers each head to all followers of its author, now or as a pending expansion.
 pub(super) fn expand_heads(
-    publishing: &mut Publishing,
+    state: &mut CellState,
     heads: &[(AccountKey, AuthorHead)],
     effects: &mut Effects,
 ) {
+    let publishing = &mut state.publishing;
     publishing.feeds.followers.prefetch_followers(heads.iter().map(|&(author, _)| author));
     let mut deliveries = Vec::new();
     for &(author, ref head) in heads {
@@ -178,7 +194,7 @@ pub(super) fn expand_heads(
             defer_expansion(publishing, author, head, effects);
         }
     }
-    publishing.feeds.deliver_heads(&deliveries);
+    deliver_heads(state, &deliveries);
 }
 
 fn defer_expansion(

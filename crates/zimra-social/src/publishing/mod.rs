@@ -176,7 +176,7 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
             Outcome::FinishReplyLink(())
         }
         Command::DeliverHead(command) => {
-            feeds::deliver_head(&mut state.publishing, &command);
+            feeds::deliver_head(state, &command);
             Outcome::DeliverHead(())
         }
         Command::CloseDirect(command) => {

@@ -107,5 +107,5 @@ pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects
             Notice::Query(topic) => publish_topic(state, topic, 0),
         }
     }
-    feeds::expand_heads(&mut state.publishing, &heads, effects);
+    feeds::expand_heads(state, &heads, effects);
 }

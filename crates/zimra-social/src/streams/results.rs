@@ -169,6 +169,7 @@ impl Streams {
         query: &ResultQuery,
         clock: CellClock,
     ) -> Result<ResultLookup, Error> {
+        self.require_local_stream(query.get_stream())?;
         let probe = query.build_probe();
         let body = Body::Tombstone(query.identity_hash);
         let request = Record { idempotency_key: None, body, ..probe };

@@ -125,7 +125,6 @@ fn password_change_can_be_repeated_after_a_change_of_the_hash_cost() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat was refused")]
 fn password_change_can_be_repeated_after_another_one_at_a_new_cost() {
     let [same_cost, new_cost] = [1, 2].map(|iteration_count| {
         repeat_password_change_after("second password", iteration_count, |user| {

@@ -116,18 +116,23 @@ fn feeds_keep_surviving_posts_and_lose_those_of_a_lost_account() {
 }
 
 #[test]
-#[should_panic(expected = "removed_post_ids lacks the deleted post")]
 fn refresh_reports_the_deletion_of_a_post_that_survived_a_recovery() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
     set_following(bob, alice, true).unwrap();
     let post_id = create_post(alice, "kept");
     lose_writes([alice, bob], || ());
-    let page = load_page(bob, SyncPosition::Newest, 20).unwrap();
-    assert_eq!(list_texts(&page.items), ["kept"]);
+    let pages =
+        [alice, bob].map(|reader| (reader, load_page(reader, SyncPosition::Newest, 20).unwrap()));
     create_post(alice, "new");
     delete_post(alice, post_id).unwrap();
     wait_for_delivery(&cluster);
-    let refresh = load_page(bob, SyncPosition::Since(page.since_cursor), 20).unwrap();
-    assert!(refresh.removed_post_ids.contains(&post_id), "removed_post_ids lacks the deleted post");
+    for (reader, page) in pages {
+        assert_eq!(list_texts(&page.items), ["kept"]);
+        let refresh = load_page(reader, SyncPosition::Since(page.since_cursor), 20).unwrap();
+        assert!(
+            refresh.removed_post_ids.contains(&post_id),
+            "removed_post_ids lacks the deleted post"
+        );
+    }
 }

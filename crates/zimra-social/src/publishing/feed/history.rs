@@ -7,16 +7,16 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_protocol::{AccountKey, PostKey};
 
-use super::PackedRows;
+use super::{FormerEntries, PackedRows};
 use crate::Table;
 use crate::checkpoint::checkpoint_fields;
 
-/// The posts whose entries a follow removed.
+/// The posts whose entries a follow removed, or their author's forced recovery hid.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::publishing) struct Replacement {
     pub(super) author: AccountKey,
     pub(super) sequences: Range<u32>,
-    /// The boundary before the follow's own entries.
+    /// The boundary before the entries that replaced them.
     pub(super) boundary: u64,
 }
 
@@ -26,6 +26,8 @@ pub(in crate::publishing) struct Backfill {
     /// The number of the newest post that it did not deliver, or 0.
     pub(super) last_skipped: u32,
     pub(super) replacement: Replacement,
+    /// The removals that the slot's previous source had counted.
+    pub(super) dropped_removal_count: u32,
 }
 
 /// The history of each feed in which a follow has skipped or replaced a post.
@@ -44,9 +46,24 @@ impl FollowHistories {
     }
 
     pub(in crate::publishing) fn record_backfill(&mut self, index: u32, backfill: Backfill) {
-        let is_complete = backfill.last_skipped == 0 && backfill.replacement.sequences.is_empty();
+        let is_complete = backfill.last_skipped == 0
+            && backfill.dropped_removal_count == 0
+            && backfill.replacement.sequences.is_empty();
         if !is_complete || self.by_account.contains_key(&index) {
             self.by_account.get_or_default(index).record_backfill(backfill);
+        }
+    }
+
+    pub(in crate::publishing) fn record_replacement(
+        &mut self,
+        index: u32,
+        replacement: Option<Replacement>,
+        former_entries: FormerEntries,
+    ) {
+        if let Some(replacement) = replacement.filter(|it| !it.sequences.is_empty())
+            && former_entries == FormerEntries::ReplaceAndRecord
+        {
+            self.by_account.get_or_default(index).record_replacement(replacement);
         }
     }
 }
@@ -61,6 +78,8 @@ pub struct FollowHistory {
     replacements: Vec<Replacement>,
     /// `replacements` is incomplete for the boundaries below this one.
     first_boundary: u64,
+    /// The removals of the sources that follows have reset or overwritten.
+    pub(super) dropped_removal_count: u32,
 }
 
 impl FollowHistory {
@@ -79,12 +98,16 @@ impl FollowHistory {
     }
 
     fn record_backfill(&mut self, backfill: Backfill) {
-        let Backfill { slot, last_skipped, replacement } = backfill;
+        let Backfill { slot, last_skipped, replacement, dropped_removal_count } = backfill;
+        self.dropped_removal_count = self.dropped_removal_count.wrapping_add(dropped_removal_count);
         self.last_skipped.grow_to(usize::from(slot) + 1);
         self.last_skipped.set(slot.into(), [last_skipped.into()]);
-        if replacement.sequences.is_empty() {
-            return;
+        if !replacement.sequences.is_empty() {
+            self.record_replacement(replacement);
         }
+    }
+
+    fn record_replacement(&mut self, replacement: Replacement) {
         for earlier in self.replacements.iter_mut().filter(|it| it.author == replacement.author) {
             earlier.sequences.end = earlier.sequences.end.min(replacement.sequences.start);
         }

@@ -159,9 +159,9 @@ pub struct Feed {
     /// A ring of [`Entry::to_row`], whose newest row has the ring index of `newest_position`.
     entries: PackedRows<2>,
     newest_position: u64,
-    /// See [`Self::get_removal_digest`]. It is derived from `sources`.
+    /// The part of [`Self::count_removals`] that is derived from `sources`.
     #[serde(skip)]
-    removal_digest: u32,
+    removal_count: u32,
 }
 
 impl Feed {
@@ -183,7 +183,7 @@ impl Feed {
             sources: PackedRows::from_rows(&rows),
             entries: PackedRows::from_rows(&entries),
             newest_position: entries.len() as u64,
-            removal_digest: 0,
+            removal_count: 0,
         })
     }
 
@@ -247,9 +247,7 @@ impl Feed {
             FormerEntries::ReplaceAndRecord => head.find_last_skipped(BACKFILL_POST_COUNT),
             _ => head.sequence.saturating_sub(BACKFILL_POST_COUNT),
         };
-        let entry_count = self.list_entries(0).filter(|it| it.slot == usize::from(slot)).count();
-        let sequences = source.sequence.saturating_sub(entry_count as u32) + 1..source.sequence + 1;
-        let replacement = Replacement { author, sequences, boundary: self.newest_position };
+        let replacement = self.build_replacement(slot.into(), source);
         if should_replace {
             self.remove_entries(slot.into());
         }
@@ -258,9 +256,11 @@ impl Feed {
             self.hide_entries(slot.into(), |_| true);
             source = Source { sequence: last_skipped, revision: 0, ..source };
         }
+        let previous_count = self.removal_count;
         self.set_source(slot.into(), Source { is_active: true, ..source });
+        let dropped_removal_count = previous_count.wrapping_sub(self.removal_count);
         self.deliver_head(slot, author, head);
-        Backfill { slot, last_skipped, replacement }
+        Backfill { slot, last_skipped, replacement, dropped_removal_count }
     }
 
     /// Stops deliveries from `author`. Returns its slot if it was active.
@@ -271,15 +271,21 @@ impl Feed {
     }
 
     /// Appends the posts and hides the deletions that are new in `head`. Does nothing unless
-    /// `author` is the active source at `slot`.
-    pub(super) fn deliver_head(&mut self, slot: u16, author: AccountKey, head: &AuthorHead) {
+    /// `author` is the active source at `slot`. Returns the posts that the author's forced recovery
+    /// hides, because their entries no longer give their numbers.
+    pub(super) fn deliver_head(
+        &mut self,
+        slot: u16,
+        author: AccountKey,
+        head: &AuthorHead,
+    ) -> Option<Replacement> {
         let slot = usize::from(slot);
         if slot >= self.sources.len() {
-            return;
+            return None;
         }
         let source = Source::from_row(self.sources.get(slot));
         if source.author != author || !source.is_active || source.is_ahead_of(head) {
-            return;
+            return None;
         }
         let (sequence, revision) = (head.sequence.max(source.sequence), head.revision);
         self.replace_source(
@@ -288,14 +294,23 @@ impl Feed {
             Source { is_hidden: head.is_hidden(), sequence, revision, ..source },
         );
         let floor = head.get_sequence_floor();
-        if source.sequence < floor {
+        let replacement = (source.sequence < floor).then(|| {
             self.hide_entries(slot, |_| true);
-        }
+            self.build_replacement(slot, source)
+        });
         self.append_entries(slot, u64::from(sequence - source.sequence.max(floor)));
         // Every deletion raises the revision, so an unchanged revision has no new deletion.
         if revision > source.revision && !head.deleted_sequences.is_empty() {
             self.hide_entries(slot, |age| head.is_deleted(sequence.wrapping_sub(age)));
         }
+        replacement
+    }
+
+    /// Returns the posts of all entries of `slot`, whose newest post is that of `source`.
+    fn build_replacement(&self, slot: usize, source: Source) -> Replacement {
+        let entry_count = self.list_entries(0).filter(|entry| entry.slot == slot).count();
+        let sequences = source.sequence.saturating_sub(entry_count as u32) + 1..source.sequence + 1;
+        Replacement { author: source.author, sequences, boundary: self.newest_position }
     }
 
     /// Moves all entries to higher positions, so that every earlier cursor is expired.

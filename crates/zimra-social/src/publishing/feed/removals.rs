@@ -1,33 +1,35 @@
 //! Tells a refresh which posts have left the feed, without a log of removals.
 //!
 //! Every removal changes its source: a deletion or suspension raises the revision, and an unfollow
-//! deactivates it. A cursor carries a digest of those fields. While it matches, nothing was removed.
-//! Otherwise the refresh names every hidden entry.
+//! deactivates it. A cursor carries the number of those changes, which never falls. While it matches,
+//! nothing was removed. Otherwise the refresh names every hidden entry.
 
 use zimra_protocol::PostKey;
-use zimra_protocol::hash::{GOLDEN_RATIO_MULTIPLIER, hash_integer};
 
-use super::{Feed, Source};
+use super::{Feed, FollowHistory, Source};
+use crate::recovery::POST_NUMBER_BITS;
+
+/// What a forced recovery adds to a count. It is 2^29, a cursor's modulus, divided by the golden ratio.
+/// The revision's own jump is a power of two, so those of 32 authors would cancel out.
+const RECOVERY_WEIGHT: u32 = 331_804_471;
 
 impl Source {
-    /// Returns this source's part of the digest, which is 0 if it cannot have a hidden post.
+    /// Returns this source's part of the count, which is 0 if it cannot have a hidden post.
     #[inline]
-    fn hash_removals(self) -> u32 {
-        if self.sequence == 0 || (self.revision == 0 && self.is_visible()) {
+    fn count_removals(self) -> u32 {
+        if self.sequence == 0 {
             return 0;
         }
-        let state = u64::from(self.revision) << 1 | u64::from(self.is_active);
-        let product = (self.author.to_bits() + 1).wrapping_mul(GOLDEN_RATIO_MULTIPLIER) ^ state;
-        let product = product.wrapping_mul(GOLDEN_RATIO_MULTIPLIER);
-        hash_integer(product ^ product >> u32::BITS) as u32
+        let change_count = self.revision % (1 << POST_NUMBER_BITS) + u32::from(!self.is_visible());
+        (self.revision >> POST_NUMBER_BITS).wrapping_mul(RECOVERY_WEIGHT).wrapping_add(change_count)
     }
 }
 
 impl Feed {
-    /// Returns a number that changes whenever posts are removed. Most new posts leave it unchanged.
+    /// Returns a number that rises whenever posts are removed. Most new posts leave it unchanged.
     #[inline]
-    pub fn get_removal_digest(&self) -> u32 {
-        self.removal_digest
+    pub fn count_removals(&self, history: &FollowHistory) -> u32 {
+        self.removal_count.wrapping_add(history.dropped_removal_count)
     }
 
     /// Lists the posts of the hidden entries.
@@ -40,10 +42,10 @@ impl Feed {
         posts.map(|(.., post)| post)
     }
 
-    /// Derives the digest of a feed that was decoded or imported.
-    pub(in crate::publishing) fn restore_removal_digest(&mut self) {
-        self.removal_digest =
-            self.list_sources().fold(0, |digest, (_, it)| digest ^ it.hash_removals());
+    /// Derives `removal_count` of a feed that was decoded or imported.
+    pub(in crate::publishing) fn restore_removal_count(&mut self) {
+        self.removal_count =
+            self.list_sources().map(|(_, it)| it.count_removals()).fold(0, u32::wrapping_add);
     }
 
     pub(super) fn set_source(&mut self, slot: usize, source: Source) {
@@ -53,7 +55,8 @@ impl Feed {
     /// Like [`Self::set_source`], for a caller that has read the `previous` value.
     #[inline]
     pub(super) fn replace_source(&mut self, slot: usize, previous: Source, source: Source) {
-        self.removal_digest ^= previous.hash_removals() ^ source.hash_removals();
+        let increase = source.count_removals().wrapping_sub(previous.count_removals());
+        self.removal_count = self.removal_count.wrapping_add(increase);
         self.sources.set(slot, source.to_row());
     }
 }
@@ -65,17 +68,36 @@ mod tests {
     use zimra_protocol::{AccountKey, CellId};
 
     use super::*;
+    use crate::publishing::feed::FormerEntries;
+    use crate::publishing::feeds::Feeds;
+    use crate::publishing::{AuthorHead, FollowHistories};
 
     #[test]
-    #[should_panic(expected = "two revisions have the same digest")]
-    fn removal_digests_differ_for_all_revisions() {
-        const CURSOR_DIGEST_BITS: u32 = 29;
-        let (author, mut digests) = (AccountKey { cell: CellId(1), index: 0 }, BTreeSet::new());
-        for revision in 1..1_000_000 {
-            let source =
-                Source { author, is_active: true, is_hidden: false, sequence: 1, revision };
-            let digest = source.hash_removals() % (1 << CURSOR_DIGEST_BITS);
-            assert!(digests.insert(digest), "two revisions have the same digest");
+    fn every_removal_gives_the_cursor_a_new_value() {
+        const CURSOR_COUNT_BITS: u32 = 29;
+        let (mut feeds, mut histories) = (Feeds::default(), FollowHistories::default());
+        let (mut revisions, mut counts) = ([0; 32], BTreeSet::new());
+        let mut deliver_revision = |index: u32, revision, should_unfollow| {
+            let author = AccountKey { cell: CellId(1), index };
+            let head = AuthorHead { sequence: 1, revision, deleted_sequences: Vec::new() };
+            if should_unfollow {
+                feeds.deactivate_source(0, author);
+            }
+            feeds.activate_source(
+                0,
+                author,
+                &head,
+                FormerEntries::ReplaceAndRecord,
+                &mut histories,
+            );
+            let count = feeds.get_feed(0).count_removals(histories.get_history(0));
+            assert!(counts.insert(count % (1 << CURSOR_COUNT_BITS)), "two states have one value");
+        };
+        for step in 0..100_000 {
+            let (index, should_unfollow) = (step % 32, step >= 32 && step % 5 == 0);
+            revisions[index as usize] += u32::from(!should_unfollow);
+            deliver_revision(index, revisions[index as usize], should_unfollow);
         }
+        (0..32).for_each(|index| deliver_revision(index, 1 << POST_NUMBER_BITS | 1, false));
     }
 }
