@@ -1,12 +1,17 @@
-# An unreachable cell fails reads of healthy cells (open)
+# An unreachable cell ends the feeds of healthy cells
 
-K22. Known from the design in [unreachable-cells.md](unreachable-cells.md).
+**Open.** K22, for feeds; [lists and streams](unreachable-cell-stops-lists-and-streams.md) have their own file. Known from the design in [unreachable-cells.md](unreachable-cells.md).
 
-**Symptom.** A feed page that would start with an uncached post of an unreachable cell gives 503. So does a conversation list with an unresolved send,
-unless it has `allow_unresolved`. A stream stops beyond 3 such cells or 1,023 events.
+**Symptom.** While a cell has lost two voters or all routes, a feed page that would start with an uncached post of it gives 503. New posts still arrive through `since`.
 
-**Cause.** The data exists only in that cell, and a read may neither omit it nor go backward.
+**Why no fix exists in this design.** The body is only in the author's cell, so a page has three choices:
 
-**Attempts.** None in this round. Each option in that file changes what existing applications receive, or copies bodies to every reader's cell.
+| Choice | Broken promise |
+|---|---|
+| Omit the post | No read omits an item. A reader who has seen it before would go backward (P3). |
+| Return it without its text | Released apps would show a post that its author never wrote. |
+| End there, with a retry signal | Availability. This is today's choice. |
 
-**Tests.** `feed_has_the_posts_of_reachable_cells_behind_an_unreachable_post` is expected to fail. It covers only the feed.
+A fix must replicate every body to every follower's cell, and erase it there too: 300 more replicated copies of a popular post. It was not built.
+
+**Test.** `feed_has_the_posts_of_reachable_cells_behind_an_unreachable_post` is expected to fail.

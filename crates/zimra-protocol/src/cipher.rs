@@ -12,6 +12,7 @@
 use aes::Aes128;
 use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
 
+use crate::limits::MAX_FEED_ENTRIES;
 use crate::{
     AccountId, AccountKey, ConversationId, ConversationKey, Cursor, ErrorCode, PostId, PostKey,
     SessionId, SessionKey,
@@ -27,6 +28,9 @@ const POST_TAG: u8 = 3;
 const DIRECT_TAG: u8 = 4;
 const GROUP_TAG: u8 = 5;
 const SECRET_TAG: u8 = 15;
+/// This tag and all above it are [`CursorKind::EvictedPosts`] with a lifetime of 0, 1 and so on.
+const FIRST_LIFETIME_TAG: u8 = (256 - MAX_FEED_ENTRIES) as u8;
+const _: () = assert!(FIRST_LIFETIME_TAG > CursorKind::EvictedPosts as u8);
 
 /// The list that a cursor belongs to. The discriminants are type tags, so they never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,6 +165,31 @@ impl IdCipher {
         }
     }
 
+    /// Returns a cursor of [`CursorKind::EvictedPosts`] that also holds `lifetime`, the number of new
+    /// feed entries for which it is valid. That is reduced to below `MAX_FEED_ENTRIES`.
+    pub fn encrypt_evicted_cursor(
+        &self,
+        owner: AccountKey,
+        position: u64,
+        lifetime: Option<u8>,
+    ) -> Cursor {
+        let tag = lifetime.map(|entry_count| FIRST_LIFETIME_TAG.saturating_add(entry_count));
+        Cursor(self.encrypt(tag.unwrap_or(CursorKind::EvictedPosts as u8), owner, position))
+    }
+
+    /// Reverses [`Self::encrypt_evicted_cursor`]. Returns `None` for any other cursor.
+    pub fn decrypt_evicted_cursor(
+        &self,
+        owner: AccountKey,
+        cursor: Cursor,
+    ) -> Option<(u64, Option<u8>)> {
+        let (tag, account, position) =
+            self.decrypt_fields(CursorKind::EvictedPosts as u8, cursor.0)?;
+        let lifetime = tag.checked_sub(FIRST_LIFETIME_TAG);
+        let is_evicted = lifetime.is_some() || tag == CursorKind::EvictedPosts as u8;
+        (is_evicted && account == owner).then_some((position, lifetime))
+    }
+
     fn apply_generation(&self, tag: u8, block: [u8; 16]) -> [u8; 16] {
         let generation = if tag == SESSION_TAG { 0 } else { self.restore_generation };
         (u128::from_le_bytes(block) ^ u128::from(generation)).to_le_bytes()
@@ -174,13 +203,21 @@ impl IdCipher {
     }
 
     fn decrypt(&self, expected_tag: u8, ciphertext: [u8; 16]) -> Option<(AccountKey, u64)> {
+        let (tag, account, value) = self.decrypt_fields(expected_tag, ciphertext)?;
+        (tag == expected_tag).then_some((account, value))
+    }
+
+    /// Returns the tag, account and value. `expected_tag` only selects the generation.
+    fn decrypt_fields(
+        &self,
+        expected_tag: u8,
+        ciphertext: [u8; 16],
+    ) -> Option<(u8, AccountKey, u64)> {
         let mut block = self.apply_generation(expected_tag, ciphertext).into();
         self.permutation.decrypt_block(&mut block);
         let plaintext = u128::from_le_bytes(block.into());
-        // Another tag leaves high bits set, which `AccountKey::from_bits` rejects.
-        let account =
-            AccountKey::from_bits((plaintext >> 64) as u64 ^ u64::from(expected_tag) << 56)?;
-        Some((account, plaintext as u64))
+        let header = (plaintext >> 64) as u64;
+        Some(((header >> 56) as u8, AccountKey::from_bits(header % (1 << 56))?, plaintext as u64))
     }
 }
 

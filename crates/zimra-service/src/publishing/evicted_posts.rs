@@ -3,6 +3,9 @@
 //! Nothing is stored, so the posts disappear again when a suspension ends or new posts fill the ring.
 //! They have no position in the ring. Their cursor names a post instead, and expires with it.
 //!
+//! The ring is ordered by arrival, and they by time. So the eviction of an entry that a page has shown
+//! can move its post behind the cursor. The cursor expires at the first such eviction.
+//!
 //! Any number of them may be deleted, so a page reads at most one block of `BLOCK_LENGTH`. If that has
 //! too few live posts, the cursor of its last page names the next block.
 
@@ -13,7 +16,7 @@ use futures::future::try_join_all;
 use zimra_protocol::api::{Post, SyncPosition};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::MAX_FEED_ENTRIES;
-use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode};
+use zimra_protocol::{AccountKey, Cursor, Error, ErrorCode, Timestamp};
 use zimra_social::publishing::{EvictedPosts, FeedPage, PostVersion};
 use zimra_social::{CellState, POST_NUMBER_BITS};
 
@@ -42,6 +45,8 @@ pub(super) struct EvictedPosition {
     earlier_count: u8,
     /// The lowest `SINCE_BITS` of the boundary of the first page's `since_cursor`.
     since: u64,
+    /// The number of entries that may follow that boundary before the cursor expires.
+    lifetime: Option<u8>,
 }
 
 impl EvictedPosition {
@@ -52,14 +57,14 @@ impl EvictedPosition {
         position: SyncPosition,
     ) -> Option<Self> {
         let SyncPosition::Before(cursor) = position else { return None };
-        let cipher = &service.shared.cipher;
-        let bits = cipher.decrypt_cursor(CursorKind::EvictedPosts, reader, cursor).ok()?;
+        let (bits, lifetime) = service.shared.cipher.decrypt_evicted_cursor(reader, cursor)?;
         let (post_bits, since) = (bits >> SINCE_BITS, bits % (1 << SINCE_BITS));
         Some(Self {
             slot: (post_bits >> u32::BITS) as u16,
             sequence: truncate_sequence(post_bits as u32),
             earlier_count: (post_bits >> POST_NUMBER_BITS) as u8,
             since,
+            lifetime,
         })
     }
 
@@ -68,7 +73,7 @@ impl EvictedPosition {
             | u64::from(self.earlier_count) << POST_NUMBER_BITS
             | u64::from(self.sequence);
         let bits = post_bits << SINCE_BITS | (self.since % (1 << SINCE_BITS));
-        service.shared.cipher.encrypt_cursor(CursorKind::EvictedPosts, reader, bits)
+        service.shared.cipher.encrypt_evicted_cursor(reader, bits, self.lifetime)
     }
 
     /// Returns the empty page that [`continue_page`] fills from this position.
@@ -111,11 +116,19 @@ pub(super) async fn continue_page(
     limit: usize,
     loaded: &mut LoadedPage,
 ) -> Result<(), Error> {
-    let evicted = list_evicted_posts(&*service.host.read_cell(reader.cell)?, reader);
+    let (evicted, newest_boundary) = {
+        let state = service.host.read_cell(reader.cell)?;
+        let feed = state.publishing.feeds.get_feed(reader.index);
+        (list_evicted_posts(&state, reader), feed.get_newest_boundary())
+    };
     let create_expired_error = || Error::from(ErrorCode::CursorExpired).with_field("cursor");
     let since = loaded.page.entries.newer_boundary;
-    let first = EvictedPosition { slot: BLOCK_SLOT, sequence: 0, earlier_count: 0, since };
+    let first =
+        EvictedPosition { slot: BLOCK_SLOT, sequence: 0, earlier_count: 0, since, lifetime: None };
     let start = EvictedPosition { since, ..start.unwrap_or(first) };
+    if start.lifetime.is_some_and(|entry_count| newest_boundary > since + u64::from(entry_count)) {
+        return Err(create_expired_error());
+    }
     let block_index = match start.slot {
         BLOCK_SLOT => start.sequence as usize,
         slot => {
@@ -126,14 +139,23 @@ pub(super) async fn continue_page(
     let block = evicted.list_posts().skip(block_index * BLOCK_LENGTH).take(BLOCK_LENGTH);
     // The ring may have evicted entries of the page while that was loading.
     let items = &loaded.page.entries.items;
-    let block = block.filter(|(_, it)| items.iter().all(|item| item.post != it.post));
+    let (evicted_items, block): (Vec<_>, Vec<_>) =
+        block.partition(|(_, it)| items.iter().any(|item| item.post == it.post));
+    let evicted_items = evicted_items.into_iter().map(|(_, version)| (since, version));
+    let evictions = Vec::from_iter(evicted_items.chain(evicted.next_evictions.iter().copied()));
+    let build_cursor = |position: EvictedPosition, last_boundary: Option<u64>| {
+        let lifetime =
+            last_boundary.map(|it| u8::try_from(it.saturating_sub(since)).unwrap_or(u8::MAX));
+        EvictedPosition { lifetime, ..position }.to_cursor(service, reader)
+    };
+    // Every eviction moves the start of a block.
+    let last_block_boundary = evictions.first().map(|&(boundary, _)| boundary);
     let max_count = evicted.max_post_count.saturating_sub(start.earlier_count.into());
-    let Some(live_posts) = read_live_posts(service, reader, block.collect(), max_count).await?
-    else {
+    let Some(live_posts) = read_live_posts(service, reader, block, max_count).await? else {
         if loaded.bodies.is_empty() {
             return Err(Error::new(ErrorCode::Unavailable, "an author's cell is unreachable"));
         }
-        loaded.page.evicted_cursor = Some(start.to_cursor(service, reader));
+        loaded.page.evicted_cursor = Some(build_cursor(start, last_block_boundary));
         return Ok(());
     };
     let has_next_block =
@@ -145,8 +167,7 @@ pub(super) async fn continue_page(
     });
     let mut posts = Vec::new();
     for (slot, version, body) in live_posts {
-        let created_at = body.decode().map_err(|_| ErrorCode::Internal)?.created_at;
-        posts.push((created_at, (truncate_sequence(version.post.sequence), slot), body));
+        posts.push((decode_time(&body)?, (truncate_sequence(version.post.sequence), slot), body));
     }
     posts.sort_unstable_by_key(|&(created_at, id, _)| Reverse((created_at, id)));
     let start_index = match start.slot {
@@ -156,10 +177,41 @@ pub(super) async fn continue_page(
     let mut posts = posts.into_iter().skip(start_index.ok_or_else(create_expired_error)?);
     let free_count = limit.saturating_sub(loaded.bodies.len());
     loaded.bodies.extend(posts.by_ref().take(free_count).map(|(.., body)| body));
-    let next =
-        posts.next().map(|(_, (sequence, slot), _)| EvictedPosition { slot, sequence, ..start });
-    loaded.page.evicted_cursor = next.or(next_block).map(|it| it.to_cursor(service, reader));
+    loaded.page.evicted_cursor = match posts.next() {
+        Some((created_at, (sequence, slot), _)) => {
+            let last_boundary = match block_index > 0 || has_next_block {
+                true => last_block_boundary,
+                false => find_older_eviction(service, reader, &evictions, created_at).await?,
+            };
+            Some(build_cursor(EvictedPosition { slot, sequence, ..start }, last_boundary))
+        }
+        None => next_block.map(|position| build_cursor(position, last_block_boundary)),
+    };
     Ok(())
+}
+
+/// Returns the boundary of the first of `evictions` whose post may be no newer than `time`.
+async fn find_older_eviction(
+    service: &Service,
+    reader: AccountKey,
+    evictions: &[(u64, PostVersion)],
+    time: Timestamp,
+) -> Result<Option<u64>, Error> {
+    let Some(bodies) = read_bodies(service, reader, evictions).await? else {
+        return Ok(evictions.first().map(|&(boundary, _)| boundary));
+    };
+    for (&(boundary, _), body) in evictions.iter().zip(bodies) {
+        if let Some(body) = body
+            && decode_time(&body)? <= time
+        {
+            return Ok(Some(boundary));
+        }
+    }
+    Ok(None)
+}
+
+fn decode_time(body: &Encoded<Post>) -> Result<Timestamp, Error> {
+    Ok(body.decode().map_err(|_| ErrorCode::Internal)?.created_at)
 }
 
 /// Returns the first `max_count` live posts of `block`, or `None` if a cell is unreachable.
@@ -184,10 +236,10 @@ async fn read_live_posts(
 }
 
 /// Returns the body of each candidate that is not deleted, or `None` if a cell is unreachable.
-async fn read_bodies(
+async fn read_bodies<T>(
     service: &Service,
     reader: AccountKey,
-    candidates: &[(u16, PostVersion)],
+    candidates: &[(T, PostVersion)],
 ) -> Result<Option<Vec<Option<Encoded<Post>>>>, Error> {
     let (mut bodies, mut misses) = (Vec::new(), BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
     for (index, &(_, version)) in candidates.iter().enumerate() {

@@ -116,7 +116,6 @@ fn pages_continue_behind_blocks_of_deleted_posts_up_to_the_size_of_a_feed() {
 }
 
 #[test]
-#[should_panic(expected = "the post is on two pages")]
 fn entry_that_is_evicted_between_two_pages_is_on_one_of_them() {
     let cluster = TestCluster::new();
     let [alice, bob, carol] = sign_up_users(&cluster);
@@ -128,7 +127,31 @@ fn entry_that_is_evicted_between_two_pages_is_on_one_of_them() {
     set_following(bob, alice, false).unwrap();
     let first = load_page(bob, SyncPosition::Newest, 2).unwrap();
     assert_eq!(list_texts(&first.items), ["old", "4"]);
+    let load_second = || {
+        let page = load_page(bob, SyncPosition::Before(first.next_cursor.unwrap()), 20);
+        page.map(|page| list_texts(&page.items))
+    };
+    assert_eq!(load_second().unwrap(), ["3", "2", "1", "0"]);
     create_post(bob, "new");
-    let second = load_page(bob, SyncPosition::Before(first.next_cursor.unwrap()), 20).unwrap();
-    assert_eq!(list_texts(&second.items), ["3", "2", "1", "0"], "the post is on two pages");
+    assert_eq!(load_second(), Err(ErrorCode::CursorExpired), "the post is on two pages");
+    assert_eq!(load_feed(bob), ["new", "4", "3", "2", "1", "0", "old"]);
+}
+
+#[test]
+fn cursor_outlasts_the_evictions_that_move_no_post_behind_it() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    create_post(carol, "old");
+    create_posts(bob, 0..7);
+    [carol, alice].into_iter().for_each(|author| set_following(bob, author, true).unwrap());
+    create_posts(alice, 1000..1197);
+    wait_for_delivery(&cluster);
+    set_following(bob, alice, false).unwrap();
+    let first = load_page(bob, SyncPosition::Newest, 4).unwrap();
+    assert_eq!(list_texts(&first.items), ["old", "6", "5", "4"]);
+    let position = SyncPosition::Before(first.next_cursor.unwrap());
+    create_posts(bob, 7..9);
+    assert_eq!(list_texts(&load_page(bob, position, 20).unwrap().items), ["3", "2", "1", "0"]);
+    create_post(bob, "evicts the old post");
+    assert_eq!(load_page(bob, position, 20).err(), Some(ErrorCode::CursorExpired));
 }

@@ -19,6 +19,8 @@ use crate::recovery::POST_NUMBER_BITS;
 pub struct EvictedPosts {
     /// The number of hidden entries, and so of the posts that may continue the feed.
     pub max_post_count: usize,
+    /// The visible entries, oldest first, each with the last boundary at which the ring holds it.
+    pub next_evictions: Vec<(u64, PostVersion)>,
     /// Each with its slot and a range that is not empty.
     sources: Vec<(u16, Source, Range<u32>)>,
 }
@@ -71,8 +73,16 @@ impl Feed {
         }));
         sources.retain(|(.., sequences)| !sequences.is_empty());
         sources.sort_by_key(|(_, source, _)| source.author != owner);
-        let max_post_count = MAX_FEED_ENTRIES - self.list_visible_posts(0).count();
-        EvictedPosts { max_post_count, sources }
+        let last_boundaries = (self.newest_position..self.newest_position + RING_CAPACITY).rev();
+        let entries = self.list_posts(0).zip(last_boundaries);
+        let mut next_evictions =
+            Vec::from_iter(entries.filter_map(|((entry, source, post), boundary)| {
+                (source.is_visible() && !entry.is_hidden)
+                    .then_some((boundary, PostVersion { post, revision: source.revision }))
+            }));
+        next_evictions.reverse();
+        let max_post_count = MAX_FEED_ENTRIES - next_evictions.len();
+        EvictedPosts { max_post_count, next_evictions, sources }
     }
 
     /// Counts, by slot, the newest posts of each source that certainly have an entry.
