@@ -1,6 +1,6 @@
 # A block did not stop messages in a shared group
 
-L9. Found by a model tester by reading the documents. **Partly open.**
+L9. Found by a model tester by reading the documents.
 
 **Symptom.** Two accounts that shared a group could go on messaging each other after a block.
 
@@ -11,8 +11,16 @@ home of either account, which fails only after the creator has left or in a larg
 
 **Test.** `block_stops_messages_in_a_shared_group` failed before.
 
-**Open.** With a third member, the blocker still gets the message. To hide it breaks P2: every member has the same records, with no gap. To refuse it lets
-any one member silence all 1,023 others by blocking them, and no admin can see who did, which is worse than the bug. Neither was built.
-`block_hides_messages_in_a_shared_group_with_a_third_member` is expected to fail.
+**With a third member, the blocker gets the message, and that is no bug.** The report read "stops messages" in docs/api.md alone. At 0.4.0 (67027f3):
+
+| Source | Text |
+|---|---|
+| The OpenAPI description of the route (`routes/graph.rs`) | A block "stops messages, group adds, follows and replies **between the two**". |
+| The brief, and P2 | "Every participant sees the same order, with no gaps". |
+| docs/api.md, Routes | "A member reads from joining to leaving." `unread_count` counts all "others' records of the kind `text`". |
+| The audit's `check_blocks` | "A **direct** message or reply is refused as `blocked` if, and only if, there is a block." |
+
+So hiding the record from the blocker would break the brief. Refusing it would stop a message to a third account, which no document promises, and would let one
+member silence 1,023 others. The expected-failure test asserted that the record is hidden. `block_of_one_member_silences_no_other` now asserts that all members read it.
 
 A former member's `members: []` (L9) is no bug: a member reads from joining to leaving, and `list_roles` withholds the later members on purpose.

@@ -10,7 +10,6 @@ history-8, found by a model tester of request histories; K7, found by the audit.
 conversation's cell which of them are others' live messages, 200 at a time.
 
 **Cost.** Exclusions have no limit: up to one table entry for 64 unread records of a row, until they are read. The upgrade visits every row once. The first list afterwards
-reads the unread records, for at most 1 s. Until later reads have finished a longer row, or while its cell is unreachable, its count can be too high.
+reads the unread records; see [unfinished-recount.md](unfinished-recount.md).
 
 **Tests.** `loading_messages_does_not_change_the_count`, `count_is_exact_after_marking_one_of_the_oldest_messages` and `first_read_after_an_upgrade_recounts_the_row` fail without the fix.
-`first_read_after_an_upgrade_recounts_a_row_of_any_length` is expected to fail. Failing the list instead was rejected: 50,000 unread records take 250 round trips.

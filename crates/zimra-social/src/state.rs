@@ -90,6 +90,7 @@ checkpoint_fields!(CellState {
     saved_buckets,
     announcements,
     former_hash_costs,
+    messaging.inboxes.exclusions.deferred_recounts,
 });
 
 impl CellState {

@@ -19,7 +19,7 @@ use super::Membership;
 use super::intents::resolve_own_sends;
 use super::messages::build_message;
 use super::pages::{PageQuery, read_page};
-use super::recounts::recount_rows;
+use super::recounts::{create_recount_error, recount_rows};
 use crate::Service;
 use crate::accounts::{GetSummaries, take_account_token};
 use crate::names::normalize_name;
@@ -133,7 +133,6 @@ fn normalize_members(
 pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
     resolve_own_sends(service, caller, Some(conversation)).await?;
-    Box::pin(recount_rows(service, caller, vec![conversation])).await?;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
     let (accounts, roles): (Vec<_>, Vec<_>) = page.members.take().into_iter().flatten().unzip();
@@ -162,10 +161,18 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
     Ok(Response::Conversation(Box::new(Conversation { members: Some(members), ..conversation })))
 }
 
-pub(super) fn get_read_state(service: &Service, call: &GetReadState) -> Result<ReadState, Error> {
-    let inboxes = &service.host.read_cell(call.reader.cell)?.messaging.inboxes;
-    let row = inboxes.get_row(call.reader, call.conversation);
-    Ok(row.map(|row| inboxes.get_read_state(call.reader, row)).unwrap_or_default())
+pub(super) async fn get_read_state(
+    service: &Service,
+    call: &GetReadState,
+) -> Result<ReadState, Error> {
+    let GetReadState { reader, conversation } = *call;
+    recount_rows(service, reader, vec![conversation]).await?;
+    let inboxes = &service.host.read_cell(reader.cell)?.messaging.inboxes;
+    if inboxes.get_recount(reader, conversation).is_some() {
+        return Err(create_recount_error());
+    }
+    let row = inboxes.get_row(reader, conversation);
+    Ok(row.map(|row| inboxes.get_read_state(reader, row)).unwrap_or_default())
 }
 
 pub(super) fn build_conversation(

@@ -7,7 +7,7 @@
 //! `since_cursor` continues it exactly. Later pages have the `since_cursor` of the first, because a
 //! row that has become active since then has moved above them. A row with an unresolved send may be behind what its sender
 //! was told, so it has no numbers. It is listed at the position after the inbox's last one, and changes
-//! when it is resolved.
+//! when it is resolved. A row whose recount needs an unreachable cell has no numbers either.
 
 use std::collections::BTreeSet;
 
@@ -16,15 +16,15 @@ use zimra_protocol::api::{
 };
 use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode};
 use zimra_social::messaging::{
-    IntentId, LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview, StorePreviews,
-    Summary, find_summary,
+    DeferRecounts, IntentId, LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview,
+    StorePreviews, Summary, find_summary,
 };
 
 use super::Membership;
 use super::conversations::build_conversation;
 use super::intents::{resolve_own_sends, resolve_reachable_sends};
 use super::pages::{ListedPage, Page, PageQuery, read_pages};
-use super::recounts::recount_rows;
+use super::recounts::{create_recount_error, recount_rows};
 use super::stream_position::StreamPosition;
 use crate::Service;
 use crate::page_position::PagePosition;
@@ -35,7 +35,8 @@ struct ListedRow {
     conversation: ConversationKey,
     row: Row,
     read_state: ReadState,
-    is_unresolved: bool,
+    has_unresolved_send: bool,
+    needs_recount: bool,
     /// `None` if it must be fetched.
     summary: Option<Summary>,
     /// `None` for a group, or if it must be fetched.
@@ -56,7 +57,7 @@ pub(super) async fn list_conversations(
         resolve_own_sends(service, caller, None).await?;
         Vec::new()
     };
-    read_list(service, caller, position, limit, &intents).await
+    read_list(service, caller, position, limit, &intents, allow_unresolved).await
 }
 
 async fn read_list(
@@ -65,6 +66,7 @@ async fn read_list(
     position: SyncPosition,
     limit: usize,
     intents: &[IntentId],
+    allow_unresolved: bool,
 ) -> Result<Response, Error> {
     let mut page = select_rows(service, caller, position, limit, intents)?;
     let mut outdated_rows = Vec::from_iter(
@@ -78,6 +80,13 @@ async fn read_list(
     if !outdated_rows.is_empty() {
         Box::pin(recount_rows(service, caller, outdated_rows)).await?;
         page = select_rows(service, caller, position, limit, intents)?;
+        let rows = page.items.iter().filter(|row| row.needs_recount);
+        let conversations = Vec::from_iter(rows.map(|row| row.conversation));
+        if !conversations.is_empty() {
+            allow_unresolved.then_some(()).ok_or_else(create_recount_error)?;
+            let command = DeferRecounts { index: caller.index, conversations };
+            service.propose_command(caller.cell, command).await?;
+        }
     }
     let SyncPage { items: rows, next_cursor, since_cursor, has_more } = page;
     let queries = rows.iter().filter(|row| row.summary.is_none()).map(|it| {
@@ -90,7 +99,17 @@ async fn read_list(
     let (pages, peers) = futures::try_join!(read_pages(service, caller, &queries), peers)?;
     let (mut pages, mut peers) = (pages.into_iter(), peers.into_iter());
     let mut items = Vec::with_capacity(rows.len());
-    for ListedRow { conversation, row, read_state, is_unresolved, summary, peer } in rows {
+    for ListedRow {
+        conversation,
+        row,
+        read_state,
+        has_unresolved_send,
+        needs_recount,
+        summary,
+        peer,
+    } in rows
+    {
+        let is_unresolved = has_unresolved_send || needs_recount;
         let membership = Membership { service, caller, conversation };
         let peer = conversation.find_peer(caller).map(|_| peer.or_else(|| peers.next()?));
         let summary = match summary.ok_or_else(|| pages.next()) {
@@ -213,7 +232,8 @@ fn select_rows(
         conversation,
         row,
         read_state: inboxes.get_read_state(caller, &row),
-        is_unresolved: unresolved.contains(&conversation),
+        has_unresolved_send: unresolved.contains(&conversation),
+        needs_recount: inboxes.get_recount(caller, conversation).is_some(),
         summary: find_summary(
             &state,
             caller,

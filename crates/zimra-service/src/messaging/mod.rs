@@ -122,9 +122,9 @@ pub(crate) async fn handle_cell_call(
             service.messaging.deferred_previews.remove_preview(cell, command.conversation);
             service.propose_command(cell, command.clone()).await.map(CellReply::SetPreview)
         }
-        CellCall::GetReadState(call) => {
-            conversations::get_read_state(service, call).map(CellReply::GetReadState)
-        }
+        CellCall::GetReadState(call) => Box::pin(conversations::get_read_state(service, call))
+            .await
+            .map(CellReply::GetReadState),
         CellCall::CloseIntent(command) => {
             let command = ResolveIntent(command.clone());
             service.propose_command(cell, command).await.map(CellReply::CloseIntent)

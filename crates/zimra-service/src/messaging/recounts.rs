@@ -2,20 +2,21 @@
 //!
 //! Those versions did not always exclude a deletion, a change to a group or an own message, and only
 //! the conversation's records tell which. The same holds for a row that returns after its eviction.
+//! No read reveals the count of a row before its recount has finished.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, ConversationKey, Error, MonotonicTime};
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, MonotonicTime};
 use zimra_social::messaging::{Recount, get_view, is_live_message};
 
 use crate::Service;
 
-/// A read starts no further step after this time. The next read continues from the last step.
+/// A read that needs a further step after this time gets a retry signal. The retry continues there.
 const MAX_DURATION: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_STEPS: usize = 16;
 
@@ -27,6 +28,11 @@ pub struct BuildRecount {
     sequences: Range<u64>,
 }
 
+/// Returns the retry signal for a read that would reveal the count of a row before its recount.
+pub(super) fn create_recount_error() -> Error {
+    Error::new(ErrorCode::Unavailable, "the recount of unread_count has not finished")
+}
+
 /// Recounts those of `conversations` that need it, and whose cells answer.
 pub(super) async fn recount_rows(
     service: &Service,
@@ -35,7 +41,10 @@ pub(super) async fn recount_rows(
 ) -> Result<(), Error> {
     let deadline = service.host.get_time().monotonic + MAX_DURATION;
     let recounts = conversations.into_iter().map(|it| recount_row(service, reader, it, deadline));
-    stream::iter(recounts).buffer_unordered(MAX_CONCURRENT_STEPS).try_collect().await
+    // A failure cancels no step in flight, so a slow cell's rows make progress too.
+    let results: Vec<_> =
+        stream::iter(recounts).buffer_unordered(MAX_CONCURRENT_STEPS).collect().await;
+    results.into_iter().collect()
 }
 
 async fn recount_row(
@@ -45,7 +54,7 @@ async fn recount_row(
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
     let cell = conversation.get_home_cell();
-    while service.host.get_time().monotonic < deadline {
+    loop {
         let sequences = service
             .host
             .read_cell(reader.cell)?
@@ -53,6 +62,9 @@ async fn recount_row(
             .inboxes
             .get_recount(reader, conversation);
         let Some(sequences) = sequences else { break };
+        if service.host.get_time().monotonic >= deadline {
+            return Err(create_recount_error());
+        }
         let call =
             service.call_monitored_cell(cell, BuildRecount { reader, conversation, sequences });
         let Some(command) = service.skip_if_unreachable(cell, call).await? else { break };

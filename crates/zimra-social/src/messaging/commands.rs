@@ -185,6 +185,15 @@ pub struct Recount {
     pub live_sequences: Vec<u64>,
 }
 
+/// Makes `since` deliver rows again after their [`Recount`], because a list shows them without numbers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeferRecounts {
+    /// The account.
+    pub index: u32,
+    /// The conversations of the rows.
+    pub conversations: Vec<ConversationKey>,
+}
+
 /// Changes nothing. It is applied after the commands that its proposer has queued before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Barrier;
@@ -220,5 +229,6 @@ define_requests! {
         ResolveIntent -> (),
         Recount -> (),
         MergeNames -> (),
+        DeferRecounts -> (),
     }
 }

@@ -286,6 +286,20 @@ impl Inboxes {
         }
     }
 
+    /// Changes the row of `conversation` with its [`Recount`], or now if that has finished.
+    pub(super) fn defer_recount(
+        &mut self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        effects: &mut Effects,
+    ) {
+        let row_id = RowKey::new(owner, conversation).map(|key| (owner.index, key));
+        match row_id.filter(|it| self.exclusions.recounts.contains_key(it)) {
+            Some(row_id) => _ = self.exclusions.deferred_recounts.insert(row_id, ()),
+            None => self.mark_row_changed(owner, conversation, effects),
+        }
+    }
+
     pub(super) fn apply_recount(
         &mut self,
         owner: AccountKey,
@@ -305,8 +319,9 @@ impl Inboxes {
             );
             start = next.saturating_add(1);
         }
+        let is_deferred = self.exclusions.deferred_recounts.contains_key(&row_id);
         self.exclusions.limit_recount(row_id, end);
-        if has_new_exclusion {
+        if has_new_exclusion || is_deferred {
             self.mark_row_changed(owner, command.conversation, effects);
         }
     }

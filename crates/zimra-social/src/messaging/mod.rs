@@ -35,8 +35,8 @@ pub(crate) use changes::archive_full_logs;
 pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
-    EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeNames, MergePage, MergeView,
-    OpenDirect, OpenIntent, Outcome, Recount, RequireMessage, ResolveIntent, SetPreview,
+    DeferRecounts, EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeNames, MergePage,
+    MergeView, OpenDirect, OpenIntent, Outcome, Recount, RequireMessage, ResolveIntent, SetPreview,
     StorePreviews,
 };
 pub use content::{Content, decode_content, encode_text, is_live_message};
@@ -241,6 +241,13 @@ pub(crate) fn apply_command(
             let owner = AccountKey { cell: state.cell, index: command.index };
             state.messaging.inboxes.apply_recount(owner, &command, effects);
             Ok(Outcome::Recount(()))
+        }
+        Command::DeferRecounts(DeferRecounts { index, conversations }) => {
+            let owner = AccountKey { cell: state.cell, index };
+            for conversation in conversations {
+                state.messaging.inboxes.defer_recount(owner, conversation, effects);
+            }
+            Ok(Outcome::DeferRecounts(()))
         }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {

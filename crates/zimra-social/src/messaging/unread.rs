@@ -93,6 +93,8 @@ pub(crate) struct Exclusions {
     pub(crate) blocks: Table<(RowId, u64), u64>,
     /// The records whose exclusions an eviction, or the rules before [`Rules::V0_5`], may have lost.
     pub(crate) recounts: Table<RowId, Range<u64>>,
+    /// Those of `recounts` that a list has shown without numbers.
+    pub(crate) deferred_recounts: Table<RowId, ()>,
 }
 
 impl Exclusions {
@@ -169,6 +171,7 @@ impl Exclusions {
         sequences.start = sequences.start.max(start);
         if sequences.is_empty() {
             self.recounts.remove(&row);
+            self.deferred_recounts.remove(&row);
         }
     }
 

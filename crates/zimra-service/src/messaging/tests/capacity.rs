@@ -21,6 +21,21 @@ fn evicted_conversation_returns_with_only_its_messages_unread() {
 }
 
 #[test]
+fn read_that_restores_an_evicted_row_recounts_it() {
+    let cluster = create_cluster();
+    let [user, stranger] = ["amara", "chidi"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let conversation_id = stranger.create_conversation(&[user], Some("Old")).unwrap();
+    stranger
+        .execute(ConversationRequest::SetTitle { conversation_id, title: "New".into() })
+        .unwrap();
+    stranger.send_text(conversation_id, "hello").unwrap();
+    for _ in 0..MAX_LISTED_CONVERSATIONS {
+        stranger.create_conversation(&[user], Some("Spam")).unwrap();
+    }
+    assert_eq!(user.get_conversation(conversation_id).unwrap().unread_count, 1);
+}
+
+#[test]
 fn stranger_evicts_no_conversation_that_the_account_has_written_to() {
     let cluster = create_cluster();
     let [user, friend, stranger] =

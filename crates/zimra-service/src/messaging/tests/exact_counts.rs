@@ -1,6 +1,6 @@
 //! `unread_count` is the number of others' live messages, at every moment and at any size.
 
-use zimra_protocol::api::Role;
+use zimra_protocol::api::{ConversationKind, Role};
 
 use super::intents::store_unacknowledged;
 use super::*;
@@ -121,21 +121,52 @@ fn first_read_after_an_upgrade_recounts_the_row() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the first list has the count of the earlier release")]
-fn first_read_after_an_upgrade_recounts_a_row_of_any_length() {
-    const MESSAGE_COUNT: u64 = 5000;
-    let cluster = create_cluster();
+/// Returns the sender and the reader of a conversation from before the upgrade. It has `message_count`
+/// unread messages, of which the last but one is deleted.
+fn create_upgraded_conversation(
+    cluster: &TestCluster,
+    message_count: u64,
+) -> (TestUser<'_>, TestUser<'_>, ConversationId) {
     cluster.set_old_rules(true);
-    let (sender, reader, conversation_id) = create_far_pair(&cluster);
-    (0..MESSAGE_COUNT).for_each(|_| drop(sender.send_text(conversation_id, "hello").unwrap()));
-    let sequence = MESSAGE_COUNT - 1;
+    let (sender, reader, conversation_id) = create_far_pair(cluster);
+    (0..message_count).for_each(|_| drop(sender.send_text(conversation_id, "hello").unwrap()));
+    let sequence = message_count - 1;
     sender.execute(ConversationRequest::DeleteMessage { conversation_id, sequence }).unwrap();
     cluster.advance_time(DELIVERY_TIME);
     cluster.set_old_rules(false);
     cluster.move_lease(reader.key.cell);
     cluster.advance_time(DELIVERY_TIME);
-    let counts = [(); 3].map(|()| get_listed_count(reader));
-    assert_eq!(counts[2], MESSAGE_COUNT - 1);
-    assert_eq!(counts[0], MESSAGE_COUNT - 1, "the first list has the count of the earlier release");
+    (sender, reader, conversation_id)
+}
+
+#[test]
+fn read_after_an_upgrade_has_the_exact_count_of_a_row_of_any_length() {
+    const MESSAGE_COUNT: u64 = 5000;
+    for is_listed in [true, false] {
+        let cluster = create_cluster();
+        let (_, reader, conversation_id) = create_upgraded_conversation(&cluster, MESSAGE_COUNT);
+        let counts = [(); 3].map(|()| match is_listed {
+            false => reader.get_conversation(conversation_id).map(|row| row.unread_count),
+            true => reader.try_list(SyncPosition::Newest, false).map(|it| it.items[0].unread_count),
+        });
+        let is_permitted = |it| [Ok(MESSAGE_COUNT - 1), Err(ErrorCode::Unavailable)].contains(it);
+        assert!(counts.iter().all(is_permitted) && counts[2].is_ok(), "{counts:?}");
+    }
+}
+
+#[test]
+fn row_that_an_unreachable_cell_must_recount_has_no_numbers_until_it_returns() {
+    // The recount corrects only the longer row.
+    for message_count in [600, 2] {
+        let cluster = create_cluster();
+        let (sender, reader, _) = create_upgraded_conversation(&cluster, message_count);
+        sender.set_cell_reachable(false);
+        assert_eq!(reader.try_list(SyncPosition::Newest, false), Err(ErrorCode::Unavailable));
+        let page = reader.try_list(SyncPosition::Newest, true).unwrap();
+        assert_eq!(page.items[0].kind, ConversationKind::Unresolved);
+        sender.set_cell_reachable(true);
+        cluster.advance_time(DELIVERY_TIME);
+        let page = reader.try_list(SyncPosition::Since(page.since_cursor), true).unwrap();
+        assert_eq!(page.items[0].unread_count, message_count - 1);
+    }
 }

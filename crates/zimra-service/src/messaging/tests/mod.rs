@@ -143,6 +143,19 @@ impl TestUser<'_> {
         }
     }
 
+    fn try_list(
+        &self,
+        position: SyncPosition,
+        allow_unresolved: bool,
+    ) -> Result<SyncPage<Conversation>, ErrorCode> {
+        let request =
+            ConversationRequest::ListConversations { position, limit: 20, allow_unresolved };
+        match self.execute(request)? {
+            Response::Conversations(page) => Ok(page),
+            response => panic!("expected conversations, got {response:?}"),
+        }
+    }
+
     fn set_blocked(&self, other: TestUser, is_blocked: bool) {
         self.execute(PostRequest::SetBlocked { account_id: other.id, is_blocked }).unwrap();
     }
