@@ -7,7 +7,7 @@ K10. Found by a model by reading.
 **Cause.** A full inbox evicted the least recently changed row, whoever had added it.
 
 **Fix.** A row that another account added is unused until its owner sends to it or marks it read, and unused rows are evicted first. Rows from before the upgrade count as used.
-A row that a full inbox adds may be a returning one, so it is [recounted](moved-exclusions.md).
+An evicted row [keeps its numbers](evicted-row-repeated-its-events.md).
 
 **Cost.** One table entry for each unused row. A stranger can still evict a conversation that the account has never read, and one used row of an inbox that has 50,000 of those.
 

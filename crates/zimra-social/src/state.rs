@@ -91,6 +91,8 @@ checkpoint_fields!(CellState {
     announcements,
     former_hash_costs,
     messaging.inboxes.exclusions.deferred_recounts,
+    messaging.inboxes.evictions.order,
+    messaging.inboxes.evictions.rows,
 });
 
 impl CellState {

@@ -17,6 +17,7 @@ use super::Effect;
 use super::change_log::{ChangeKind, ChangeLog};
 use super::changes::{Change, OldChanges};
 use super::commands::{MarkRead, Recount};
+use super::evictions::Evictions;
 use super::pending::PendingRecords;
 use super::row::{Row, RowKey, RowRange};
 use super::unread::{Exclusions, ReadState, RowId};
@@ -62,6 +63,7 @@ pub struct Inboxes {
     pub(crate) exclusions: Exclusions,
     /// The rows that another account has added, until their owner sends to them or marks them read.
     pub(crate) unused_rows: Table<RowId, ()>,
+    pub(crate) evictions: Evictions,
 }
 
 impl Inboxes {
@@ -70,11 +72,13 @@ impl Inboxes {
         self.get_inbox(owner).log.get_last_position()
     }
 
+    /// Lists the conversations of `owner`, including the evicted ones.
     pub(crate) fn list_conversations(
         &self,
         owner: AccountKey,
     ) -> impl Iterator<Item = ConversationKey> {
-        self.get_inbox(owner).rows.iter().map(move |row| row.key.to_conversation(owner))
+        let keys = self.get_inbox(owner).rows.iter().map(|row| row.key);
+        keys.chain(self.evictions.list_keys(owner.index)).map(move |key| key.to_conversation(owner))
     }
 
     /// Returns the row of a conversation, once this cell knows that `owner` joined it.
@@ -99,13 +103,16 @@ impl Inboxes {
         owner: AccountKey,
         conversation: ConversationKey,
     ) -> Option<Range<u64>> {
-        self.exclusions.recounts.get(&(owner.index, RowKey::new(owner, conversation)?)).cloned()
+        self.exclusions
+            .recounts
+            .get(&(owner.index, self.get_row(owner, conversation)?.key))
+            .cloned()
     }
 
     /// Lists the conversations of `owner` that need a [`Recount`].
     pub fn list_recounts(&self, owner: AccountKey) -> impl Iterator<Item = ConversationKey> {
-        let first = (owner.index, RowKey::Direct { peer: super::FIRST_ACCOUNT });
-        let rows = self.exclusions.recounts.range(first..).map(|(row, _)| row);
+        let rows =
+            self.exclusions.recounts.range((owner.index, RowKey::FIRST)..).map(|(row, _)| row);
         rows.take_while(move |row| row.0 == owner.index)
             .map(move |row| row.1.to_conversation(owner))
     }
@@ -169,38 +176,30 @@ impl Inboxes {
         clock: CellClock,
         effects: &mut Effects,
     ) -> RowChanges {
-        let mut changes = RowChanges::default();
         // An update from before the account joined must not create its row.
         let has_joined = spans.first().is_some_and(|span| {
             span.previous_sequence == 0 || span.previous_sequence < update.progress.last_sequence
         });
         let Some(key) = RowKey::new(owner, update.conversation).filter(|_| has_joined) else {
-            return changes;
+            return RowChanges::default();
         };
         let (has_current_rules, rules, row_id) =
             (clock.is_running(), clock.get_rules(), (owner.index, key));
-        let (inbox, exclusions) = (self.inboxes.get_or_default(owner.index), &mut self.exclusions);
+        let inbox = self.inboxes.get_or_default(owner.index);
         if rules < Rules::V0_5 {
             inbox.log.remove_expired_entries(clock.resolve_time(update.now));
         }
         let previous_position = inbox.log.get_last_position();
-        let mut may_be_returning = false;
-        let row_index = inbox.find_row(key).unwrap_or_else(|_| {
-            let is_used = |key| !self.unused_rows.contains_key(&(owner.index, key));
-            if let Some(evicted_key) = inbox.evict_row(rules, is_used) {
-                may_be_returning = true;
-                self.unused_rows.remove(&(owner.index, evicted_key));
-                exclusions.remove_read_ranges((owner.index, evicted_key), u64::MAX);
-                changes.evicted_peer = evicted_key.get_peer().filter(|_| has_current_rules);
+        let was_full = inbox.rows.len() >= MAX_LISTED_CONVERSATIONS;
+        let (inbox, row_index, mut changes) = match inbox.find_row(key) {
+            Ok(row_index) => (inbox, row_index, RowChanges::default()),
+            Err(_) => {
+                let is_own_group = matches!(key, RowKey::Group { creator, .. } if creator == owner);
+                let (row_index, changes) = self.add_row(row_id, is_own_group, clock);
+                (self.inboxes.get_or_default(owner.index), row_index, changes)
             }
-            changes.added_peer = key.get_peer().filter(|_| has_current_rules);
-            changes.has_joined = true;
-            let is_own_group = matches!(key, RowKey::Group { creator, .. } if creator == owner);
-            if rules >= Rules::V0_5 && !is_own_group {
-                self.unused_rows.insert(row_id, ());
-            }
-            inbox.insert_row(key)
-        });
+        };
+        let (may_be_returning, exclusions) = (was_full && changes.has_joined, &mut self.exclusions);
         let Row { progress: previous, read_sequence: previous_read, .. } = inbox.rows[row_index];
         let last_sequence = update.progress.last_sequence;
         let is_own_record = update.sender == Some(owner);
@@ -220,7 +219,7 @@ impl Inboxes {
             exclusions.remove_read_ranges(row_id, row.read_sequence);
         }
         if may_be_returning && rules >= Rules::V0_5 {
-            // An evicted row has lost its exclusions.
+            // A row that earlier rules evicted has lost its exclusions.
             exclusions.require_recount(owner.index, &row);
         }
         if has_current_rules {
@@ -243,6 +242,53 @@ impl Inboxes {
         }
         inbox.limit_log(owner, rules, effects);
         changes
+    }
+
+    /// Adds a new or evicted row to its inbox, and returns its index.
+    fn add_row(&mut self, row_id: RowId, is_used: bool, clock: CellClock) -> (usize, RowChanges) {
+        let (index, key) = row_id;
+        let evicted_key = self.evict_row(row_id, clock.get_rules());
+        let returning = self.evictions.rows.remove(&row_id);
+        if clock.get_rules() >= Rules::V0_5 && !returning.map_or(is_used, |(_, was_used)| was_used)
+        {
+            self.unused_rows.insert(row_id, ());
+        }
+        let changes = RowChanges {
+            has_joined: returning.is_none(),
+            added_peer: key.get_peer().filter(|_| clock.is_running()),
+            evicted_peer: evicted_key.and_then(RowKey::get_peer).filter(|_| clock.is_running()),
+        };
+        (self.inboxes.get_or_default(index).insert_row(key, returning.map(|(row, _)| row)), changes)
+    }
+
+    /// Removes the least recently changed row from the inbox of `new_row` if that is full, and a used
+    /// one only if there is no other.
+    fn evict_row(&mut self, new_row: RowId, rules: Rules) -> Option<RowKey> {
+        let (index, _) = new_row;
+        let Inbox { rows, log, .. } = self.inboxes.get_or_default(index);
+        if rows.len() < MAX_LISTED_CONVERSATIONS {
+            return None;
+        }
+        let row_index = if rules < Rules::V0_5 {
+            (0..rows.len()).min_by_key(|&it| rows[it].change_position)?
+        } else {
+            // An entry of the log needs its row until it is archived.
+            let logged_indexes = FxHashSet::from_iter(log.list_row_indexes());
+            let is_evictable = |row_index| !logged_indexes.contains(&(row_index as u32));
+            let get_rank = |row: &Row| {
+                (!self.unused_rows.contains_key(&(index, row.key)), row.change_position)
+            };
+            self.evictions.replace_lowest_row(new_row, rows, get_rank, is_evictable)?
+        };
+        log.remove_row(row_index as u32);
+        let row = rows.remove(row_index);
+        if rules < Rules::V0_5 {
+            self.exclusions.remove_read_ranges((index, row.key), u64::MAX);
+        } else {
+            let is_used = self.unused_rows.remove(&(index, row.key)).is_none();
+            self.evictions.rows.insert((index, row.key), (row, is_used));
+        }
+        Some(row.key)
     }
 
     /// Excludes the changes of `pending` that the row has just passed, from `known_sequence` on.
@@ -443,27 +489,15 @@ impl Inbox {
         }
     }
 
-    /// Removes the least recently changed row of a full inbox, and a used one only if there is no
-    /// other. Other accounts can add rows, and an inbox must fit in one frame of a checkpoint.
-    fn evict_row(&mut self, rules: Rules, is_used: impl Fn(RowKey) -> bool) -> Option<RowKey> {
-        let indexes =
-            (self.rows.len() >= MAX_LISTED_CONVERSATIONS).then_some(0..self.rows.len())?;
-        // An entry of the log needs its row until it is archived.
-        let logged_indexes = self.log.list_row_indexes().filter(|_| rules >= Rules::V0_5);
-        let logged_indexes = FxHashSet::from_iter(logged_indexes);
-        let indexes = indexes.filter(|&index| !logged_indexes.contains(&(index as u32)));
-        let get_rank = |row: &Row| (is_used(row.key), row.change_position);
-        let oldest_index = indexes.min_by_key(|&index| get_rank(&self.rows[index]))?;
-        self.log.remove_row(oldest_index as u32);
-        Some(self.rows.remove(oldest_index).key)
-    }
-
-    fn insert_row(&mut self, key: RowKey) -> usize {
+    /// Inserts a new row with `key`, or else the `returning` one, which is no event.
+    fn insert_row(&mut self, key: RowKey, returning: Option<Row>) -> usize {
         let row_index = self.rows.partition_point(|row| row.key < key);
         self.log.shift_row_indexes(row_index as u32);
-        let position = self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
+        let kind = if returning.is_some() { ChangeKind::RowChanged } else { ChangeKind::Joined };
+        let change_position = self.log.push_change(row_index as u32, kind, 0);
+        let row = returning.unwrap_or(Row::new(key, change_position));
         self.rows.reserve_exact(1);
-        self.rows.insert(row_index, Row::new(key, position));
+        self.rows.insert(row_index, Row { change_position, ..row });
         row_index
     }
 

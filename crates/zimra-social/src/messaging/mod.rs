@@ -15,6 +15,7 @@ mod content;
 mod conversations;
 mod deletions;
 mod delivery;
+mod evictions;
 mod groups;
 mod import;
 mod inbox;

@@ -13,6 +13,9 @@ pub(crate) enum RowKey {
 }
 
 impl RowKey {
+    /// The lowest key, at which searches of tables start.
+    pub(super) const FIRST: Self = Self::Direct { peer: super::FIRST_ACCOUNT };
+
     /// Returns `None` for a direct conversation of two other accounts.
     pub(super) fn new(owner: AccountKey, conversation: ConversationKey) -> Option<Self> {
         match conversation {

@@ -1,21 +1,32 @@
 //! Accounts at their limits of conversations and event streams, and the size of an idle cell.
 
 use zimra_protocol::StateMachine;
+use zimra_protocol::api::MessageContent;
 use zimra_protocol::limits::{MAX_EVENT_STREAMS, MAX_LISTED_CONVERSATIONS};
 
 use super::*;
 
-#[test]
-fn evicted_conversation_returns_with_only_its_messages_unread() {
-    let cluster = create_cluster();
-    let [user, stranger] = ["amara", "chidi"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+/// Returns a user, a stranger, and the stranger's group with the user, whose first record is a new title.
+fn create_renamed_group(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, ConversationId) {
+    let [user, stranger] = ["amara", "chidi"].map(|it| TestUser::sign_up(cluster, it, LAGOS));
     let conversation_id = stranger.create_conversation(&[user], Some("Old")).unwrap();
     stranger
         .execute(ConversationRequest::SetTitle { conversation_id, title: "New".into() })
         .unwrap();
+    (user, stranger, conversation_id)
+}
+
+fn fill_lists(user: TestUser, stranger: TestUser) {
     for _ in 0..MAX_LISTED_CONVERSATIONS {
         stranger.create_conversation(&[user], Some("Spam")).unwrap();
     }
+}
+
+#[test]
+fn evicted_conversation_returns_with_only_its_messages_unread() {
+    let cluster = create_cluster();
+    let (user, stranger, conversation_id) = create_renamed_group(&cluster);
+    fill_lists(user, stranger);
     stranger.send_text(conversation_id, "hello").unwrap();
     assert_eq!(user.list_conversations(SyncPosition::Newest, 1).items[0].unread_count, 1);
 }
@@ -23,16 +34,38 @@ fn evicted_conversation_returns_with_only_its_messages_unread() {
 #[test]
 fn read_that_restores_an_evicted_row_recounts_it() {
     let cluster = create_cluster();
-    let [user, stranger] = ["amara", "chidi"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
-    let conversation_id = stranger.create_conversation(&[user], Some("Old")).unwrap();
-    stranger
-        .execute(ConversationRequest::SetTitle { conversation_id, title: "New".into() })
-        .unwrap();
+    cluster.set_old_rules(true);
+    let (user, stranger, conversation_id) = create_renamed_group(&cluster);
     stranger.send_text(conversation_id, "hello").unwrap();
-    for _ in 0..MAX_LISTED_CONVERSATIONS {
-        stranger.create_conversation(&[user], Some("Spam")).unwrap();
-    }
+    fill_lists(user, stranger);
+    cluster.set_old_rules(false);
+    cluster.move_lease(user.key.cell);
     assert_eq!(user.get_conversation(conversation_id).unwrap().unread_count, 1);
+}
+
+#[test]
+fn evicted_conversation_keeps_its_read_position_and_repeats_no_event() {
+    let cluster = create_cluster();
+    let (user, stranger, conversation_id) = create_renamed_group(&cluster);
+    stranger.send_text(conversation_id, "hello").unwrap();
+    fill_lists(user, stranger);
+    let stream = stranger.subscribe(None);
+    user.send_text(conversation_id, "reply").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let events = stream.take_events();
+    assert_eq!((list_sequences(&select_messages(&events)), events.len()), (vec![3], 1));
+    assert_eq!(stranger.get_conversation(conversation_id).unwrap().read_sequence, 2);
+}
+
+#[test]
+fn account_deletion_erases_the_messages_of_an_evicted_conversation() {
+    let cluster = create_cluster();
+    let (user, stranger, conversation_id) = create_renamed_group(&cluster);
+    stranger.send_text(conversation_id, "hello").unwrap();
+    fill_lists(user, stranger);
+    stranger.delete_account(crate::testing::user::PASSWORD).unwrap();
+    cluster.advance_time(Duration::from_secs(600));
+    assert_eq!(user.list_history(conversation_id)[1].content, MessageContent::Deleted);
 }
 
 #[test]
