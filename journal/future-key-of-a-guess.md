@@ -7,8 +7,7 @@ clients6-1. Found by a model tester of the [stored results](stored-results.md), 
 **Cause.** The refusal was stored under the account as its sender, so its key raised the account's watermark for good. The tester also noticed that each repeat of a
 wrong password appended a result, although it counts against no limit.
 
-**Fix.** A wrong password whose key is ahead of the holder's clock is not stored. The client learns that, and reports `outcome_unknown` while another attempt is
-unanswered. A stream of its own would still have exposed the owner's sign-ins. Storing the key as unordered would hide it from a copy that arrives after its time.
+**Fix.** At first such a refusal was not stored, which let its repeat succeed. Sign-ins now have [their own watermark](future-key-shared-a-watermark.md).
 A result that equals the last one is not appended.
 
 **Tests.** `wrong_password_with_a_future_key_makes_no_write_of_the_owner_search_the_archive` and `copies_of_a_wrong_password_store_one_result` failed before.

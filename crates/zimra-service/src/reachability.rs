@@ -79,7 +79,7 @@ impl Service {
     }
 
     /// Returns whether `cell` is unreachable, and if so prolongs its probing.
-    fn check_unreachable(&self, cell: CellId) -> bool {
+    pub(crate) fn check_unreachable(&self, cell: CellId) -> bool {
         let mut cells = self.unreachable_cells.0.borrow_mut();
         cells.get_mut(&cell).map(|time| *time = self.host.get_time().monotonic).is_some()
     }

@@ -4,9 +4,14 @@
 //! spreads a job over its time, which also spares the replicas that apply its commands, and the
 //! admission controller holds back the steps of all jobs while the worker is short of time.
 
+use std::hash::Hash;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use rustc_hash::FxHashSet;
 use zimra_protocol::{CellId, Error, MonotonicTime, WorkClass};
+use zimra_social::CellState;
 
 use crate::Service;
 
@@ -47,6 +52,30 @@ impl<'a> Pacer<'a> {
         let (host, start) = (&self.service.host, self.start + self.interval * index as u32);
         if start > host.get_time().monotonic {
             host.sleep_until(start).await;
+        }
+    }
+}
+
+/// Runs each job that `list_jobs` finds in `cell`, until none is left or one fails. New jobs start
+/// while earlier ones run, and a job that is still listed after its end runs again.
+pub(crate) async fn run_jobs<Job: Copy + Eq + Hash, F: Future<Output = Result<(), Error>>>(
+    service: &Service,
+    cell: CellId,
+    list_jobs: impl Fn(&CellState) -> Vec<Job>,
+    run_job: impl Fn(Job) -> F,
+) -> Result<(), Error> {
+    let (mut runs, mut started_jobs) = (FuturesUnordered::new(), FxHashSet::default());
+    loop {
+        let jobs = service.host.peek_cell(cell).map(|state| list_jobs(&state)).unwrap_or_default();
+        for job in jobs.into_iter().filter(|&job| started_jobs.insert(job)) {
+            runs.push(run_job(job).map_ok(move |()| job));
+        }
+        if runs.is_empty() {
+            return Ok(());
+        }
+        let mut finished = runs.by_ref().take_until(service.sleep_for(STEP_INTERVAL));
+        while let Some(job) = finished.try_next().await? {
+            started_jobs.remove(&job);
         }
     }
 }

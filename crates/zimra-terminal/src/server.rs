@@ -1,7 +1,7 @@
 //! [`Terminal`]: the listener, TLS and the middleware of all routes.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,6 +92,12 @@ impl Terminal {
     /// Changes the routes. Added ones get the same compression, limits and metrics as the API.
     pub fn map_router(self, change: impl FnOnce(Router) -> Router) -> Self {
         Self { router: change(self.router), ..self }
+    }
+
+    /// Makes the last address of `X-Forwarded-For` the source of a sign-in from one of `addresses`.
+    pub fn with_trusted_proxies(self, addresses: &[IpAddr]) -> Self {
+        let proxies = routes::TrustedProxies(addresses.iter().map(IpAddr::to_canonical).collect());
+        self.map_router(|router| router.layer(axum::Extension(proxies)))
     }
 
     /// Accepts connections until the future is dropped.

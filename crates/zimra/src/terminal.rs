@@ -1,6 +1,6 @@
 //! `zimra terminal`, and the terminal that `zimra up` runs.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -40,6 +40,9 @@ pub(crate) struct HttpArguments {
     /// The PEM private key of that certificate
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// The address of a reverse proxy that sets X-Forwarded-For; may be repeated
+    #[arg(long = "trusted-proxy", value_name = "IP", value_delimiter = ',')]
+    trusted_proxies: Vec<IpAddr>,
     /// Add receipts to sends and posts; they reveal other accounts' home cells, so this needs the
     /// admin credential
     #[arg(long)]
@@ -65,7 +68,8 @@ impl HttpArguments {
         let tls_paths = self.tls_certificate.clone().zip(self.tls_key.clone());
         let tls =
             tls_paths.map(|(certificate_path, key_path)| TlsFiles { certificate_path, key_path });
-        let terminal = Terminal::bind(client, self.http, tls)?;
+        let terminal =
+            Terminal::bind(client, self.http, tls)?.with_trusted_proxies(&self.trusted_proxies);
         Ok(match console {
             Some(console) => console.attach_terminal(terminal, location),
             None => terminal,

@@ -324,11 +324,11 @@ impl PendingRequest {
 /// is unanswered. Permissions, limits and handles change over time, so that one may have another result.
 fn qualify_refusal(error: Error, is_ambiguous: bool) -> Error {
     use ErrorCode::{Blocked, Forbidden, LimitExceeded, NotFound, Suspended, Unauthenticated};
-    let is_unstored_sign_in =
+    let is_handle_unknown =
         error.code == ErrorCode::InvalidCredentials && error.field.as_deref() == Some("handle");
     // The application is not told whether the handle or the password was wrong.
-    let error = if is_unstored_sign_in { Error { field: None, ..error } } else { error };
-    let may_change = is_unstored_sign_in
+    let error = if is_handle_unknown { Error { field: None, ..error } } else { error };
+    let may_change = is_handle_unknown
         || matches!(
             error.code,
             Unauthenticated | Forbidden | Blocked | Suspended | NotFound | LimitExceeded

@@ -2,25 +2,28 @@
 //!
 //! The remaining work is replicated, and each step is idempotent, so every holder continues it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use futures::future::join;
-use futures::{FutureExt, StreamExt, stream};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use zimra_protocol::api::{Password, Request};
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MonotonicTime};
+use zimra_social::CellState;
 use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
 
 use super::passwords::{get_confirmation_hash, hash_confirmation, verify_password};
 use super::{admit_request, decrypt_session};
-use crate::Service;
 use crate::messaging::{ERASURE_CALL_INTERVAL, EraseSender};
 use crate::results::WriteRequest;
-use crate::steps::STEP_ITEM_COUNT;
+use crate::steps::{STEP_ITEM_COUNT, run_jobs};
+use crate::{RETRY_DELAY, Service};
 
 /// A cell erases no more of a deleted account while this many erasures wait for the archive.
 const MAX_PENDING_ERASURES: usize = 16_384;
+/// The steps through one account's posts and follows that may await their commit.
+const MAX_LOCAL_STEPS: usize = 32;
 /// An erasure whose steps have all failed for this long is reported. A tenure is longer.
 const STALL_DURATION: Duration = Duration::from_secs(30);
 
@@ -79,53 +82,114 @@ pub(crate) fn check_erasure_backlog(service: &Service, cell: CellId) -> Result<(
     }
 }
 
-/// Takes one step for each deleted account of `cell` and each of its conversations. So the newest
-/// messages of all conversations go first, and a failure holds back no other step.
+/// A part of the erasure of the account with this index.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum ErasureJob {
+    PostsAndFollows(u32),
+    Conversations(u32),
+}
+
+/// The earliest start of the next step of the jobs that share a rate.
+struct SharedSchedule(Cell<MonotonicTime>);
+
+impl SharedSchedule {
+    async fn wait_for_slot(&self, service: &Service) {
+        let start = self.0.get().max(service.host.get_time().monotonic);
+        self.0.set(start + ERASURE_CALL_INTERVAL);
+        service.host.sleep_until(start).await;
+    }
+}
+
+/// Erases the deleted accounts of `cell`. Their jobs take turns, so none waits for the end of another.
 pub(crate) async fn erase_accounts(service: &Service, cell: CellId) -> Result<(), Error> {
-    let conversations = {
-        let erasures = &service.host.read_cell(cell)?.erasures;
-        Vec::from_iter(erasures.conversations.iter().map(|(&key, &next)| (key, next)))
+    let now = service.host.get_time().monotonic;
+    let [local_schedule, call_schedule] = &[(); 2].map(|()| SharedSchedule(Cell::new(now)));
+    let list_jobs = |state: &CellState| {
+        let local_jobs =
+            state.erasures.accounts.iter().map(|it| ErasureJob::PostsAndFollows(*it.0));
+        local_jobs.chain(state.erasures.list_senders().map(ErasureJob::Conversations)).collect()
     };
-    let call_count = conversations.len().min(STEP_ITEM_COUNT) as u32;
-    let calls = conversations.into_iter().map(|((index, conversation), end_sequence)| {
-        let sender = AccountKey { cell, index };
-        EraseSender { conversation, sender, end_sequence, call_count }
-    });
-    let start = service.host.get_time().monotonic;
-    let steps = stream::iter(calls.zip(0..)).map(async |(call, index)| {
-        service.host.sleep_until(start + ERASURE_CALL_INTERVAL * index).await;
-        erase_page(service, call).await
-    });
-    let page_results = steps.buffer_unordered(STEP_ITEM_COUNT).collect::<Vec<_>>().shared();
-    // Follower counts are due within 10 s, so the local steps go on while the conversations wait.
-    let local_steps = async {
-        while erase_local_data(service, cell).await? && page_results.peek().is_none() {}
+    run_jobs(service, cell, list_jobs, |job| async move {
+        let results = match job {
+            ErasureJob::PostsAndFollows(index) => {
+                vec![erase_local_data(service, AccountKey { cell, index }, local_schedule).await]
+            }
+            ErasureJob::Conversations(index) => {
+                erase_pages(service, AccountKey { cell, index }, call_schedule).await
+            }
+        };
+        record_results(service, cell, &results);
+        if results.iter().any(Result::is_err) {
+            service.sleep_for(RETRY_DELAY).await;
+        }
         Ok(())
-    };
-    let has_local_data = !service.host.read_cell(cell)?.erasures.accounts.is_empty();
-    let (local_result, mut results) = join(local_steps, page_results.clone()).await;
-    results.extend(has_local_data.then_some(local_result));
+    })
+    .await
+}
+
+fn record_results(service: &Service, cell: CellId, results: &[Result<(), Error>]) {
     // `Overloaded` waits for an archiver or an outbox, each of which reports its own stall.
     let is_failure =
         |it: &Result<(), Error>| it.as_ref().is_err_and(|it| it.code != ErrorCode::Overloaded);
     let mut start_times = service.accounts.failing_erasures.0.borrow_mut();
-    if results.iter().all(is_failure) {
+    if !results.is_empty() && results.iter().all(is_failure) {
         start_times.entry(cell).or_insert(service.host.get_time().monotonic);
     } else {
         start_times.remove(&cell);
     }
-    results.into_iter().collect()
 }
 
-/// Takes one step for each account that has posts or follows left. Returns whether there was any.
-async fn erase_local_data(service: &Service, cell: CellId) -> Result<bool, Error> {
-    let indexes =
-        Vec::from_iter(service.host.read_cell(cell)?.erasures.accounts.iter().map(|it| *it.0));
-    for &index in &indexes {
-        check_erasure_backlog(service, cell)?;
-        service.propose_in_background(cell, EraseAccountData(index)).await?;
+/// Follower counts are due within 10 s, so the steps of one commit double while any work remains.
+async fn erase_local_data(
+    service: &Service,
+    AccountKey { cell, index }: AccountKey,
+    schedule: &SharedSchedule,
+) -> Result<(), Error> {
+    let mut step_count = 1;
+    while service.host.read_cell(cell)?.erasures.accounts.contains_key(&index) {
+        try_join_all((0..step_count).map(async |_| {
+            schedule.wait_for_slot(service).await;
+            check_erasure_backlog(service, cell)?;
+            service.propose_in_background(cell, EraseAccountData(index)).await
+        }))
+        .await?;
+        step_count = (2 * step_count).min(MAX_LOCAL_STEPS);
     }
-    Ok(!indexes.is_empty())
+    Ok(())
+}
+
+/// Takes one step in each conversation of `sender`. So the newest messages of all go first, and a
+/// failure holds back no other step.
+async fn erase_pages(
+    service: &Service,
+    sender: AccountKey,
+    schedule: &SharedSchedule,
+) -> Vec<Result<(), Error>> {
+    let calls = service.host.read_cell(sender.cell).map(|state| {
+        let call_count = state.erasures.conversations.len().min(STEP_ITEM_COUNT) as u32;
+        let conversations = state.erasures.list_conversations(sender.index);
+        Vec::from_iter(conversations.map(|(conversation, end_sequence)| EraseSender {
+            conversation,
+            sender,
+            end_sequence,
+            call_count,
+        }))
+    });
+    let calls = match calls {
+        Ok(calls) => stream::iter(calls),
+        Err(error) => return vec![Err(error)],
+    };
+    let due_calls = calls.then(async |call| {
+        if !service.check_unreachable(call.conversation.get_home_cell()) {
+            schedule.wait_for_slot(service).await;
+        }
+        call
+    });
+    due_calls
+        .map(|call| erase_page(service, call))
+        .buffer_unordered(STEP_ITEM_COUNT)
+        .collect()
+        .await
 }
 
 async fn erase_page(service: &Service, call: EraseSender) -> Result<(), Error> {

@@ -180,7 +180,8 @@ pub(super) async fn commit_sign_in(
     let account = AccountKey { cell, index: command.sign_in.index };
     let request = WriteRequest::new(account, Some((key, ("sign-in", key))));
     service.advance_clock(cell);
-    let query = request.to_query(service, ResultKind::Changes);
+    // Anybody can send a wrong password, which must not make the owner's writes search the archive.
+    let query = request.to_query(service, ResultKind::Changes).map(|it| it.with_scope(&"sign-in"));
     let outcome = service.propose_with_query(cell, query, command.clone()).await?;
     require_output(<OpenSession as TypedRequest<Command, _>>::extract_output(outcome))
 }

@@ -5,16 +5,13 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use rustc_hash::FxHashSet;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, WorkClass};
 use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReplyLink};
-use zimra_social::{Command, Outcome, TypedRequest};
+use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use super::notices::append_reply_link;
 use crate::accounts::erase_accounts;
-use crate::steps::{Pacer, STEP_INTERVAL, STEP_ITEM_COUNT};
+use crate::steps::{Pacer, STEP_ITEM_COUNT, run_jobs};
 use crate::{RETRY_DELAY, Service};
 
 /// A large expansion is spread over this time, which leaves its replicas mostly idle.
@@ -69,22 +66,9 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
 /// Starts new expansions while earlier ones run, so that none waits for the end of a large one. They
 /// are admitted in order, so busy authors starve no other.
 async fn expand_heads(service: &Service, cell: CellId) -> Result<(), Error> {
-    let (mut expansions, mut started_authors) = (FuturesUnordered::new(), FxHashSet::default());
-    loop {
-        if let Some(state) = service.host.peek_cell(cell) {
-            let authors = state.publishing.pending_expansions.iter().map(|(&author, _)| author);
-            for author in authors.filter(|&it| started_authors.insert(it)) {
-                expansions.push(expand_head(service, cell, author).map_ok(move |()| author));
-            }
-        }
-        if expansions.is_empty() {
-            return Ok(());
-        }
-        let mut finished = expansions.by_ref().take_until(service.sleep_for(STEP_INTERVAL));
-        while let Some(author) = finished.try_next().await? {
-            started_authors.remove(&author);
-        }
-    }
+    let list_authors =
+        |state: &CellState| state.publishing.pending_expansions.iter().map(|it| *it.0).collect();
+    run_jobs(service, cell, list_authors, |author| expand_head(service, cell, author)).await
 }
 
 async fn expand_head(service: &Service, cell: CellId, author: AccountKey) -> Result<(), Error> {

@@ -5,10 +5,13 @@
 //! and whichever satellite holds the cell does it in idempotent steps.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
 use super::{Account, PasswordCheck, apply_verdict, is_password_correct};
 use crate::{CellState, Effect, Effects, Rules, Table, messaging, publishing};
+
+const FIRST_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: 0 };
+const FIRST_CONVERSATION: ConversationKey = ConversationKey::Direct(FIRST_ACCOUNT, FIRST_ACCOUNT);
 
 /// Deletes an account if the password is correct.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +54,19 @@ impl Erasures {
     /// Returns whether all deleted accounts are erased.
     pub fn is_empty(&self) -> bool {
         self.accounts.is_empty() && self.conversations.is_empty()
+    }
+
+    /// Lists the indexes of the accounts that have an entry in `conversations`.
+    pub fn list_senders(&self) -> impl Iterator<Item = u32> {
+        let find_next =
+            |index| Some(self.conversations.range((index, FIRST_CONVERSATION)..).next()?.0.0);
+        std::iter::successors(find_next(0), move |index| find_next(index.checked_add(1)?))
+    }
+
+    /// Lists the entries of `conversations` for the account `index`.
+    pub fn list_conversations(&self, index: u32) -> impl Iterator<Item = (ConversationKey, u64)> {
+        let entries = self.conversations.range((index, FIRST_CONVERSATION)..);
+        entries.map_while(move |(key, &sequence)| (key.0 == index).then_some((key.1, sequence)))
     }
 
     /// Makes a deleted account leave a conversation that it has joined after its deletion.

@@ -72,11 +72,6 @@ pub(crate) fn open_session_once(
     effects.push(crate::Effect::Accounts(Effect::AccessChanged(index)));
     let result = open_session(state, command);
     let summary = result.as_ref().copied().map_err(|error| error.code);
-    // Anybody can send a wrong password, which must not make the owner's writes search the archive.
-    // The field tells the client that this refusal is not stored, as for an unknown handle.
-    if summary == Err(ErrorCode::InvalidCredentials) && query.has_future_key() {
-        return result.map_err(|error| error.with_field("handle"));
-    }
     let stored = WriteResult::SignIn(summary, password_version);
     if !summary.is_err_and(ErrorCode::is_retryable) && earlier.as_ref() != Some(&stored) {
         state.streams.push_result(query, &stored);

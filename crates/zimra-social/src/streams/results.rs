@@ -5,7 +5,6 @@
 //! record of a [`StreamKey::Results`], which is archived and searched like a conversation.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,9 +14,6 @@ use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, Timestamp, co
 use super::refusals::create_repeat_error;
 use super::{Body, Record, StreamId, StreamKey, Streams};
 use crate::CellClock;
-
-/// Far more than clocks differ, and less than a record stays in the tail.
-const MAX_KEY_LEAD: Duration = Duration::from_secs(1);
 
 /// Divides an account's results, so that a frequent write searches a stream that is usually empty.
 /// The discriminants are part of a [`StreamId`].
@@ -62,6 +58,8 @@ pub struct ResultQuery {
     owner: AccountKey,
     kind: ResultKind,
     sender: AccountKey,
+    /// It is XORed into the index of the record's sender, which selects the watermark.
+    scope_hash: u32,
     /// The time field of the write's key, or 0. It proves a new key to be in no archived record.
     key_time_ms: u64,
     identity_hash: [u8; 16],
@@ -92,6 +90,7 @@ impl ResultQuery {
             owner,
             kind,
             sender,
+            scope_hash: 0,
             key_time_ms: key.get_time_ms().unwrap_or(0),
             identity_hash: hash_value(identity),
             created_at,
@@ -105,7 +104,10 @@ impl ResultQuery {
         let (owner, key) = (stream.get_owner(), record.idempotency_key.as_ref()?);
         let identity = (stream.to_id(), key, record.get_payload());
         let location = (owner, ResultKind::Refusals);
-        Some(Self::new(location, record.sender, key, &identity, record.created_at))
+        Some(
+            Self::new(location, record.sender, key, &identity, record.created_at)
+                .with_scope(&stream.to_id()),
+        )
     }
 
     /// Returns the stream that holds the result.
@@ -118,10 +120,10 @@ impl ResultQuery {
         self.kind == ResultKind::Changes
     }
 
-    /// Returns whether the time of the key is ahead of the holder's. Once such a result is archived,
-    /// its sender's new keys need a search of the archive until that time.
-    pub(crate) fn has_future_key(&self) -> bool {
-        self.key_time_ms > (self.created_at + MAX_KEY_LEAD).0 / 1000
+    /// Gives the sender's writes in `scope` a watermark of their own, so that a key of the future makes
+    /// no other write search the archive. Equal identities must have equal scopes.
+    pub fn with_scope(self, scope: &impl Serialize) -> Self {
+        Self { scope_hash: u32::from_le_bytes(hash_value(scope)), ..self }
     }
 
     /// Returns a record that has the sender and key of the result's.
@@ -129,7 +131,7 @@ impl ResultQuery {
         let hash = u128::from_be_bytes(self.identity_hash) >> 48;
         let key = (u128::from(self.key_time_ms) << 80 | hash).to_be_bytes();
         Record {
-            sender: self.sender,
+            sender: AccountKey { index: self.sender.index ^ self.scope_hash, ..self.sender },
             idempotency_key: Some(IdempotencyKey::TimeOrdered(key)),
             created_at: self.created_at,
             body: Body::Payload(Bytes::new()),
@@ -172,7 +174,7 @@ impl Streams {
         self.require_local_stream(query.get_stream())?;
         let probe = query.build_probe();
         let body = Body::Tombstone(query.identity_hash);
-        let request = Record { idempotency_key: None, body, ..probe };
+        let request = Record { sender: query.sender, idempotency_key: None, body, ..probe };
         self.refusals.check_earlier_copies(StreamId::NONE, &request, clock)?;
         let Some(tail) = self.get_tail(query.get_stream()) else {
             return Ok(ResultLookup::Complete(None));

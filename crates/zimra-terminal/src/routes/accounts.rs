@@ -1,10 +1,11 @@
 //! Sign-up, sessions and profiles.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::ConnectInfo;
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -41,11 +42,19 @@ impl std::str::FromStr for AccountSelector {
     }
 }
 
-/// Returns the address of the user. A reverse proxy on this machine appends it to `X-Forwarded-For`,
-/// whose earlier entries come from the user. Any other `peer` could invent addresses.
-fn find_client_address(peer: SocketAddr, headers: &HeaderMap) -> IpAddr {
-    let header = headers.get_all("x-forwarded-for").iter().next_back();
-    let header = header.filter(|_| peer.ip().to_canonical().is_loopback());
+/// The reverse proxies that the operator has named. Any other peer could invent addresses.
+#[derive(Clone)]
+pub(crate) struct TrustedProxies(pub(crate) Arc<[IpAddr]>);
+
+/// Returns the address of the user. A trusted proxy appends it to `X-Forwarded-For`, whose earlier
+/// entries come from the user.
+fn find_client_address(
+    peer: SocketAddr,
+    proxies: Option<Extension<TrustedProxies>>,
+    headers: &HeaderMap,
+) -> IpAddr {
+    let is_trusted = proxies.is_some_and(|Extension(it)| it.0.contains(&peer.ip().to_canonical()));
+    let header = headers.get_all("x-forwarded-for").iter().next_back().filter(|_| is_trusted);
     let entry = header.and_then(|header| header.as_bytes().rsplit(|&byte| byte == b',').next());
     let address = entry.and_then(|entry| str::from_utf8(entry).ok()?.trim().parse().ok());
     address.unwrap_or(peer.ip())
@@ -75,6 +84,7 @@ struct SignUpBody {
 async fn sign_up(
     caller: AnonymousCaller,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    proxies: Option<Extension<TrustedProxies>>,
     headers: HeaderMap,
     Body(body): Body<SignUpBody>,
 ) -> Result<Created<Credentials>> {
@@ -86,7 +96,7 @@ async fn sign_up(
         (_, None) => return Err(create_syntax_problem("longitude", "is required with latitude")),
     };
     let (handle, password) = (body.handle, Password(body.password));
-    let source = caller.client.compute_source(Some(find_client_address(peer, &headers)));
+    let source = caller.client.compute_source(Some(find_client_address(peer, proxies, &headers)));
     let request = AccountRequest::SignUp { handle, password, latitude, longitude, source };
     open_session(caller, request).await
 }
@@ -107,11 +117,12 @@ struct SignInBody {
 async fn sign_in(
     caller: AnonymousCaller,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    proxies: Option<Extension<TrustedProxies>>,
     headers: HeaderMap,
     Body(body): Body<SignInBody>,
 ) -> Result<Created<Credentials>> {
     let (handle, password) = (body.handle, Password(body.password));
-    let source = caller.client.compute_source(Some(find_client_address(peer, &headers)));
+    let source = caller.client.compute_source(Some(find_client_address(peer, proxies, &headers)));
     open_session(caller, AccountRequest::SignIn { handle, password, source }).await
 }
 

@@ -16,6 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use zimra_client::Client;
 use zimra_client::api::Operation;
 
+pub(crate) use self::accounts::TrustedProxies;
 pub(crate) use self::events::SINCE_CURSOR_HEADER;
 use crate::caller::Caller;
 use crate::openapi::{BaseDocument, complete_document};

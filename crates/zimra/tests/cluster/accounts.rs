@@ -23,18 +23,25 @@ fn wrong_passwords_at_one_terminal_do_not_lock_the_owner_out_of_another() {
 }
 
 #[test]
-fn wrong_passwords_through_a_local_proxy_do_not_lock_its_other_users_out() {
-    let environment = Environment::new();
-    let server = environment.start_cluster("");
-    let proxy = User::sign_up(&server, "alice");
-    let sign_in = |addresses, password| {
-        let body = json!({"handle": "alice", "password": password}).to_string();
-        let headers = [("X-Forwarded-For", addresses)];
-        proxy.send_raw_request("POST", "/v1/sessions", &headers, &body).status()
-    };
-    // The guesser claims the owner's address, and the proxy appends the true one.
-    wait_until("guesses are throttled", || sign_in("192.0.2.1, 192.0.2.2", "wrong one") == 429);
-    assert_eq!(sign_in("192.0.2.1", PASSWORD), 201);
+fn only_a_trusted_proxy_names_the_source_of_a_sign_in() {
+    for (arguments, is_trusted) in [("--trusted-proxy 127.0.0.1", true), ("", false)] {
+        let environment = Environment::new();
+        let server = environment.start_cluster(arguments);
+        let proxy = User::sign_up(&server, "alice");
+        let sign_in = |addresses, password| {
+            let body = json!({"handle": "alice", "password": password}).to_string();
+            let headers = [("X-Forwarded-For", addresses)];
+            proxy.send_raw_request("POST", "/v1/sessions", &headers, &body).status()
+        };
+        // The guesser claims the owner's address, and the proxy appends the true one.
+        wait_until("guesses are throttled", || sign_in("192.0.2.1, 192.0.2.2", "wrong one") == 429);
+        // A throttled source can gain a token at any time.
+        let is_throttled = (0..5).any(|_| sign_in("192.0.2.1", "wrong one") == 429);
+        assert_eq!(is_throttled, !is_trusted, "with `{arguments}`");
+        if is_trusted {
+            assert_eq!(sign_in("192.0.2.1", PASSWORD), 201);
+        }
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use futures::future::join;
 use zimra_protocol::IdempotencyKey;
+use zimra_protocol::api::{ConversationRequest, Operation, PostRequest};
 use zimra_social::streams::{ResultKind, ResultQuery, StreamKey};
 
 use super::*;
@@ -58,27 +59,72 @@ fn late_copy_of_a_refused_sign_in_opens_no_session() {
     assert_eq!(list_sessions(&user).len(), 1, "the copy opened a session");
 }
 
+/// Returns a UUIDv7 whose time is `offset` ahead of the cluster's.
+fn build_key(cluster: &TestCluster, offset: Duration) -> IdempotencyKey {
+    let time_ms = u128::from((cluster.get_time().wall + offset).0 / 1000);
+    IdempotencyKey::TimeOrdered((time_ms << 80).to_be_bytes())
+}
+
 #[test]
 fn wrong_password_with_a_future_key_makes_no_write_of_the_owner_search_the_archive() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
-    let build_key = |offset: Duration| {
-        let time_ms = u128::from((cluster.get_time().wall + offset).0 / 1000);
-        IdempotencyKey::TimeOrdered((time_ms << 80).to_be_bytes())
-    };
-    let idempotency_key = Some(build_key(Duration::from_secs(1 << 30)));
-    let guess = Request { idempotency_key, ..build_sign_in("amara", "wrong one") };
-    let error = cluster.execute_request(&guess).unwrap_err();
+    let idempotency_key = Some(build_key(&cluster, Duration::from_secs(1 << 30)));
+    let guess = Request { idempotency_key, ..build_sign_in("amara", "second password") };
+    assert_eq!(cluster.execute_request(&guess).unwrap_err().code, ErrorCode::InvalidCredentials);
     user.archive_results();
-    let (location, key) = ((user.key, ResultKind::Changes), build_key(Duration::ZERO));
+    let (location, key) = ((user.key, ResultKind::Changes), build_key(&cluster, Duration::ZERO));
     let query = ResultQuery::new(location, user.key, &key, &key, Timestamp(0));
-    let streams = &cluster.get_state(user.key.cell).streams;
-    assert!(!streams.may_have_archived_key(query.get_stream(), &query.build_probe()));
-    // The client learns that the refusal is not stored.
-    assert_eq!(
-        (error.code, error.field.as_deref()),
-        (ErrorCode::InvalidCredentials, Some("handle"))
-    );
+    let (stream, probe) = (query.get_stream(), query.build_probe());
+    assert!(!cluster.get_state(user.key.cell).streams.may_have_archived_key(stream, &probe));
+
+    user.execute(build_password_change(PASSWORD, "second password")).unwrap();
+    assert!(cluster.execute_request(&guess).is_err(), "the copy opened a session");
+}
+
+#[test]
+fn refused_send_with_a_future_key_makes_no_post_need_the_archive() {
+    let cluster = TestCluster::new();
+    let [user, peer] = ["amara", "bola"].map(|handle| TestUser::sign_up(&cluster, handle, LAGOS));
+    let conversation_id = user.create_conversation(&[peer], None).unwrap();
+    peer.execute(PostRequest::SetBlocked { account_id: user.id, is_blocked: true }).unwrap();
+    let execute_write = |operation: Operation, offset| {
+        let idempotency_key = Some(build_key(&cluster, offset));
+        let request = Request { idempotency_key, ..user.build_request(operation) };
+        cluster.execute_request(&request).err().map(|error| error.code)
+    };
+    let send = ConversationRequest::SendMessage { conversation_id, text: "refused".into() };
+    assert_eq!(execute_write(send.into(), Duration::from_secs(1 << 30)), Some(ErrorCode::Blocked));
+    user.archive_results();
+    (0..1584).for_each(|index| cluster.set_reachable(zimra_protocol::SatelliteId(index), false));
+    cluster.set_reachable(cluster.get_access_service().address.satellite, true);
+    user.set_cell_reachable(true);
+    let post = PostRequest::CreatePost { text: "text".into(), reply_to: None };
+    assert_eq!(execute_write(post.into(), Duration::ZERO), None);
+}
+
+#[test]
+#[should_panic(expected = "the repeat of the applied deletion was refused")]
+fn applied_deletion_that_was_repeated_during_a_suspension_succeeds_after_it() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let Ok(Response::Post(post, _)) =
+        user.execute(PostRequest::CreatePost { text: "text".into(), reply_to: None })
+    else {
+        panic!("the post was not created")
+    };
+    let deletion =
+        user.build_request(PostRequest::DeletePost { post_id: post.decode().unwrap().post_id });
+    cluster.execute_request(&deletion).unwrap();
+    let errors = [true, false].map(|is_suspended| {
+        let (service, key) = (cluster.get_access_service(), [is_suspended.into(); 16]);
+        cluster
+            .block_on(service.suspend_account(AccountSelector::Id(user.id), is_suspended, key))
+            .unwrap();
+        cluster.execute_request(&deletion).err().map(|error| error.code)
+    });
+    assert_eq!(errors[0], Some(ErrorCode::Suspended));
+    assert_eq!(errors[1], None, "the repeat of the applied deletion was refused");
 }
 
 #[test]

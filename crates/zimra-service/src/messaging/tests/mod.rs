@@ -92,7 +92,7 @@ fn list_sequences(messages: &[Message]) -> Vec<u64> {
 }
 
 impl TestUser<'_> {
-    fn create_conversation(
+    pub(crate) fn create_conversation(
         &self,
         members: &[TestUser],
         title: Option<&str>,

@@ -5,7 +5,7 @@ use zimra_protocol::api::{MessageContent, PostRequest};
 
 use super::*;
 use crate::testing::NetworkFaults;
-use crate::testing::user::{LIMA, PASSWORD};
+use crate::testing::user::{LAGOS, LIMA, PASSWORD};
 
 /// Returns the texts that `reader` can read, and the number of tombstones.
 fn read_texts(reader: TestUser, conversation_id: ConversationId) -> (Vec<String>, usize) {
@@ -225,6 +225,42 @@ fn follows_end_without_waiting_for_the_erasure_of_messages() {
     cluster.advance_time(Duration::from_secs(3));
     assert!(cluster.get_state(user.key.cell).erasures.accounts.is_empty());
     assert!(!is_erased(user));
+}
+
+#[test]
+fn many_follows_end_within_a_few_commits() {
+    let cluster = create_cluster();
+    let members = fill_groups(&cluster, 0, 1000);
+    for author in &members[1..] {
+        let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
+        members[0].execute(follow).unwrap();
+    }
+    cluster.set_background_delay(Duration::from_secs(1));
+    members[0].delete_account(PASSWORD).unwrap();
+    cluster.advance_time(Duration::from_secs(8));
+    assert!(is_erased(members[0]), "the follows end one step for each commit");
+}
+
+#[test]
+fn erasure_does_not_wait_for_another_account_or_its_unreachable_cell() {
+    for is_reachable in [true, false] {
+        let cluster = create_cluster();
+        let [first, second, peer] =
+            ["first", "second", "peer"].map(|handle| TestUser::sign_up(&cluster, handle, LAGOS));
+        let creator = TestUser::sign_up(&cluster, "creator", LIMA);
+        for _ in 0..1000 {
+            creator.create_conversation(&[first], Some("title")).unwrap();
+        }
+        let conversation_id = peer.create_conversation(&[second], None).unwrap();
+        second.send_text(conversation_id, "secret").unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        creator.set_cell_reachable(is_reachable);
+        first.delete_account(PASSWORD).unwrap();
+        cluster.advance_time(Duration::from_secs(1));
+        second.delete_account(PASSWORD).unwrap();
+        cluster.advance_time(Duration::from_secs(1));
+        assert_eq!(read_texts(peer, conversation_id), (Vec::new(), 1));
+    }
 }
 
 #[test]
