@@ -23,6 +23,8 @@ const PROBE_THRESHOLD: Duration = Duration::from_millis(100);
 /// The first hedge's satellite may have failed too. It need not hold a replica, so that is no second
 /// fault of the cell, and the write must still end within the failover target.
 const SECOND_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// The latest age at which a probe and a hedge, each in its own batch, bring an answer within 2 s.
+const LAST_HEDGE_DELAY: Duration = Duration::from_millis(1200);
 /// Password hashes wait in a queue, and a hedge computes a second one.
 const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The interval at which a late request that could not be hedged is examined again.
@@ -125,6 +127,17 @@ impl PendingRequest {
         self.list_active_satellites().all(|satellite| get_idle_time(satellite) >= threshold)
     }
 
+    /// Returns whether this is a write whose first answer would be late if its hedge waited longer.
+    pub(super) fn is_hedge_urgent(&self, now: MonotonicTime) -> bool {
+        self.is_unanswered_write()
+            && !self.hashes_password
+            && now - self.started_at >= LAST_HEDGE_DELAY
+    }
+
+    fn is_unanswered_write(&self) -> bool {
+        self.is_write && self.trace.first_signal.is_none()
+    }
+
     pub(super) fn start_attempt<N: Network>(&mut self, context: &mut Context<N>) {
         let satellite = self.select_satellite(context).or_else(|| {
             self.attempts.retain(|attempt| attempt.state != AttemptState::Failed);
@@ -173,9 +186,9 @@ impl PendingRequest {
         context: &mut Context<N>,
     ) {
         // The first answer to a write is due 2 s after its start, whichever attempt brings it.
+        let is_unanswered = self.is_unanswered_write();
         if let ClientFrame::Request { elapsed_ms, .. } = &mut self.frame {
             let elapsed = context.now.monotonic - self.started_at;
-            let is_unanswered = self.is_write && self.trace.first_signal.is_none();
             *elapsed_ms =
                 if is_unanswered { elapsed.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
         }

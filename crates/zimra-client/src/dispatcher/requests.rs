@@ -4,6 +4,9 @@
 //! satellite is suspected and all of its requests move. So a few hedges are enough, and a satellite
 //! that is slow but completes work gets none. A hedge costs a handshake and a forwarded call, which
 //! would feed an overload, so a cheap probe on the same connection comes first.
+//!
+//! No hedge wins while the new holder refuses it or its far cell is down. So the limit does not apply
+//! to a write whose first answer is about to be due.
 
 use std::collections::hash_map::Entry;
 
@@ -110,7 +113,9 @@ impl Requests {
         for request in self.list_in_order(|request| request.get_timeout(context) <= now) {
             let attempt_count = request.count_viable_attempts(context);
             if attempt_count > 0 {
-                let is_over_limit = attempt_count == 1 && hedged_count >= MAX_HEDGED_REQUESTS;
+                let is_over_limit = attempt_count == 1
+                    && hedged_count >= MAX_HEDGED_REQUESTS
+                    && !request.is_hedge_urgent(now);
                 let is_stalled = request.is_stalled(context);
                 if is_over_limit || !is_stalled {
                     request.postpone_hedge(now, is_stalled);

@@ -23,6 +23,8 @@ pub(super) enum Behaviour {
     CutOff,
     /// Like `CutOff`, but its open streams still deliver events.
     OutboundCutOff,
+    /// Answers a request with a timeout when its `elapsed_ms` has reached the server's timeout.
+    TimingOut,
     /// Answers every request at once with the error.
     Failing(Error),
 }
@@ -135,7 +137,7 @@ impl MockNetwork {
         self.queue_input(ROUND_TRIP_MS + self.batch_ms, satellite, Input::Frame(frame));
     }
 
-    fn answer_request(&mut self, satellite: SatelliteId, id: u64, is_write: bool) {
+    fn answer_request(&mut self, satellite: SatelliteId, id: u64, is_write: bool, elapsed_ms: u64) {
         let processing_ms = self.processing_ms + if is_write { self.commit_ms } else { 0 };
         let election_ms = self.elected_at_ms.saturating_sub(self.now_ms);
         let (delay_ms, result) = match self.get_behaviour(satellite) {
@@ -143,6 +145,10 @@ impl MockNetwork {
             Behaviour::CutOff | Behaviour::OutboundCutOff => {
                 (SERVER_TIMEOUT_MS, Err(ErrorCode::OutcomeUnknown.into()))
             }
+            Behaviour::TimingOut => (
+                SERVER_TIMEOUT_MS.saturating_sub(elapsed_ms),
+                Err(ErrorCode::OutcomeUnknown.into()),
+            ),
             Behaviour::Failing(error) => (0, Err(error)),
             Behaviour::Dead | Behaviour::Paused => return,
         };
@@ -164,7 +170,7 @@ impl Network for MockNetwork {
         assert!(self.connections.contains(&satellite), "no connection to satellite {satellite}");
         match frame.clone() {
             ClientFrame::Request { id, request, elapsed_ms } => {
-                self.answer_request(satellite, id, request.operation.is_write());
+                self.answer_request(satellite, id, request.operation.is_write(), elapsed_ms.into());
                 if request.operation.is_write() {
                     self.elapsed_times_ms.push(elapsed_ms.into());
                     self.requests.push(ReceivedRequest {

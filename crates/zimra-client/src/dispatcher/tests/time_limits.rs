@@ -1,6 +1,8 @@
 //! The application gets a write's result or a retry signal within 2 s, and a failover stalls it no longer.
 
-use zimra_protocol::ErrorCode;
+use std::collections::VecDeque;
+
+use zimra_protocol::{Error, ErrorCode};
 
 use super::harness::Harness;
 use super::network::Behaviour;
@@ -25,4 +27,48 @@ fn retry_signal_has_a_delay_while_no_satellite_runs() {
     let error = harness.execute_write().0.unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable);
     assert_ne!(error.retry_after_ms, 0, "retry_after_ms is 0");
+}
+
+/// No hedge succeeds, because the new holder is overloaded or the writes need a failed far cell.
+#[test]
+fn satellite_answers_every_write_within_two_seconds_although_no_hedge_succeeds() {
+    let refusal = Error { retry_after_ms: 250, ..ErrorCode::Overloaded.into() };
+    for behaviour in [Behaviour::Failing(refusal), Behaviour::TimingOut] {
+        let mut harness = Harness::start(0);
+        let owner = harness.tenure.owner;
+        harness.get_network().set_behaviour(owner, Behaviour::Paused);
+        harness.get_network().default_behaviour = behaviour.clone();
+        let mut receivers = Vec::new();
+        for _ in 0..300 {
+            receivers.push(harness.submit_write());
+            harness.run_for(10);
+        }
+        for receiver in receivers {
+            let (_, trace) = harness.wait_for_reply(receiver);
+            let is_in_time = trace.first_signal.is_some_and(|(_, delay)| delay.as_millis() < 2000);
+            assert!(is_in_time, "{behaviour:?}: {trace:?}");
+        }
+    }
+}
+
+#[test]
+fn writes_are_answered_within_two_seconds_while_the_whole_cluster_restarts() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    let (mut receivers, mut results) = (VecDeque::new(), Vec::new());
+    // A satellite that replays its log accepts sockets, but completes no handshake.
+    for behaviour in [Behaviour::Dead, Behaviour::Paused, Behaviour::Healthy, Behaviour::Healthy] {
+        harness.get_network().default_behaviour = behaviour.clone();
+        harness.get_network().set_behaviour(owner, behaviour);
+        for _ in 0..40 {
+            receivers.push_back(harness.submit_write_with_timeout(Client::DEFAULT_WRITE_TIMEOUT));
+            harness.run_for(100);
+            if receivers.len() == 20 {
+                let reply = receivers.pop_front().unwrap().try_recv();
+                results.push(reply.expect("the caller is still waiting after 2 s").0);
+            }
+        }
+    }
+    assert!(results.iter().flat_map(|it| it.as_ref().err()).all(|it| it.code.is_retryable()));
+    assert!(results[0].is_err() && results.last().unwrap().is_ok());
 }
