@@ -9,6 +9,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use zimra_admin::{Cluster, Launcher};
 use zimra_config::ClusterConfig;
 use zimra_history::{HistoryReader, HistoryWriter, Record, Reply};
@@ -22,6 +23,12 @@ fn reserve_ports() -> TcpListener {
     let mut ranges = (30_000..32_000).step_by(PORT_COUNT.into()).map(|it| it..it + PORT_COUNT);
     let listeners = ranges.find_map(|range| range.map(bind_port).collect::<Option<Vec<_>>>());
     listeners.expect("no free range of ports").swap_remove(0)
+}
+
+fn start_cluster(directory: &Path, config: ClusterConfig) -> Launcher {
+    let cluster = Cluster::create(directory, config).unwrap();
+    let executable = Path::new(env!("CARGO_BIN_EXE_zimra-bench")).with_file_name("zimra");
+    Launcher::start(&cluster, 0, &executable).unwrap()
 }
 
 /// Runs the tool in `directory`, and checks its exit code and that it printed `expected_text`.
@@ -135,9 +142,7 @@ fn two_parts_share_a_run() {
     let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port());
     let config =
         ClusterConfig { base_port: port + 1, time_scale: 2.0, ..ClusterConfig::load_dev() };
-    let cluster = Cluster::create(&directory.join("host"), config).unwrap();
-    let executable = Path::new(env!("CARGO_BIN_EXE_zimra-bench")).with_file_name("zimra");
-    let _launcher = Launcher::start(&cluster, 0, &executable).unwrap();
+    let _launcher = start_cluster(&directory.join("host"), config);
     for name in ["cluster.toml", "credentials"] {
         std::os::unix::fs::symlink(directory.join("host").join(name), directory.join(name))
             .unwrap();
@@ -169,6 +174,24 @@ fn two_parts_share_a_run() {
         history["acknowledged_write_count"],
     );
     assert_command(directory, "check first second", 0, &totals);
+}
+
+#[test]
+#[ignore = "takes minutes; run `cargo test --release --workspace saturated_core -- --ignored`"]
+#[should_panic(expected = "P5 ")]
+fn satellites_on_one_saturated_core_keep_the_time_limits() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, base_port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let (all_cores, mut one_core) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one_core.set(sched_getcpu());
+    // The satellites inherit the affinity of this thread.
+    sched_setaffinity(None, &one_core).unwrap();
+    let config = ClusterConfig { base_port, worker_count: 1, ..ClusterConfig::load_dev() };
+    let _launcher = start_cluster(&directory.join("host"), config);
+    sched_setaffinity(None, &all_cores).unwrap();
+    let scenario = include_str!("../../../scenarios/saturation.toml");
+    fs::write(directory.join("saturation.toml"), scenario).unwrap();
+    assert_command(directory, "run saturation.toml --join host", 0, "PASSED");
 }
 
 #[test]

@@ -11,6 +11,15 @@ use crate::cluster::{Cluster, Condition};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(25);
 const TEXT_BYTES: usize = 2000;
+const WRITE_LEAD_TIME: Duration = Duration::from_secs(6);
+
+#[derive(Debug, PartialEq)]
+struct Outcome {
+    failed_write_count: usize,
+    is_successor_holder: bool,
+    /// Whether the successor sends its clients away.
+    is_link_slow: bool,
+}
 
 fn find_holder(cluster: &Cluster, cell: CellId) -> Option<SatelliteId> {
     cluster.list_cores().find_map(|(address, core)| {
@@ -21,16 +30,15 @@ fn find_holder(cluster: &Cluster, cell: CellId) -> Option<SatelliteId> {
     })
 }
 
-/// Limits the successor's link, and writes from 6 s before its handoff until 8 s after it.
-/// Checks that the successor then has the lease, or else sends its clients away.
-fn count_failed_writes(bytes_per_second: u64, is_sufficient: bool) -> usize {
+/// Limits the successor's link from `lead_time` before its handoff, and writes until 8 s after it.
+fn run_handoff(bytes_per_second: u64, lead_time: Duration) -> Outcome {
     let cluster = &mut start_cluster();
     let (cell, frame) = build_sign_up();
     let first = cluster.schedule.get_tenure(cell, cluster.get_time());
     let address = WorkerAddress { satellite: first.owner, worker: 0 };
     let (_, mut frames) = cluster.open_connection(address, frame);
     let tenure = cluster.schedule.get_tenure(cell, first.end);
-    run_for(cluster, tenure.end - cluster.get_time() - Duration::from_secs(6));
+    run_for(cluster, tenure.end - cluster.get_time() - WRITE_LEAD_TIME);
     let Ok(ServerFrame::Response { result: Ok(Response::Credentials(credentials)), .. }) =
         frames.try_recv()
     else {
@@ -38,10 +46,12 @@ fn count_failed_writes(bytes_per_second: u64, is_sufficient: bool) -> usize {
     };
 
     let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
-    let throttle = Condition::LinkThrottle { bytes_per_second };
-    cluster.add_condition(successor, throttle, Duration::from_secs(60));
+    let mut throttle = Some(Condition::LinkThrottle { bytes_per_second });
     let (mut replies, mut satellite) = (Vec::new(), tenure.owner);
     while cluster.get_time() < tenure.end + Duration::from_secs(8) {
+        if let Some(throttle) = throttle.take_if(|_| cluster.get_time() >= tenure.end - lead_time) {
+            cluster.add_condition(successor, throttle, Duration::from_secs(60));
+        }
         let key_bits = u128::from(cluster.get_time().0 / 1000) << 80;
         let request = Request {
             token: Some(credentials.token),
@@ -56,22 +66,38 @@ fn count_failed_writes(bytes_per_second: u64, is_sufficient: bool) -> usize {
         run_for(cluster, WRITE_INTERVAL);
     }
     assert_ne!(satellite, tenure.owner);
-    assert_eq!(satellite == successor, is_sufficient);
     let address = WorkerAddress {
         satellite: successor,
         worker: cell.select_worker(cluster.config.get_worker_layout()),
     };
     let (_, mut frames) = cluster.open_connection(address, ClientFrame::Ping);
     run_for(cluster, Duration::from_secs(2));
-    assert_eq!(frames.try_recv() == Ok(ServerFrame::SlowLink), !is_sufficient);
     let replies = replies.iter_mut().map(|frames| frames.try_recv());
-    replies.filter(|it| !matches!(it, Ok(ServerFrame::Response { result: Ok(_), .. }))).count()
+    let failures =
+        replies.filter(|it| !matches!(it, Ok(ServerFrame::Response { result: Ok(_), .. })));
+    Outcome {
+        failed_write_count: failures.count(),
+        is_successor_holder: satellite == successor,
+        is_link_slow: frames.try_recv() == Ok(ServerFrame::SlowLink),
+    }
 }
 
 #[test]
 fn throttled_successor_fails_no_write() {
-    assert_eq!(count_failed_writes(125_000_000, true), 0);
-    let counts =
-        [125_000, 175_000, 200_000, 250_000, 300_000].map(|it| count_failed_writes(it, false));
-    assert_eq!(counts, [0; 5], "the throttled successor failed writes");
+    for bytes_per_second in [125_000_000, 125_000, 175_000, 200_000, 250_000, 300_000] {
+        let is_link_slow = bytes_per_second < 125_000_000;
+        let expected =
+            Outcome { failed_write_count: 0, is_successor_holder: !is_link_slow, is_link_slow };
+        assert_eq!(run_handoff(bytes_per_second, WRITE_LEAD_TIME), expected, "{bytes_per_second}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the throttled holder keeps its cell")]
+fn holder_whose_link_is_full_passes_its_cell_on() {
+    for bytes_per_second in [125_000, 175_000, 200_000, 250_000, 300_000] {
+        let outcome = run_handoff(bytes_per_second, Duration::ZERO);
+        let is_served = outcome.failed_write_count == 0 || !outcome.is_successor_holder;
+        assert!(is_served, "the throttled holder keeps its cell: {outcome:?}");
+    }
 }
