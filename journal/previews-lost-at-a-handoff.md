@@ -6,10 +6,6 @@ history-9. Found by a model tester of request histories.
 
 **Cause.** Deferred previews stayed in the old holder's memory until its next expiry tick.
 
-**Fix.** The holder commits them in its flush before the handoff, and sends those of the last 300 ms when its lease ends.
-
-**Cost.** They are in the checkpoint of that handoff. A failover still loses them, because only logging every text in every member's cell would keep them
-([conversation-previews.md](conversation-previews.md)). The row then keeps its numbers.
+**Fix.** At first the holder committed them just before a handoff, which left a failover. Now [no preview is deferred](previews-lost-at-a-failover.md).
 
 **Tests.** `active_row_of_an_unreachable_cell_stays_complete_across_a_planned_handoff` fails without the fix.
-`active_row_of_an_unreachable_cell_stays_complete_across_a_failover` is expected to fail.

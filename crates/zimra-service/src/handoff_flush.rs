@@ -1,5 +1,5 @@
 //! Commits a holder's volatile progress shortly before its handoff, so that the successor continues
-//! from there: the cell's time, the outbox entries that are delivered, and the deferred previews.
+//! from there: the cell's time, and the outbox entries that are delivered.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, MonotonicTime};
 
-use crate::{Service, messaging, outbox};
+use crate::{Service, outbox};
 
 /// A background command commits within this time, so that it does not travel with the transfer.
 const HANDOFF_LEAD: Duration = Duration::from_millis(300);
@@ -26,7 +26,6 @@ pub(crate) fn schedule_flush(service: &Service, cell: CellId, at: MonotonicTime)
             times.remove(&cell);
             service.advance_clock(cell);
             outbox::settle_delivered(&service, cell);
-            messaging::flush_previews(&service, cell);
         }
     });
 }

@@ -227,19 +227,13 @@ fn select_rows(
     });
     let peers = items.iter().filter_map(|(conversation, _)| conversation.find_peer(caller));
     let mut peers = service.find_peer_summaries(&state, caller, peers);
-    let deferred = &service.messaging.deferred_previews;
     let items = items.into_iter().map(|(conversation, row)| ListedRow {
         conversation,
         row,
         read_state: inboxes.get_read_state(caller, &row),
         has_unresolved_send: unresolved.contains(&conversation),
         needs_recount: inboxes.get_recount(caller, conversation).is_some(),
-        summary: find_summary(
-            &state,
-            caller,
-            &row,
-            deferred.get_preview(caller.cell, conversation).as_ref(),
-        ),
+        summary: find_summary(&state, caller, &row),
         peer: conversation.find_peer(caller).and_then(|it| peers.remove(&it)),
     });
     let since_cursor = encrypt_cursor(service, caller, since);

@@ -7,7 +7,6 @@
 
 mod change_archive;
 mod conversations;
-mod deferred_previews;
 mod deletions;
 mod event_batch;
 mod events;
@@ -35,11 +34,10 @@ use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error}
 use zimra_social::define_requests;
 use zimra_social::messaging::{
     CloseIntent, Effect, GroupChange, MergeNames, MergePage, ReadState, Recount, ResolveIntent,
-    SetPreview, StorePreviews, View, create_not_found_error,
+    SetPreview, View, create_not_found_error,
 };
 use zimra_social::publishing::CloseDirect;
 
-pub(crate) use deferred_previews::flush_previews;
 pub use events::StreamRequest;
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
@@ -68,7 +66,6 @@ pub(crate) struct WorkerState {
     intents: intents::WorkerState,
     erasure_schedule: sender_erasure::ErasureSchedule,
     record_cache: RefCell<record_cache::RecordCache>,
-    deferred_previews: deferred_previews::DeferredPreviews,
     send_count: Cell<u64>,
     intent_lookup_count: Cell<u64>,
     event_count: Cell<u64>,
@@ -82,7 +79,6 @@ define_requests! {
         StoreMessage -> StoredMessage,
         MergePage -> (),
         SetPreview -> (),
-        StorePreviews -> (),
         GetReadState -> ReadState,
         CloseIntent -> (),
         FindMessage -> Option<View>,
@@ -113,13 +109,7 @@ pub(crate) async fn handle_cell_call(
         CellCall::MergePage(command) => {
             service.propose_command(cell, command.clone()).await.map(CellReply::MergePage)
         }
-        CellCall::StorePreviews(call) => {
-            Box::pin(deferred_previews::store_previews(service, cell, call))
-                .await
-                .map(CellReply::StorePreviews)
-        }
         CellCall::SetPreview(command) => {
-            service.messaging.deferred_previews.remove_preview(cell, command.conversation);
             service.propose_command(cell, command.clone()).await.map(CellReply::SetPreview)
         }
         CellCall::GetReadState(call) => Box::pin(conversations::get_read_state(service, call))
@@ -249,7 +239,6 @@ pub(crate) fn wake_streams(service: &Service, account: AccountKey) {
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId, drain_duration: Duration) {
-    flush_previews(service, cell);
     waiters::wake_cell_gradually(service, cell, drain_duration, events::MIN_POLL_DURATION);
 }
 

@@ -4,11 +4,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use zimra_protocol::{CellId, ConversationKey};
 use zimra_social::CellState;
-use zimra_social::messaging::{Preview, Topic, build_names_notices, build_notices};
+use zimra_social::messaging::{self, Preview, Topic, build_names_notices, build_notices};
 use zimra_social::outbox::{Notice, Versions};
 use zimra_social::streams::Record;
 
-use super::deferred_previews::add_or_defer_preview;
 use super::event_batch::MAX_BATCH_BYTES;
 use super::record_cache::cache_record;
 use crate::{Service, outbox};
@@ -95,13 +94,9 @@ pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {
 }
 
 /// Returns what `cell` commits for a `notice` that arrived with `attachment`.
-pub(crate) fn complete_notice(
-    service: &Service,
-    cell: CellId,
-    notice: Notice,
-    attachment: &Attachment,
-) -> Notice {
-    let complete = |notice| add_or_defer_preview(service, cell, notice, &attachment.preview);
+pub(crate) fn complete_notice(cell: CellId, notice: Notice, attachment: &Attachment) -> Notice {
+    let complete =
+        |notice: messaging::Notice| notice.add_preview(attachment.preview.omit_foreign_key(cell));
     match notice {
         Notice::Records(notice) => complete(notice),
         Notice::Overtaking(notice) => notice.complete_records(complete),

@@ -89,7 +89,7 @@ pub(super) fn open_envelopes(
         };
         for (&cell, index) in destinations.iter().zip(&mut indexes) {
             let notice = match records {
-                Some(records) => messaging::complete_notice(service, cell, notice.clone(), records),
+                Some(records) => messaging::complete_notice(cell, notice.clone(), records),
                 None => notice.clone(),
             };
             notices.entry(cell).or_default().push((index, notice));

@@ -1,7 +1,7 @@
 //! The last record and title of each conversation that a cell's accounts list, so that a list needs
 //! no other cell and no archive.
 //!
-//! The table is a replicated cache. A preview of another cell's conversation comes with a notice or after it,
+//! The table is a replicated cache. A preview of another cell's conversation comes with a notice,
 //! and is valid only for a row with its sequence number and no later deletion. One of the cell's own
 //! conversations is kept when its last record leaves the tail. A list fetches what has no preview.
 
@@ -157,10 +157,10 @@ impl<'de> Deserialize<'de> for Preview {
     }
 }
 
-/// A preview whose notice was committed without it.
+/// A preview that a list has fetched, or that version 0.4.0 committed after its notice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LatePreview {
-    /// One recipient of the notice.
+    /// An account that lists the conversation.
     pub index: u32,
     /// The conversation.
     pub conversation: ConversationKey,
@@ -299,18 +299,11 @@ pub struct Summary {
     pub last_record: Option<(u64, Record)>,
 }
 
-/// Returns the summary of `row`, if the cell of `state` or the holder's `deferred` preview has all of it.
+/// Returns the summary of `row`, if the cell of `state` has all of it.
 /// A tombstone that still counts as unread must be fetched, which excludes it.
-pub fn find_summary(
-    state: &CellState,
-    reader: AccountKey,
-    row: &Row,
-    deferred: Option<&Preview>,
-) -> Option<Summary> {
+pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<Summary> {
     let (conversation, sequence) = (row.key.to_conversation(reader), row.progress.last_sequence);
-    let previews = &state.messaging.previews;
-    let preview = (deferred.filter(|it| previews.is_newer(conversation, it)))
-        .or_else(|| previews.previews.get(&conversation));
+    let preview = state.messaging.previews.previews.get(&conversation);
     let title = match conversation {
         ConversationKey::Direct(..) => None,
         _ if conversation.get_home_cell() == state.cell => {

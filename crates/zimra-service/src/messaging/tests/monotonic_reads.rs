@@ -235,7 +235,6 @@ fn feed_has_the_name_that_a_list_showed_during_the_follow() {
 }
 
 #[test]
-#[should_panic(expected = "the row lost its title")]
 fn active_row_of_an_unreachable_cell_stays_complete_across_a_failover() {
     let cluster = create_cluster();
     let (admin, member, conversation_id) = create_far_group(&cluster);

@@ -233,7 +233,7 @@ fn send_separately(sender: TestUser, conversation_id: ConversationId, text: &str
 }
 
 #[test]
-fn active_conversation_logs_each_text_once_and_is_listed_without_calls() {
+fn active_conversation_logs_each_text_once_in_each_cell_and_is_listed_without_calls() {
     for is_handed_off in [false, true] {
         let cluster = create_cluster();
         let [admin, members @ ..] = [("admin", LAGOS), ("first", DHAKA), ("second", LIMA)]
@@ -251,7 +251,7 @@ fn active_conversation_logs_each_text_once_and_is_listed_without_calls() {
         cluster.advance_time(2 * EXPIRY_INTERVAL);
         members.into_iter().for_each(|member| check_list(member, 1));
         let bytes_per_send = (cluster.count_proposed_bytes() - initial_bytes) / 100;
-        assert!(bytes_per_send < text.len() + 200, "{bytes_per_send}");
+        assert!(bytes_per_send < 3 * text.len() + 200, "{bytes_per_send}");
     }
 }
 
@@ -324,7 +324,7 @@ fn slow_list_does_not_restore_a_deleted_text() {
 }
 
 #[test]
-fn deferred_preview_hides_no_deletion() {
+fn preview_of_an_active_conversation_hides_no_deletion() {
     let cluster = create_cluster();
     let (_, far, conversation_id) = create_far_pair(&cluster);
     send_separately(far, conversation_id, "secret", 5);
