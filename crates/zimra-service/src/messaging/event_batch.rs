@@ -9,7 +9,7 @@ use zimra_protocol::api::{Event, EventBody, MessageRange};
 use zimra_protocol::{AccountKey, ConversationKey, Error, SessionKey, codec};
 use zimra_social::CellState;
 use zimra_social::accounts::TokenHash;
-use zimra_social::messaging::{self, Change, ChangeKind, Progress};
+use zimra_social::messaging::{self, Change, ChangeKind, Progress, StreamPass};
 use zimra_social::streams::Record;
 
 use super::Membership;
@@ -19,6 +19,7 @@ use super::lists::encrypt_cursor;
 use super::messages::build_message;
 use super::pages::{ListedPage, PageQuery, read_pages};
 use super::record_cache::RecordCache;
+use super::stream_passes::{read_pass, store_pass};
 use super::stream_position::{MAX_DISTANCE, StreamPosition};
 use crate::Service;
 use crate::accounts::check_session;
@@ -49,19 +50,29 @@ pub struct EventBatch {
     pub(super) is_full: bool,
 }
 
+impl EventBatch {
+    /// Returns a batch without events, after which the stream continues at once from `position`.
+    fn from_position(StreamPosition(position): StreamPosition) -> Self {
+        Self { events: Vec::new(), position, has_deferred_events: false, is_full: true }
+    }
+}
+
 /// The sequence numbers of the records that events need, by conversation.
 type MissingRecords = BTreeMap<ConversationKey, Vec<u64>>;
 
-/// What a batch needs from outside the account's home cell.
+/// What a batch needs that the state of the account's home cell lacks.
 enum Missing {
     /// The changes after this position, which have left the log.
     Changes(StreamPosition),
     Records(MissingRecords),
+    /// No cursor can describe the next event until this is stored.
+    Pass(StreamPosition, StreamPass),
 }
 
 /// What has been fetched for a batch.
 #[derive(Default)]
 struct Fetched {
+    pass: Option<StreamPass>,
     changes: Option<Vec<Change>>,
     /// Each page, with the sequence numbers that it was fetched for.
     pages: BTreeMap<ConversationKey, (ListedPage, RangeInclusive<u64>)>,
@@ -90,6 +101,9 @@ pub(super) async fn read_batch(
         Box::pin(resolve_reachable_sends(service, subscription.session.account)).await?;
     }
     let (reader, mut fetched) = (subscription.session.account, Fetched::default());
+    if let Some(position) = subscription.position {
+        fetched.pass = read_pass(service, reader, StreamPosition(position)).await?;
+    }
     loop {
         match build_batch(service, subscription, &fetched)? {
             Ok(batch) => return Ok(batch),
@@ -100,10 +114,16 @@ pub(super) async fn read_batch(
             }
             Err(Missing::Records(missing)) => {
                 if let Some(position) = subscription.position.filter(|_| is_first) {
-                    let (events, has_deferred_events) = (Vec::new(), false);
-                    return Ok(EventBatch { events, position, has_deferred_events, is_full: true });
+                    return Ok(EventBatch::from_position(StreamPosition(position)));
                 }
                 Box::pin(fetch_pages(service, reader, missing, &mut fetched)).await?;
+            }
+            Err(Missing::Pass(start, pass)) => {
+                let batch = EventBatch::from_position(start);
+                let waiting_batch =
+                    EventBatch { has_deferred_events: true, is_full: false, ..batch };
+                let position = Box::pin(store_pass(service, reader, pass)).await?;
+                return Ok(position.map_or(waiting_batch, EventBatch::from_position));
             }
         }
     }
@@ -150,21 +170,57 @@ fn build_batch(
             (Err(_), Some(changes)) => &mut changes.iter().copied(),
             (Err(_), None) => return Ok(Err(Missing::Changes(start))),
         };
-    let changes: SmallVec<[_; 4]> = start
+    let mut changes: SmallVec<[_; 4]> = start
         .select_undelivered(changes)
         .take_while(|it| it.position <= start.get_last() + MAX_DISTANCE)
         .collect();
+    let (pass, end) = (fetched.pass.as_ref(), changes.last().map(|change| change.position));
+    if let Some(pass) = pass {
+        changes.retain(|change| pass.contains_change(change));
+        if let Some(position) =
+            end.filter(|_| changes.is_empty()).and_then(|end| advance_pass(start, pass, end))
+        {
+            return Ok(Ok(EventBatch::from_position(position)));
+        }
+        changes.insert_from_slice(0, &pass.deferred);
+    }
     let find_record = |change| find_record(&state, &cache, fetched, reader, change);
-    let (batch, missing) = build_events(service, subscription, start, &changes, find_record)?;
-    let is_usable = missing.is_empty() || batch.position != start.0;
-    Ok(if is_usable { Ok(batch) } else { Err(Missing::Records(missing)) })
+    let (batch, missing) =
+        build_events(service, subscription, (start, pass), &changes, find_record)?;
+    if batch.position != start.0 {
+        return Ok(Ok(batch));
+    }
+    if !missing.is_empty() {
+        return Ok(Err(Missing::Records(missing)));
+    }
+    let mut first_changes = BTreeMap::new();
+    for &change in &changes {
+        first_changes.entry(change.conversation.get_home_cell()).or_insert(change);
+    }
+    let is_deferred = |change| matches!(find_record(change), Lookup::Unreachable);
+    let may_have_later_changes = end == Some(start.get_last() + MAX_DISTANCE);
+    if !may_have_later_changes && first_changes.values().copied().all(is_deferred) {
+        return Ok(Ok(batch));
+    }
+    let pass = pass.cloned().unwrap_or_default();
+    let next_pass = pass.build_next(start.get_last(), first_changes.into_values(), is_deferred);
+    Ok(Err(Missing::Pass(start, next_pass)))
 }
 
-/// `changes` are undelivered, and include all such changes up to the last position of `start`.
+/// Describes a stream that has continued `pass` from `start` to `position`.
+fn advance_pass(start: StreamPosition, pass: &StreamPass, position: u64) -> Option<StreamPosition> {
+    match pass.is_complete(position) {
+        true => Some(StreamPosition(position)),
+        false => StreamPosition::from_pass(start.get_pass_number()?, position),
+    }
+}
+
+/// `changes` are undelivered. They start with the deferred ones of `pass`, or else include all such
+/// changes up to the last position of `start`.
 fn build_events(
     service: &Service,
     subscription: &Subscription,
-    start: StreamPosition,
+    (start, pass): (StreamPosition, Option<&StreamPass>),
     changes: &[Change],
     find_record: impl Fn(Change) -> Lookup,
 ) -> Result<(EventBatch, MissingRecords), Error> {
@@ -179,7 +235,8 @@ fn build_events(
             continue;
         }
         handled_count += 1;
-        is_full = handled_count > subscription.batch_length || size_bytes >= MAX_BATCH_BYTES;
+        is_full = handled_count - deferred.len() > subscription.batch_length
+            || size_bytes >= MAX_BATCH_BYTES;
         match find_record(change) {
             _ if is_full => break,
             Lookup::Unreachable => deferred.push(change),
@@ -187,7 +244,13 @@ fn build_events(
             Lookup::Ready(record) if missing.is_empty() => {
                 let last = position.get_last().max(change.position);
                 let undelivered = deferred.iter().chain(&changes[index + 1..]);
-                let Some(next_position) = StreamPosition::new(last, undelivered) else { break };
+                let next_position = match pass {
+                    None => StreamPosition::new(last, undelivered),
+                    Some(pass) => {
+                        advance_pass(start, pass, last).filter(|_| deferred == pass.deferred)
+                    }
+                };
+                let Some(next_position) = next_position else { break };
                 position = next_position;
                 let membership = Membership { service, caller, conversation };
                 let cursor = encrypt_cursor(service, caller, position.0);

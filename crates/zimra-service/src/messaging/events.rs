@@ -18,7 +18,6 @@ use super::event_batch::{
     EventBatch, MAX_BATCH_BYTES, MAX_BATCH_POSITIONS, Subscription, read_batch,
 };
 use super::lists::encrypt_cursor;
-use super::stream_position::MAX_DEFERRED_CELLS;
 use crate::accounts::decrypt_session;
 use crate::steps::{STEP_BYTES, STEP_INTERVAL};
 use crate::validation::decrypt_cursor;
@@ -33,8 +32,8 @@ const POLL_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 const POLL_EXPIRY_INTERVAL: Duration = Duration::from_micros(200);
 /// The length of a batch, unless the previous one was full. Only a longer one reserves its size.
 const LIVE_BATCH_LENGTH: usize = 16;
-/// Covers the cells that a stream can leave behind, and one event.
-const MIN_BATCH_LENGTH: usize = MAX_DEFERRED_CELLS + 1;
+/// Fills a batch with the largest records.
+const MIN_BATCH_LENGTH: usize = 4;
 
 /// The fields of a [`zimra_protocol::api::ClientFrame::Subscribe`].
 #[derive(Clone, Copy)]

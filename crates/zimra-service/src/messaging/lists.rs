@@ -25,6 +25,7 @@ use super::conversations::build_conversation;
 use super::intents::{resolve_own_sends, resolve_reachable_sends};
 use super::pages::{ListedPage, Page, PageQuery, read_pages};
 use super::recounts::{create_recount_error, recount_rows};
+use super::stream_passes::read_complete_position;
 use super::stream_position::StreamPosition;
 use crate::Service;
 use crate::page_position::PagePosition;
@@ -46,11 +47,17 @@ struct ListedRow {
 pub(super) async fn list_conversations(
     service: &Service,
     caller: AccountKey,
-    position: SyncPosition,
+    mut position: SyncPosition,
     limit: u32,
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
     let limit = check_limit(limit)?;
+    if let SyncPosition::Since(cursor) = &mut position {
+        let bits = decrypt_cursor(service, CursorKind::Inbox, caller, *cursor, "since")?;
+        let complete_position =
+            read_complete_position(service, caller, StreamPosition(bits)).await?;
+        *cursor = encrypt_cursor(service, caller, complete_position);
+    }
     let intents = if allow_unresolved {
         resolve_reachable_sends(service, caller).await?
     } else {
@@ -208,8 +215,7 @@ fn select_rows(
             (RowRange::ActiveBefore(boundary + 1), since)
         }
         SyncPosition::Since(cursor) => {
-            let bits = decrypt_cursor(service, CursorKind::Inbox, caller, cursor, "since")?;
-            let position = StreamPosition(bits).get_complete();
+            let position = decrypt_cursor(service, CursorKind::Inbox, caller, cursor, "since")?;
             check_position(position, last_position, "since")?;
             (RowRange::ChangedAfter(position), last_position)
         }

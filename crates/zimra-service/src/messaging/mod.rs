@@ -19,6 +19,7 @@ mod pages;
 mod record_cache;
 mod recounts;
 mod sender_erasure;
+mod stream_passes;
 mod stream_position;
 #[cfg(test)]
 mod tests;

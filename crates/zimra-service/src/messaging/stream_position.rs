@@ -3,6 +3,7 @@
 //! A stream that cannot fetch a record defers that change and all later ones of the same home cell,
 //! which keeps each conversation in order, and goes on with the other cells. So one position for
 //! each deferred cell describes exactly what is undelivered, and the change there names the cell.
+//! If those positions do not fit, the cursor names a stored [pass](super::stream_passes) instead.
 
 use smallvec::SmallVec;
 use zimra_protocol::CellId;
@@ -11,11 +12,15 @@ use zimra_social::messaging::Change;
 const POSITION_BITS: usize = 34;
 /// A deferred position is stored as its distance from the last delivered one; 0 stands for none.
 const DISTANCE_BITS: usize = 10;
-/// How far a stream can advance past a deferred change.
+/// How far a stream can advance past a deferred change without a pass.
 pub(super) const MAX_DISTANCE: u64 = (1 << DISTANCE_BITS) - 1;
-pub(super) const MAX_DEFERRED_CELLS: usize = (u64::BITS as usize - POSITION_BITS) / DISTANCE_BITS;
+const MAX_DEFERRED_CELLS: usize = (u64::BITS as usize - POSITION_BITS) / DISTANCE_BITS;
+/// The number of a pass follows a first distance of 0.
+const PASS_SHIFT: usize = POSITION_BITS + DISTANCE_BITS;
+pub(super) const MAX_PASS_NUMBER: u64 = u64::MAX >> PASS_SHIFT;
 
-/// Without deferred changes, it equals the last delivered position.
+/// Without deferred changes, it equals the last delivered position. Within a pass, its methods
+/// consider only the changes of that pass.
 #[derive(Clone, Copy)]
 pub(super) struct StreamPosition(pub(super) u64);
 
@@ -38,6 +43,15 @@ impl StreamPosition {
             }
         }
         Some(Self(bits))
+    }
+
+    /// Describes a stream that is at `position` of the pass `number`.
+    pub(super) fn from_pass(number: u64, position: u64) -> Option<Self> {
+        (number <= MAX_PASS_NUMBER).then_some(Self(number << PASS_SHIFT | position))
+    }
+
+    pub(super) fn get_pass_number(self) -> Option<u64> {
+        Some(self.0 >> PASS_SHIFT).filter(|&it| it > 0 && self.list_deferred().next().is_none())
     }
 
     /// Returns the highest delivered position.

@@ -12,7 +12,7 @@ use crate::streams::{Body, Record, StreamKey};
 use crate::{CellClock, CellState, Effect, Effects};
 
 /// One position of an account's event stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     /// The position.
     pub position: u64,

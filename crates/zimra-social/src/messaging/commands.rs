@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
-use super::{IntentId, LatePreview, NamesUpdate, Preview, SendIntent, View};
+use super::{IntentId, LatePreview, NamesUpdate, Preview, SendIntent, StreamPass, View};
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
 use crate::streams::{Append, AppendOutcome};
@@ -194,6 +194,15 @@ pub struct DeferRecounts {
     pub conversations: Vec<ConversationKey>,
 }
 
+/// Stores the pass of an event stream, and returns its number.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StorePass {
+    /// The account.
+    pub index: u32,
+    /// The pass.
+    pub pass: StreamPass,
+}
+
 /// Changes nothing. It is applied after the commands that its proposer has queued before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Barrier;
@@ -230,5 +239,6 @@ define_requests! {
         Recount -> (),
         MergeNames -> (),
         DeferRecounts -> (),
+        StorePass -> u64,
     }
 }

@@ -26,6 +26,7 @@ mod previews;
 mod reconciliation;
 mod row;
 mod sends;
+mod stream_passes;
 mod unread;
 mod view;
 
@@ -38,7 +39,7 @@ pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
     DeferRecounts, EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeNames, MergePage,
     MergeView, OpenDirect, OpenIntent, Outcome, Recount, RequireMessage, ResolveIntent, SetPreview,
-    StorePreviews,
+    StorePass, StorePreviews,
 };
 pub use content::{Content, decode_content, encode_text, is_live_message};
 pub use conversations::Conversations;
@@ -67,6 +68,7 @@ pub use previews::{
 pub(crate) use reconciliation::reconcile_with_cells;
 pub use row::{Row, RowRange};
 pub(crate) use sends::prefetch_sends;
+pub use stream_passes::StreamPass;
 pub use unread::ReadState;
 pub use view::{Progress, View, get_view};
 
@@ -249,6 +251,9 @@ pub(crate) fn apply_command(
                 state.messaging.inboxes.defer_recount(owner, conversation, effects);
             }
             Ok(Outcome::DeferRecounts(()))
+        }
+        Command::StorePass(command) => {
+            Ok(Outcome::StorePass(stream_passes::store_pass(state, command)))
         }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {

@@ -87,6 +87,7 @@ impl Gaps {
             // In the archive the newest record wins, and a reply list's cursor has the recovery count.
             StreamKey::Replies(_)
             | StreamKey::Changes(_)
+            | StreamKey::Passes(_)
             | StreamKey::ReplyHeaders(_)
             | StreamKey::Results(..) => 0,
         }

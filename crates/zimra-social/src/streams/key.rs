@@ -19,6 +19,8 @@ const ACCOUNT_KIND: u64 = 0;
 const REPLIES_KIND: u64 = 1;
 const GROUP_KIND: u64 = 2;
 const DIRECT_KIND: u64 = 3;
+/// Above the discriminant of every [`ResultKind`].
+const PASSES_VALUE: u64 = 31;
 
 /// A stream of numbered records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub enum StreamKey {
     ReplyHeaders(AccountKey),
     /// The results of writes to an account and to the conversations that are stored under it.
     Results(AccountKey, ResultKind),
+    /// The passes of an account's event streams.
+    Passes(AccountKey),
 }
 
 impl StreamKey {
@@ -44,6 +48,7 @@ impl StreamKey {
             Self::Conversation(conversation) => conversation.get_home_cell(),
             Self::Posts(account)
             | Self::Changes(account)
+            | Self::Passes(account)
             | Self::ReplyHeaders(account)
             | Self::Results(account, _) => account.cell,
             Self::Replies(post) => post.author.cell,
@@ -62,6 +67,7 @@ impl StreamKey {
             Self::Changes(account) => (account, ACCOUNT_KIND, 1),
             Self::ReplyHeaders(author) => (author, ACCOUNT_KIND, 2),
             Self::Results(account, kind) => (account, ACCOUNT_KIND, kind as u64),
+            Self::Passes(account) => (account, ACCOUNT_KIND, PASSES_VALUE),
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
             Self::Conversation(ConversationKey::Group { creator, number }) => {
                 (creator, GROUP_KIND, number.into())

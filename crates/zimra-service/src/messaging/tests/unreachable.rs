@@ -2,6 +2,8 @@
 
 use zimra_protocol::Cursor;
 use zimra_protocol::api::ConversationKind;
+use zimra_protocol::hash::hash_integer;
+use zimra_social::streams::StreamKey;
 
 use super::*;
 
@@ -116,9 +118,9 @@ fn stream_defers_only_unreachable_cells_and_resumes_exactly_from_every_event() {
 }
 
 #[test]
-fn stream_waits_without_a_gap_once_its_cursor_cannot_describe_the_deferred_events() {
-    let too_many_cells = (vec![0, 1, 2, 3, 4], 0);
-    let too_many_events = ([vec![0], vec![4; 1100]].concat(), 1023);
+fn stream_continues_without_a_gap_once_its_cursor_cannot_describe_the_deferred_events() {
+    let too_many_cells = (vec![0, 1, 2, 3, 4], 1);
+    let too_many_events = ([vec![0], vec![4; 1100]].concat(), 1100);
     for (indexes, expected_count) in [too_many_cells, too_many_events] {
         let cluster = create_cluster();
         let fixture = Fixture::new(&cluster, 5);
@@ -130,6 +132,56 @@ fn stream_waits_without_a_gap_once_its_cursor_cannot_describe_the_deferred_event
         events.extend(fixture.read_events(events.last().map_or(fixture.cursor, |it| it.cursor)));
         let messages = std::collections::BTreeSet::from_iter(fixture.identify_messages(&events));
         assert_eq!([events.len(), messages.len()], [indexes.len(); 2]);
+    }
+}
+
+#[test]
+fn stream_follows_every_reachable_cell_through_random_outages_and_resumes_from_every_event() {
+    const GROUP_COUNT: usize = 24;
+    for seed in 0..4 {
+        let cluster = create_cluster();
+        let fixture = Fixture::new(&cluster, GROUP_COUNT as u32);
+        let mut numbers = (seed << 32..).map(|it| hash_integer(it) as usize % GROUP_COUNT);
+        let (mut sent_counts, mut events) = ([0; GROUP_COUNT], Vec::<Event>::new());
+        for outage_share in [23, 12, 20, 4, 12, 2, 0] {
+            (0..GROUP_COUNT).for_each(|index| fixture.set_reachable(index, true));
+            fixture.send_messages(numbers.by_ref().take(40).inspect(|&it| sent_counts[it] += 1));
+            let is_reachable = [(); GROUP_COUNT].map(|()| numbers.next() >= Some(outage_share));
+            (0..GROUP_COUNT).for_each(|index| fixture.set_reachable(index, is_reachable[index]));
+            let cursor = events.last().map_or(fixture.cursor, |event| event.cursor);
+            let mut stream = fixture.reader.subscribe(Some(cursor));
+            cluster.advance_time(30 * DELIVERY_TIME);
+            assert_eq!(stream.take_error(), None);
+            events.extend(stream.take_events());
+            let mut counts = [0; GROUP_COUNT];
+            for (index, sequence) in fixture.identify_messages(&events) {
+                counts[index] += 1;
+                assert_eq!(sequence, counts[index]);
+            }
+            let since = events.last().map_or(cursor, |event| event.cursor);
+            let rows = fixture.reader.list_conversations(SyncPosition::Since(since), 100).items;
+            for index in (0..GROUP_COUNT).filter(|&it| counts[it] < sent_counts[it]) {
+                assert!(!is_reachable[index], "seed {seed}: the events of group {index} wait");
+                assert!(rows.iter().any(|row| row.conversation_id == fixture.groups[index].1));
+            }
+        }
+        let (reader, last_cursor) = (fixture.reader.key, events.last().unwrap().cursor);
+        assert_eq!(
+            last_cursor,
+            fixture.reader.list_conversations(SyncPosition::Newest, 1).since_cursor
+        );
+        cluster.advance_time(Duration::from_secs(1800));
+        let archived_count =
+            cluster.get_state(reader.cell).streams.get_archived_sequence(StreamKey::Passes(reader));
+        assert!(archived_count > 0);
+        for (index, event) in events.iter().enumerate().skip(seed as usize).step_by(4) {
+            let [mut actual, mut expected] =
+                [&fixture.read_events(event.cursor), &events[index + 1..]]
+                    .map(|events| fixture.identify_messages(events));
+            actual.sort_by_key(|(group_index, _)| *group_index);
+            expected.sort_unstable();
+            assert_eq!(actual, expected);
+        }
     }
 }
 
@@ -211,7 +263,6 @@ fn default_list_is_answered_despite_an_unresolved_send() {
 }
 
 #[test]
-#[should_panic(expected = "the stream waits for the unreachable cells")]
 fn stream_continues_despite_four_unreachable_cells() {
     let cluster = create_cluster();
     let fixture = Fixture::new(&cluster, 5);
