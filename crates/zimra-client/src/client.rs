@@ -12,7 +12,7 @@ use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, Credentials, Operation, Password, Request, Response};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
-use zimra_protocol::{Cursor, Error, ErrorCode, Token, codec};
+use zimra_protocol::{Cursor, Error, ErrorCode, IdempotencyKey, Token, codec};
 
 use crate::command_queue::CommandQueue;
 use crate::dispatcher::{Command, Reply};
@@ -152,7 +152,7 @@ impl Client {
     /// Executes `request`, with retries until the timeout. A write without a key gets one.
     ///
     /// A write that fails with [`ErrorCode::OutcomeUnknown`] may have been saved; with any other
-    /// retryable code it was not. Such an error has the [`Error::idempotency_key`] that makes a repeat
+    /// retryable code it was not. Every error of a write has the [`Error::idempotency_key`] that makes a repeat
     /// safe. Dropping the future stops the retries.
     pub async fn execute(&self, request: Request) -> Result<Response, Error> {
         self.execute_traced(request).await.0
@@ -167,13 +167,17 @@ impl Client {
             // The attempts of this call share one token, and the application's retry gets a fresh one.
             request.idempotency_key = None;
         }
+        // The text of a UUIDv7 is the same key as its parsed form.
+        if let Some(IdempotencyKey::Text(text)) = &request.idempotency_key
+            && let Ok(key) = text.parse()
+        {
+            request.idempotency_key = Some(key);
+        }
         let key = (request.operation.is_write())
             .then(|| request.idempotency_key.get_or_insert_with(generate_key).clone());
         let reply = self.submit_request(request).await;
         let (mut result, trace) = reply.unwrap_or_else(|error| (Err(error), RetryTrace::default()));
-        if let Err(error) = &mut result
-            && (error.code.is_retryable() || error.code == ErrorCode::Internal)
-        {
+        if let Err(error) = &mut result {
             error.idempotency_key = key.map(Box::new);
         }
         (result, trace)

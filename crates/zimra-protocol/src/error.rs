@@ -100,7 +100,7 @@ pub struct Error {
     pub field: Option<Cow<'static, str>>,
     /// The least delay before a retry; 0 leaves it to the client.
     pub retry_after_ms: u32,
-    /// The key with which a write must be repeated after a retry signal. Only the Rust client sets it.
+    /// The key of the write that failed, which makes its repeat safe. Only the Rust client sets it.
     #[serde(skip)]
     pub idempotency_key: Option<Box<IdempotencyKey>>,
 }

@@ -385,7 +385,7 @@ pub(crate) fn apply_command(
                 }
             }
             publishing::apply_notices(state, publishing_notices, effects);
-            recovery::apply_notices(state, recovery_notices);
+            recovery::apply_notices(state, recovery_notices, effects);
             Outcome::ApplyNotices(())
         }
         Command::Settle(mut command) => {

@@ -47,7 +47,7 @@ pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules, effect
     crate::clock::advance_clock(state, AdvanceClock(state.clock.get_time()));
     if rules > state.clock.get_rules() {
         state.clock.rules = Some(rules);
-        accounts::restart_erasures(state, effects);
+        accounts::restart_erasures(state, |_| true, effects);
         state.messaging.inboxes.require_recounts();
         crate::messaging::copy_feed_revisions(state);
         accounts::track_sign_ups(state);

@@ -151,13 +151,18 @@ pub(super) fn erase_account_data(state: &mut CellState, index: u32) {
     }
 }
 
-/// Repeats the erasure of every deleted account's conversations, because rules before
-/// [`Rules::V0_5`] let it join them afterwards.
-pub(crate) fn restart_erasures(state: &mut CellState, effects: &mut Effects) {
+/// Repeats the erasure of every deleted account's conversations in the cells that `is_selected`
+/// accepts. Rules before [`Rules::V0_5`] let it join them afterwards, and a recovery can lose it.
+pub(crate) fn restart_erasures(
+    state: &mut CellState,
+    is_selected: impl Fn(CellId) -> bool,
+    effects: &mut Effects,
+) {
     let is_deleted = |&index: &u32| state.accounts.get(index).is_some_and(Account::is_deleted);
     for index in state.accounts.list_indexes().filter(is_deleted) {
         let account = AccountKey { cell: state.cell, index };
-        for conversation in state.messaging.inboxes.list_conversations(account) {
+        let conversations = state.messaging.inboxes.list_conversations(account);
+        for conversation in conversations.filter(|it| is_selected(it.get_home_cell())) {
             state.erasures.restart_erasure((index, conversation), state.clock.get_rules(), effects);
         }
     }

@@ -12,6 +12,13 @@ use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Table};
 
+/// The version of the block that closes a direct conversation with a deleted account.
+const PERMANENT_VERSION: u64 = u64::MAX;
+/// The same after a forced recovery, which may have lost the deletion. Any notice replaces it.
+const UNCONFIRMED_VERSION: u64 = u64::MAX - 1;
+const PERMANENT_BLOCK: IncomingBlock =
+    IncomingBlock { version: PERMANENT_VERSION, is_blocked: true };
+
 /// Blocks or unblocks another account. A block ends the follows in both directions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetBlocked {
@@ -76,7 +83,14 @@ impl Blocks {
 
     /// No notice has a higher version, so none lifts this block.
     pub(super) fn insert_permanent_block(&mut self, index: u32, other: AccountKey) {
-        self.incoming.insert((index, other), IncomingBlock { version: u64::MAX, is_blocked: true });
+        self.incoming.insert((index, other), PERMANENT_BLOCK);
+    }
+
+    /// Lets the next notice from the cell of `other` lift a permanent block.
+    pub(super) fn mark_unconfirmed(&mut self, index: u32, other: AccountKey) {
+        if let Some(block) = self.incoming.get_mut(&(index, other)) {
+            block.version = block.version.min(UNCONFIRMED_VERSION);
+        }
     }
 
     /// Lists the topics that send or ask for every block with the accounts that `is_selected` accepts.
@@ -93,9 +107,15 @@ impl Blocks {
         )
     }
 
-    pub(super) fn build_notice(&self, blocker: AccountKey, target: AccountKey) -> BlockNotice {
+    pub(super) fn build_notice(
+        &self,
+        blocker: AccountKey,
+        target: AccountKey,
+        is_blocker_deleted: bool,
+    ) -> BlockNotice {
         let is_blocked = self.is_blocking(blocker.index, target);
         let block = IncomingBlock { version: self.version, is_blocked };
+        let block = if is_blocker_deleted { PERMANENT_BLOCK } else { block };
         let ended_block_version = self.ended.get(&(blocker.index, target)).copied().unwrap_or(0);
         BlockNotice { blocker, target, block, ended_block_version }
     }
@@ -139,7 +159,9 @@ pub(super) fn record_block(state: &mut CellState, notice: BlockNotice) {
         return;
     }
     let stored = state.publishing.blocks.incoming.get_or_default((target.index, blocker));
-    if block.version > stored.version {
+    if stored.version == UNCONFIRMED_VERSION && block.version == PERMANENT_VERSION {
+        *stored = block;
+    } else if block.version > stored.version || stored.version == UNCONFIRMED_VERSION {
         let has_missed_block = ended_block_version > stored.version;
         *stored = block;
         if block.is_blocked || has_missed_block {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FEED_ENTRIES;
 
+use crate::Rules;
 use crate::recovery::POST_NUMBER_BITS;
 
 /// Stands in `deleted_sequences` for all posts. No post has this number, and with it a head keeps
@@ -47,8 +48,12 @@ impl AuthorHead {
     }
 
     /// Makes the head supersede those that a forced recovery lost, which are below `floor`.
-    pub(super) fn raise_to_floor(&mut self, floor: u32) {
-        (self.sequence, self.revision) = (self.sequence.max(floor), self.revision.max(floor));
+    pub(super) fn raise_to_floor(&mut self, floor: u32, rules: Rules) {
+        self.revision = self.revision.max(floor);
+        // A jump of `sequence` hides all earlier posts in feeds, so it now waits for the next post.
+        if rules < Rules::V0_5 {
+            self.sequence = self.sequence.max(floor);
+        }
     }
 
     /// Returns whether `deleted_sequences` contains `sequence`.

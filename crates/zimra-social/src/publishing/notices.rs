@@ -81,7 +81,8 @@ pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Not
             (Notice::FollowerCount(count), vec![author.cell])
         }
         Topic::Block { blocker_index, target } => {
-            let notice = publishing.blocks.build_notice(to_key(blocker_index), target);
+            let is_deleted = state.accounts.get(blocker_index).is_some_and(|it| it.is_deleted());
+            let notice = publishing.blocks.build_notice(to_key(blocker_index), target, is_deleted);
             (Notice::Block(notice), vec![target.cell])
         }
         Topic::Reply(link) => (Notice::Reply(link), vec![link.parent.author.cell]),

@@ -147,8 +147,9 @@ pub(crate) fn set_author_hidden(state: &mut CellState, index: u32, is_hidden: bo
 fn update_author(state: &mut CellState, index: u32, change_author: impl FnOnce(&mut Author)) {
     let key = AccountKey { cell: state.cell, index };
     let author = state.publishing.authors.get_or_default(index);
-    author.head.raise_to_floor(state.streams.gaps.get_floor(StreamKey::Posts(key)) as u32);
-    let first_unsent_sequence = u64::from(author.head.sequence) + 1;
+    let floor = state.streams.gaps.get_floor(StreamKey::Posts(key)) as u32;
+    author.head.raise_to_floor(floor, state.clock.get_rules());
+    let first_unsent_sequence = u64::from(author.head.sequence.max(floor)) + 1;
     change_author(author);
     let former_entries = FormerEntries::from_rules(state.clock.get_rules());
     let histories = &mut state.follow_histories;

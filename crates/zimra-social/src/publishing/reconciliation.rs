@@ -52,5 +52,12 @@ pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellI
     let counts = authors.filter(is_recovered).map(|author| Topic::FollowerCount { author });
     let topics =
         BTreeSet::from_iter(counts.chain(state.publishing.blocks.list_topics(is_recovered)));
-    topics.into_iter().for_each(|topic| publish_topic(state, topic, 0));
+    for topic in topics {
+        if let Topic::BlockQuery { target_index, blocker } = topic
+            && state.accounts.get(target_index).is_some_and(|target| !target.is_deleted())
+        {
+            state.publishing.blocks.mark_unconfirmed(target_index, blocker);
+        }
+        publish_topic(state, topic, 0);
+    }
 }

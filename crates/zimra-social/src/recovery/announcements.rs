@@ -11,7 +11,7 @@ use zimra_protocol::CellId;
 
 use crate::checkpoint::checkpoint_fields;
 use crate::outbox::Topic;
-use crate::{CellState, Table, messaging, publishing};
+use crate::{CellState, Effects, Table, accounts, messaging, publishing};
 
 /// The recoveries that a cell has acted on.
 #[derive(Default)]
@@ -72,12 +72,17 @@ pub(super) fn announce_recovery(state: &mut CellState, AnnounceRecovery(cells): 
 }
 
 /// It visits the whole state once for all new `notices`.
-pub(crate) fn apply_notices(state: &mut CellState, mut notices: Vec<RecoveryNotice>) {
+pub(crate) fn apply_notices(
+    state: &mut CellState,
+    mut notices: Vec<RecoveryNotice>,
+    effects: &mut Effects,
+) {
     notices.retain(|&notice| state.announcements.record_notice(notice));
     if notices.is_empty() {
         return;
     }
     let cells = BTreeSet::from_iter(notices.iter().map(|notice| notice.cell));
+    accounts::restart_erasures(state, |cell| cells.contains(&cell), effects);
     publishing::reconcile_with_cells(state, &cells);
     messaging::reconcile_with_cells(state, &cells);
     if !state.streams.gaps.is_empty() {

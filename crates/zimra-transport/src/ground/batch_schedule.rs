@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+/// A longer interval could overflow an [`Instant`].
+const MAX_INTERVAL: Duration = Duration::from_secs(u32::MAX as u64);
+
 #[derive(Default)]
 pub(super) struct BatchSchedule {
     interval: Duration,
@@ -12,7 +15,7 @@ pub(super) struct BatchSchedule {
 
 impl BatchSchedule {
     pub(super) fn new(interval: Duration) -> Self {
-        Self { interval, last_departure: None }
+        Self { interval: interval.min(MAX_INTERVAL), last_departure: None }
     }
 
     /// Returns when a frame that is queued at `now` leaves, or `None` if the interval is zero.
@@ -30,6 +33,13 @@ impl BatchSchedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn longest_interval_does_not_overflow() {
+        let (mut schedule, now) = (BatchSchedule::new(Duration::MAX), Instant::now());
+        let first = schedule.schedule_departure(now);
+        assert!(schedule.schedule_departure(now + Duration::from_secs(1)) > first);
+    }
 
     #[test]
     fn frame_waits_only_within_the_interval_after_a_batch() {

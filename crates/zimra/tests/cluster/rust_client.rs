@@ -2,7 +2,9 @@
 
 use futures::TryStreamExt;
 use zimra_client::api::{EventBody, MessageContent, MessageRange, PageQuery, Role, SyncPosition};
-use zimra_client::{AccountId, Client, Cluster, Error, ErrorCode, Session, generate_key};
+use zimra_client::{
+    AccountId, Client, Cluster, Error, ErrorCode, IdempotencyKey, Session, generate_key,
+};
 
 use crate::harness::{DHAKA, Environment, LAGOS, wait_until};
 use crate::http::PASSWORD;
@@ -31,6 +33,8 @@ async fn account_methods_work() -> Result<(), Error> {
     assert_eq!(ada.get_profile(ada_id).await?, profile);
     assert_eq!(ada.look_up_handle("ADA").await?, profile);
 
+    let refusal = ada.change_password("wrong one", "battery staple").await.unwrap_err();
+    assert!(refusal.idempotency_key.is_some(), "a repeat by `with_key_of` would get a new key");
     ada.change_password(PASSWORD, "battery staple").await?;
     let session_id = ada.get_client().sign_in("ada", "battery staple").await?.token.session_id;
     assert!(ada.list_sessions().await?.iter().any(|session| session.session_id == session_id));
@@ -47,7 +51,10 @@ async fn post_methods_work() -> Result<(), Error> {
     let (rafi_id, rafi) = sign_up(&environment, "rafi", DHAKA).await;
     let key = Some(generate_key());
     let post = ada.create_post("post", None, key.clone()).await?.value;
-    assert_eq!(ada.create_post("post", None, key).await?.value, post);
+    let text_key = key.as_ref().map(|key| IdempotencyKey::Text(key.to_string().into()));
+    for key in [key, text_key] {
+        assert_eq!(ada.create_post("post", None, key).await?.value, post);
+    }
     assert_eq!(rafi.get_post(post.post_id).await?, post);
     let feed = ada.get_feed(SyncPosition::Newest, 10).await?;
     assert_eq!(rafi.list_posts(Some(ada_id), FIRST_PAGE).await?.items, feed.items);

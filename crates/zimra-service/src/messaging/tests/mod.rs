@@ -108,11 +108,15 @@ impl TestUser<'_> {
         self.build_request(ConversationRequest::SendMessage { conversation_id, text: text.into() })
     }
 
-    fn send_text(&self, conversation_id: ConversationId, text: &str) -> Result<Message, ErrorCode> {
+    pub(crate) fn send_text(
+        &self,
+        conversation_id: ConversationId,
+        text: &str,
+    ) -> Result<Message, ErrorCode> {
         self.execute(self.build_send(conversation_id, text).operation).map(to_message)
     }
 
-    fn list_page(
+    pub(crate) fn list_page(
         &self,
         conversation_id: ConversationId,
         range: MessageRange,

@@ -1,6 +1,9 @@
 //! After a forced recovery, the recovered cell and the other cells agree again.
 
+use zimra_protocol::api::{MessageContent, MessageRange};
+
 use super::*;
+use crate::testing::user::PASSWORD;
 
 /// Runs `write`, whose effects on the cell of `user` a forced recovery then loses.
 fn lose_writes<T>([user, other]: [TestUser; 2], write: impl FnOnce() -> T) {
@@ -135,4 +138,51 @@ fn refresh_reports_the_deletion_of_a_post_that_survived_a_recovery() {
             "removed_post_ids lacks the deleted post"
         );
     }
+}
+
+#[test]
+fn new_name_and_deletion_after_a_recovery_hide_no_other_post() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    let post_ids = create_posts(alice, 0..2);
+    lose_writes([alice, bob], || create_post(alice, "lost"));
+    let cursor = load_page(bob, SyncPosition::Newest, 20).unwrap().since_cursor;
+    alice
+        .execute(AccountRequest::UpdateProfile { display_name: Some("New".into()), bio: None })
+        .unwrap();
+    delete_post(alice, post_ids[1]).unwrap();
+    wait_for_delivery(&cluster);
+    assert_eq!([load_feed(alice), load_feed(bob)], [["0"]; 2]);
+    let refresh = load_page(bob, SyncPosition::Since(cursor), 20).unwrap();
+    assert_eq!(refresh.removed_post_ids, [post_ids[1]]);
+}
+
+#[test]
+fn direct_conversation_opens_again_only_if_the_recovery_lost_the_deletion() {
+    for (is_deletion_lost, deleted_index) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let cluster = TestCluster::new();
+        let users = sign_up_users(&cluster);
+        let (user, peer) = (users[deleted_index], users[1 - deleted_index]);
+        let conversation_id = user.create_conversation(&[peer], None).unwrap();
+        user.send_text(conversation_id, "first").unwrap();
+        if !is_deletion_lost {
+            user.delete_account(PASSWORD).unwrap();
+        }
+        lose_writes([user, peer], || user.delete_account(PASSWORD).unwrap());
+        let error = peer.send_text(conversation_id, "second").err();
+        assert_eq!(error, (!is_deletion_lost).then_some(ErrorCode::Blocked));
+    }
+}
+
+#[test]
+fn lost_erasure_of_an_account_of_another_cell_is_repeated() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let group = alice.create_conversation(&[bob], Some("title")).unwrap();
+    let sequence = bob.send_text(group, "secret").unwrap().sequence;
+    lose_writes([alice, bob], || bob.delete_account(PASSWORD).unwrap());
+    let (messages, _) = alice.list_page(group, MessageRange::After(sequence - 1), 20).unwrap();
+    assert_eq!(messages[0].content, MessageContent::Deleted);
+    assert_eq!(messages.len(), 2, "the deleted account has not left the group");
 }

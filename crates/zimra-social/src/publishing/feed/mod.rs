@@ -68,7 +68,7 @@ impl Source {
         // A head from after a forced recovery can lack posts that were lost. Their entries stay, and
         // loads omit them. Versions up to 0.4.0 sent no such head.
         let follows_recovery =
-            head.revision >> POST_NUMBER_BITS > self.revision >> POST_NUMBER_BITS;
+            head.revision >> POST_NUMBER_BITS > head.sequence >> POST_NUMBER_BITS;
         head.sequence < self.sequence && !follows_recovery || head.revision < self.revision
     }
 
