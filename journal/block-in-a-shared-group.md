@@ -7,9 +7,9 @@ L9. Found by a model tester by reading the documents.
 **Cause.** Only direct conversations checked blocks.
 
 **Fix.** From the rules of 0.5.0, a message gets 403 `blocked` if its sender has a block with every other member. The group's cell knows a block if it is the
-home of either account, which fails only after the creator has left or in a larger group.
+home of either account. If that does not settle it, and the sender has any block, it asks the sender's cell, which costs that send one round trip.
 
-**Test.** `block_stops_messages_in_a_shared_group` failed before.
+**Tests.** `block_stops_messages_in_a_shared_group` and `block_stops_messages_in_a_group_whose_home_is_a_third_cell` failed before.
 
 **With a third member, the blocker gets the message, and that is no bug.** The report read "stops messages" in docs/api.md alone. At 0.4.0 (67027f3):
 

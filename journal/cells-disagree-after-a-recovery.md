@@ -23,7 +23,3 @@ A cell that was recovered by an earlier release announces that once, after the u
 **Tests.** The tests of `publishing::tests::reconciliation`, `list_of_another_cell_omits_a_lost_group_that_was_not_opened` and
 `recovered_cell_lists_the_conversations_that_other_cells_had_delivered` were expected to fail before. `list_and_stream_pass_over_a_lost_account_and_group` no longer opens the lost group
 first. `block_that_a_recovery_lost_ends_in_the_other_cell` runs on real processes.
-
-## Open
-
-- By reading, without a test: the recovered cell counts the records that it is sent again as unread, including its accounts' own messages and changes to groups, since it lost the read positions too.

@@ -10,6 +10,6 @@ K20. Found by a model by reading.
 
 That alone delivered 9 of the test's 20 long messages in time, because a fetch of 16 filled a batch with 3. A fetched page now also ends at the size of a batch.
 
-**Cost.** A stream can deliver a text up to one fetch after its deletion, ahead of the deletion's event.
+That caused [stream-delivered-a-deleted-text.md](stream-delivered-a-deleted-text.md).
 
 **Tests.** `stream_catches_up_while_another_member_keeps_deleting` fails without either part.

@@ -54,6 +54,7 @@ pub(crate) fn apply_entry(
 fn find_append(command: &Command) -> Option<&Append> {
     match command {
         Command::Messaging(messaging::Command::AppendMessage(command)) => Some(&command.0),
+        Command::Messaging(messaging::Command::RefuseMessage(command)) => Some(&command.0),
         Command::Publishing(publishing::Command::CreatePost(command)) => Some(&command.append),
         _ => None,
     }

@@ -9,7 +9,7 @@ use zimra_protocol::api::{Event, EventBody, MessageRange};
 use zimra_protocol::{AccountKey, ConversationKey, Error, SessionKey, codec};
 use zimra_social::CellState;
 use zimra_social::accounts::TokenHash;
-use zimra_social::messaging::{self, Change, ChangeKind, Progress, StreamPass};
+use zimra_social::messaging::{self, Change, ChangeKind, Progress, StreamPass, is_live_message};
 use zimra_social::streams::Record;
 
 use super::Membership;
@@ -76,6 +76,8 @@ struct Fetched {
     changes: Option<Vec<Change>>,
     /// Each page, with the sequence numbers that it was fetched for.
     pages: BTreeMap<ConversationKey, (ListedPage, RangeInclusive<u64>)>,
+    /// The deletions that the inbox counted when the fetch of each page began.
+    deletion_counts: BTreeMap<ConversationKey, u64>,
 }
 
 /// The result of looking for the record of a change.
@@ -140,6 +142,13 @@ async fn fetch_pages(
             PageQuery::new(conversation, MessageRange::After(sequences[0] - 1), sequences.len());
         PageQuery { max_bytes: Some(MAX_BATCH_BYTES), ..query }
     }));
+    for &conversation in missing.keys() {
+        let state = service.host.read_cell(reader.cell)?;
+        let row = state.messaging.inboxes.get_row(reader, conversation);
+        fetched
+            .deletion_counts
+            .insert(conversation, row.map_or(0, |it| it.progress.deletion_count));
+    }
     service.messaging.event_fetch_count.update(|count| count + 1);
     let pages = read_pages(service, reader, &queries).await?;
     for ((conversation, sequences), page) in missing.into_iter().zip(pages) {
@@ -271,7 +280,7 @@ fn build_events(
 }
 
 /// Looks for a copy of the record that reflects every deletion that `reader` may have seen before this
-/// batch began. One during its fetch is concurrent, like one during its delivery, and has a later event.
+/// batch began. During the fetch, only the deletion of that record invalidates it, so others cannot starve the stream.
 fn find_record(
     state: &CellState,
     cache: &RecordCache,
@@ -296,7 +305,14 @@ fn find_record(
     match fetched.pages.get(&conversation).filter(|(_, sequences)| sequences.contains(&sequence)) {
         Some((ListedPage::Found(page), _)) => {
             let index = page.records.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
-            Lookup::Ready(index.ok().map(|index| page.records[index].1.clone()))
+            let record = index.ok().map(|index| &page.records[index].1);
+            let is_outdated = fetched.deletion_counts.get(&conversation) < Some(&deletion_count)
+                && record.is_some_and(is_live_message)
+                && (inboxes.is_recently_deleted(reader, conversation, sequence)
+                    || row.is_some_and(|row| {
+                        sequence > row.read_sequence && !inboxes.is_unread(reader, row, sequence)
+                    }));
+            if is_outdated { Lookup::Missing } else { Lookup::Ready(record.cloned()) }
         }
         Some((ListedPage::Lost, _)) => Lookup::Ready(None),
         Some((ListedPage::Unreachable, _)) => Lookup::Unreachable,

@@ -7,7 +7,8 @@ use zimra_protocol::{
     AccountKey, CellId, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp,
 };
 use zimra_social::messaging::{
-    AppendMessage, Content, SendIntent, View, decode_content, encode_text, get_view,
+    AppendMessage, Content, RefuseMessage, SendIntent, View, decode_content, encode_text, get_view,
+    list_unchecked_recipients,
 };
 use zimra_social::streams::{Body, Record};
 
@@ -29,6 +30,15 @@ pub struct StoreMessage {
     sender: AccountKey,
     key: IdempotencyKey,
     body: Body,
+    /// Whether the conversation is a group of another cell, and `sender` has a block with any account.
+    may_be_blocked: bool,
+}
+
+/// Asks the home cell of `sender` whether it has a block with each of `recipients`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AreAllBlocked {
+    sender: AccountKey,
+    recipients: Vec<AccountKey>,
 }
 
 impl StoreMessage {
@@ -55,9 +65,13 @@ pub(super) async fn send_message(
 ) -> Result<Response, Error> {
     check_text(text)?;
     let Membership { service, caller, conversation } = membership;
-    let message =
-        StoreMessage { conversation, sender: caller, key: key.clone(), body: encode_text(text) };
-    let stored = if conversation.get_home_cell() == caller.cell {
+    let is_local = conversation.get_home_cell() == caller.cell;
+    let may_be_blocked = !is_local
+        && matches!(conversation, ConversationKey::Group { .. })
+        && service.host.read_cell(caller.cell)?.publishing.blocks.has_block(caller.index);
+    let (key, body) = (key.clone(), encode_text(text));
+    let message = StoreMessage { conversation, sender: caller, key, body, may_be_blocked };
+    let stored = if is_local {
         append_message(service, message).await?
     } else {
         Box::pin(send_to_other_cell(membership, message)).await?
@@ -101,6 +115,29 @@ fn append_message(
     )
 }
 
+/// Like [`append_message`], but first asks the sender's cell for the blocks that this one lacks.
+async fn append_unless_blocked(
+    service: &Service,
+    message: StoreMessage,
+) -> Result<StoredRecord, Error> {
+    let StoreMessage { conversation, sender, .. } = message;
+    let cell = conversation.get_home_cell();
+    let recipients =
+        list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, sender);
+    if recipients.is_empty()
+        || !service.call_cell(sender.cell, AreAllBlocked { sender, recipients }).await?
+    {
+        return append_message(service, message).await;
+    }
+    let record = message.into_record(service.host.get_time().wall);
+    service.append_record(conversation.into(), record, None, RefuseMessage).await
+}
+
+pub(super) fn are_all_blocked(service: &Service, call: &AreAllBlocked) -> Result<bool, Error> {
+    let publishing = &service.host.read_cell(call.sender.cell)?.publishing;
+    Ok(call.recipients.iter().all(|&it| publishing.is_blocked_between(call.sender.index, it)))
+}
+
 pub(super) async fn store_message(
     service: &Service,
     message: &StoreMessage,
@@ -111,8 +148,11 @@ pub(super) async fn store_message(
     if is_neighbour_in_other_plane(service, cell, message.sender.cell) {
         service.host.expedite_round();
     }
-    let StoredRecord { sequence, record, receipt } =
-        append_message(service, message.clone()).await?;
+    let StoredRecord { sequence, record, receipt } = if message.may_be_blocked {
+        Box::pin(append_unless_blocked(service, message.clone())).await?
+    } else {
+        append_message(service, message.clone()).await?
+    };
     // The view ends at the committed message, so it needs no read lease, which a handoff would end.
     // Only a tombstone does, because a later holder may have committed its deletion.
     let state = match record.get_payload() {

@@ -55,7 +55,7 @@ use event_batch::EventBatch;
 use events::{PollEvents, PollSchedule};
 use groups::{CommitChange, FindChange};
 use intents::FindMessage;
-use messages::{StoreMessage, StoredMessage};
+use messages::{AreAllBlocked, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 use recounts::BuildRecount;
 use used_keys::HasMessageKey;
@@ -94,6 +94,7 @@ define_requests! {
         MergeNames -> (),
         FindChange -> Result<bool, Error>,
         HasMessageKey -> bool,
+        AreAllBlocked -> bool,
     }
 }
 
@@ -137,6 +138,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::CommitChange(call) => {
             Box::pin(groups::commit_change(service, call)).await.map(CellReply::CommitChange)
+        }
+        CellCall::AreAllBlocked(call) => {
+            messages::are_all_blocked(service, call).map(CellReply::AreAllBlocked)
         }
         CellCall::FindChange(call) => groups::find_change(service, call).map(CellReply::FindChange),
         CellCall::HasMessageKey(call) => {

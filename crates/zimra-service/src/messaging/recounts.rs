@@ -1,7 +1,7 @@
 //! Recounts the unread messages of rows from before version 0.5.0, when they are first read.
 //!
 //! Those versions did not always exclude a deletion, a change to a group or an own message, and only
-//! the conversation's records tell which. The same holds for a row that returns after its eviction.
+//! the conversation's records tell which. The same holds after a forced recovery of either cell.
 //! No read reveals the count of a row before its recount has finished.
 
 use std::ops::Range;

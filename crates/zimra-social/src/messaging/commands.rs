@@ -15,6 +15,10 @@ use crate::streams::{Append, AppendOutcome};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendMessage(pub Append);
 
+/// Refuses a new message as `Blocked`, for blocks that only its sender's cell knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefuseMessage(pub Append);
+
 /// Replaces a message with a tombstone, in the conversation's home cell. The proposer checks the
 /// sender, because the record may be archived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -240,5 +244,6 @@ define_requests! {
         MergeNames -> (),
         DeferRecounts -> (),
         StorePass -> u64,
+        RefuseMessage -> AppendOutcome,
     }
 }

@@ -44,6 +44,8 @@ pub enum Topic {
     OwnMessage(ConversationKey, AccountKey),
     /// The names of the account with this index, which may have changed, for a peer that it has gained.
     NewPeer(u32, AccountKey),
+    /// All records, for the current members in one cell, after a forced recovery of that cell.
+    Reconciliation(ConversationKey, CellId),
 }
 
 impl Topic {
@@ -52,6 +54,7 @@ impl Topic {
         match self {
             Self::Records(key)
             | Self::Departure(key, _)
+            | Self::Reconciliation(key, _)
             | Self::OwnMessage(key, _)
             | Self::DeletionV1(key, _)
             | Self::DeletionV2(key, _)
@@ -91,6 +94,9 @@ impl Topic {
         match self {
             Self::Records(conversation) => {
                 conversations.list_members(conversation, destination).for_each(visit)
+            }
+            Self::Reconciliation(conversation, cell) => {
+                conversations.list_members(conversation, Some(cell)).for_each(visit)
             }
             Self::Departure(conversation, account) | Self::OwnMessage(conversation, account) => {
                 if let Some(spans) = conversations.get_spans(conversation, account) {
@@ -215,6 +221,8 @@ enum NoticeKind {
     Records,
     GroupChange,
     Deletion(Deletion),
+    /// Records whose own notices the cell may have lost.
+    Reconciliation,
 }
 
 /// Updates the local inboxes up to `sequence`, and publishes `topic` if it has other recipients.
@@ -317,6 +325,7 @@ pub fn build_notices(
             }
             Topic::GroupChange(..) => NoticeKind::GroupChange,
             Topic::Deletion(id, _) => NoticeKind::Deletion(Deletion::new(state, id, cell)),
+            Topic::Departure(..) | Topic::Reconciliation(..) => NoticeKind::Reconciliation,
             _ => NoticeKind::Records,
         };
         let preview = preview.restrict_to_spans(notice.recipients.iter().flat_map(|it| &it.1));
@@ -369,7 +378,7 @@ pub(crate) fn apply_conversation_notice(
 ) {
     let Update { conversation, progress, .. } = notice.update;
     let excluded_sequence = match kind {
-        NoticeKind::Records => None,
+        NoticeKind::Records | NoticeKind::Reconciliation => None,
         NoticeKind::GroupChange => Some(progress.last_sequence),
         NoticeKind::Deletion(it) if it.record_if_new(state, conversation.get_home_cell()) => None,
         NoticeKind::Deletion(_) => return,
@@ -385,6 +394,14 @@ pub(crate) fn apply_conversation_notice(
         state.accounts.get_account_count(),
     );
     apply_notice(state, &notice, excluded_sequence.as_slice(), effects);
+    if let NoticeKind::Reconciliation = kind {
+        for (index, _) in notice.recipients {
+            state
+                .messaging
+                .inboxes
+                .reset_count(AccountKey { cell: state.cell, index }, conversation);
+        }
+    }
 }
 
 pub(crate) fn apply_notice(

@@ -97,6 +97,22 @@ impl Inboxes {
             && !self.exclusions.contains_sequence((owner.index, row.key), sequence)
     }
 
+    /// Returns whether the message `sequence` is among the last deletions that `owner` was notified of.
+    pub fn is_recently_deleted(
+        &self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        sequence: u64,
+    ) -> bool {
+        self.find_row(owner, conversation).is_some_and(|row_index| {
+            self.get_inbox(owner).log.contains_change(
+                row_index as u32,
+                ChangeKind::Deleted,
+                sequence,
+            )
+        })
+    }
+
     /// Returns the records for which the row of `conversation` needs a [`Recount`].
     pub fn get_recount(
         &self,
@@ -332,6 +348,20 @@ impl Inboxes {
         }
     }
 
+    /// Replaces the exclusions of a row with a [`Recount`], after which `since` delivers the row.
+    pub(super) fn reset_count(&mut self, owner: AccountKey, conversation: ConversationKey) {
+        let Some(row_id) = RowKey::new(owner, conversation).map(|key| (owner.index, key)) else {
+            return;
+        };
+        let evicted_row = self.evictions.rows.get(&row_id).map(|(row, _)| row);
+        let Some(&row) = self.get_row(owner, conversation).or(evicted_row) else { return };
+        if row.read_sequence < row.progress.last_sequence {
+            self.exclusions.remove_read_ranges(row_id, u64::MAX);
+            self.exclusions.require_recount(owner.index, &row);
+            self.exclusions.deferred_recounts.insert(row_id, ());
+        }
+    }
+
     /// Changes the row of `conversation` with its [`Recount`], or now if that has finished.
     pub(super) fn defer_recount(
         &mut self,
@@ -366,7 +396,15 @@ impl Inboxes {
             start = next.saturating_add(1);
         }
         let is_deferred = self.exclusions.deferred_recounts.contains_key(&row_id);
-        self.exclusions.limit_recount(row_id, end);
+        // The recount may have started again since this step was built.
+        if self
+            .exclusions
+            .recounts
+            .get(&row_id)
+            .is_some_and(|it| command.sequences.start <= it.start)
+        {
+            self.exclusions.limit_recount(row_id, end);
+        }
         if has_new_exclusion || is_deferred {
             self.mark_row_changed(owner, command.conversation, effects);
         }

@@ -38,8 +38,8 @@ pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
     DeferRecounts, EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeNames, MergePage,
-    MergeView, OpenDirect, OpenIntent, Outcome, Recount, RequireMessage, ResolveIntent, SetPreview,
-    StorePass, StorePreviews,
+    MergeView, OpenDirect, OpenIntent, Outcome, Recount, RefuseMessage, RequireMessage,
+    ResolveIntent, SetPreview, StorePass, StorePreviews,
 };
 pub use content::{Content, decode_content, encode_text, is_live_message};
 pub use conversations::Conversations;
@@ -67,6 +67,7 @@ pub use previews::{
 };
 pub(crate) use reconciliation::reconcile_with_cells;
 pub use row::{Row, RowRange};
+pub use sends::list_unchecked_recipients;
 pub(crate) use sends::prefetch_sends;
 pub use stream_passes::StreamPass;
 pub use unread::ReadState;
@@ -152,6 +153,10 @@ pub(crate) fn apply_command(
     match command {
         Command::AppendMessage(AppendMessage(append)) => {
             sends::append_message(state, append, effects).map(Outcome::AppendMessage)
+        }
+        Command::RefuseMessage(RefuseMessage(append)) => {
+            let refusal = Err(ErrorCode::Blocked.into());
+            state.streams.append_record(append, refusal, state.clock).map(Outcome::RefuseMessage)
         }
         Command::EraseMessage(command) => {
             let id = state.clock.is_running().then(|| DeletionId::new(state));

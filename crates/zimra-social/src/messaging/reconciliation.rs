@@ -8,7 +8,7 @@ use super::Topic;
 use crate::{CellState, outbox};
 
 /// Sends the recovered `cells` the conversations and names that concern their accounts, and drops the
-/// copies of theirs, which lists then fetch.
+/// copies and unread counts of theirs, which lists then fetch.
 pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellId>) {
     let messaging = &mut state.messaging;
     messaging.previews.remove_previews(|it| cells.contains(&it.get_home_cell()));
@@ -23,8 +23,12 @@ pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellI
     let mut topics =
         Vec::from_iter(conversations.into_iter().flat_map(|it| list_topics(state, it, cells)));
     for index in state.accounts.list_indexes() {
-        let peer_cells =
-            state.messaging.inboxes.list_peer_cells(AccountKey { cell: state.cell, index });
+        let (owner, inboxes) =
+            (AccountKey { cell: state.cell, index }, &mut state.messaging.inboxes);
+        let recovered =
+            inboxes.list_conversations(owner).filter(|it| cells.contains(&it.get_home_cell()));
+        Vec::from_iter(recovered).into_iter().for_each(|it| inboxes.reset_count(owner, it));
+        let peer_cells = inboxes.list_peer_cells(owner);
         let destinations = peer_cells.into_iter().filter(|cell| cells.contains(cell));
         topics.extend(destinations.map(|cell| (Topic::Names(index, Some(cell)), 0)));
     }
@@ -40,13 +44,14 @@ fn list_topics(
     cells: &BTreeSet<CellId>,
 ) -> impl Iterator<Item = (Topic, u64)> {
     let conversations = &state.messaging.conversations;
-    let has_member = conversations.list_member_cells(conversation).any(|it| cells.contains(&it));
-    let records = has_member.then(|| {
-        (Topic::Records(conversation), state.streams.get_last_sequence(conversation.into()))
-    });
+    let member_cells =
+        conversations.list_member_cells(conversation).filter(|it| cells.contains(it));
+    let last_sequence = state.streams.get_last_sequence(conversation.into());
+    let records =
+        member_cells.map(move |cell| (Topic::Reconciliation(conversation, cell), last_sequence));
     let former_members = conversations.list_former_members(conversation, None);
     let departures = former_members.filter(|(account, _)| cells.contains(&account.cell));
-    records.into_iter().chain(departures.filter_map(move |(account, spans)| {
+    records.chain(departures.filter_map(move |(account, spans)| {
         Some((Topic::Departure(conversation, account), spans.last()?.last_sequence?))
     }))
 }

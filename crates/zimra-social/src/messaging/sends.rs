@@ -70,6 +70,22 @@ fn check_sender(
     if is_blocked { Err(ErrorCode::Blocked.into()) } else { Ok(()) }
 }
 
+/// Lists the members of a group whose blocks with `sender` this cell does not know. It lists none if
+/// `check_sender` is right without them.
+pub fn list_unchecked_recipients(
+    state: &CellState,
+    conversation: ConversationKey,
+    sender: AccountKey,
+) -> Vec<AccountKey> {
+    let group = state.messaging.conversations.get_group(conversation);
+    let members =
+        group.filter(|it| it.get_member(sender).is_some()).map_or(&[][..], |it| &it.members);
+    let recipients = members.iter().map(|member| member.account).filter(|&it| it != sender);
+    let unblocked = recipients.filter(|&it| !is_blocked_between(state, sender, it));
+    let is_checked = unblocked.clone().any(|it| [it.cell, sender.cell].contains(&state.cell));
+    if is_checked { Vec::new() } else { unblocked.collect() }
+}
+
 /// A block is committed in the cells of both accounts, one of which is a direct conversation's home.
 fn is_blocked_between(state: &CellState, sender: AccountKey, peer: AccountKey) -> bool {
     let (local, other) = if sender.cell == state.cell { (sender, peer) } else { (peer, sender) };

@@ -91,7 +91,7 @@ pub(crate) struct Exclusions {
     pub(crate) ranges: Table<RowId, ExcludedRanges>,
     /// By block index, a bit for each exclusion that is in no range.
     pub(crate) blocks: Table<(RowId, u64), u64>,
-    /// The records whose exclusions an eviction, or the rules before [`Rules::V0_5`], may have lost.
+    /// The records whose exclusions a forced recovery, or the rules before [`Rules::V0_5`], may have lost.
     pub(crate) recounts: Table<RowId, Range<u64>>,
     /// Those of `recounts` that a list has shown without numbers.
     pub(crate) deferred_recounts: Table<RowId, ()>,

@@ -238,6 +238,53 @@ fn recovered_cell_lists_the_conversations_that_other_cells_had_delivered() {
 }
 
 #[test]
+fn recovered_cell_counts_only_the_live_messages_of_others_as_unread() {
+    for is_removed in [false, true] {
+        let cluster = create_cluster();
+        let (admin, reader, conversation_id) = create_far_group(&cluster);
+        let recover_cell = cluster.prepare_forced_recovery(reader.key.cell);
+        for sender in [reader, admin, admin] {
+            sender.send_text(conversation_id, "hello").unwrap();
+        }
+        admin.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 2 }).unwrap();
+        admin
+            .execute(ConversationRequest::SetTitle { conversation_id, title: "New".into() })
+            .unwrap();
+        admin.send_text(conversation_id, "hello").unwrap();
+        if is_removed {
+            let account_id = reader.id;
+            admin
+                .execute(ConversationRequest::RemoveMember { conversation_id, account_id })
+                .unwrap();
+        }
+        cluster.advance_time(60 * DELIVERY_TIME);
+        recover_cell();
+        cluster.advance_time(60 * DELIVERY_TIME);
+        assert_eq!(reader.list_conversations(SyncPosition::Newest, 1).items[0].unread_count, 2);
+    }
+}
+
+#[test]
+fn list_of_another_cell_reflects_lost_messages_and_lost_deletions() {
+    let cluster = create_cluster();
+    let (admin, reader, conversation_id) = create_far_group(&cluster);
+    let kept = [(); 2].map(|()| admin.send_text(conversation_id, "kept").unwrap());
+    let recover_cell = cluster.prepare_forced_recovery(admin.key.cell);
+    admin.execute(ConversationRequest::DeleteMessage { conversation_id, sequence: 1 }).unwrap();
+    for _ in 0..4 {
+        admin.send_text(conversation_id, "lost").unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+    }
+    let cursor = reader.list_conversations(SyncPosition::Newest, 1).since_cursor;
+    recover_cell();
+    cluster.advance_time(60 * DELIVERY_TIME);
+    for position in [SyncPosition::Newest, SyncPosition::Since(cursor)] {
+        let row = reader.list_conversations(position, 1).items.remove(0);
+        assert_eq!((&row.last_message.unwrap().content, row.unread_count), (&kept[1].content, 2));
+    }
+}
+
+#[test]
 fn recovery_from_a_replica_that_lacks_the_previous_recovery_issues_no_id_again() {
     let cluster = create_cluster();
     let cell = TestUser::sign_up(&cluster, "amara", LAGOS).key.cell;

@@ -89,3 +89,26 @@ fn block_of_one_member_silences_no_other() {
     assert_eq!(reader.list_history(conversation_id).len(), 1);
     assert_eq!(blocker.list_history(conversation_id), reader.list_history(conversation_id));
 }
+
+#[test]
+fn block_stops_messages_in_a_group_whose_home_is_a_third_cell() {
+    let cluster = create_cluster();
+    let (blocker, sender, _) = create_far_pair(&cluster);
+    let creator = TestUser::sign_up(&cluster, "chidi", crate::testing::user::LIMA);
+    let reader = TestUser::sign_up(&cluster, "dalia", LAGOS);
+    let conversation_id = creator.create_conversation(&[blocker, sender, reader], None).unwrap();
+    blocker.set_blocked(sender, true);
+    let earlier_send = sender.build_send(conversation_id, "hello");
+    for member in [creator, reader] {
+        sender.send_text(conversation_id, "hello").unwrap();
+        cluster.execute_request(&earlier_send).unwrap();
+        let account_id = member.id;
+        member.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+    }
+    cluster.execute_request(&earlier_send).unwrap();
+    assert_eq!(blocker.send_text(conversation_id, "hello"), Err(ErrorCode::Blocked));
+    let send = ConversationRequest::SendMessage { conversation_id, text: "hello".into() };
+    check_repeated_refusals(sender, vec![(send, ErrorCode::Blocked)], || {
+        blocker.set_blocked(sender, false)
+    });
+}

@@ -1,7 +1,7 @@
 //! Lists and event streams while the home cells of some conversations do not answer.
 
 use zimra_protocol::Cursor;
-use zimra_protocol::api::ConversationKind;
+use zimra_protocol::api::{ConversationKind, MessageContent};
 use zimra_protocol::hash::hash_integer;
 use zimra_social::streams::StreamKey;
 
@@ -90,6 +90,29 @@ fn first_frame_of_a_stream_waits_for_no_record() {
     fixture.set_reachable(0, true);
     cluster.advance_time(10 * DELIVERY_TIME);
     assert_eq!(fixture.identify_messages(&stream.take_events()), [(0, 1)]);
+}
+
+#[test]
+fn stream_delivers_no_text_that_was_deleted_while_it_waited_for_another_cell() {
+    for is_read in [false, true] {
+        let cluster = create_cluster();
+        let fixture = Fixture::new(&cluster, 2);
+        let (reader, (sender, conversation_id), sequence) = (fixture.reader, fixture.groups[0], 1);
+        fixture.send_messages([0, 0, 1]);
+        if is_read {
+            reader.execute(ConversationRequest::MarkRead { conversation_id, sequence }).unwrap();
+        }
+        // The notice of a deletion has no tombstone of an archived record.
+        cluster.advance_time(Duration::from_secs(1800));
+        fixture.set_reachable(1, false);
+        let stream = reader.subscribe(Some(fixture.cursor));
+        cluster.advance_time(DELIVERY_TIME / 4);
+        sender.execute(ConversationRequest::DeleteMessage { conversation_id, sequence }).unwrap();
+        assert_eq!(reader.list_history(conversation_id)[0].content, MessageContent::Deleted);
+        assert_eq!(stream.take_events(), []);
+        cluster.advance_time(3 * DELIVERY_TIME);
+        assert_eq!(select_messages(&stream.take_events())[0].content, MessageContent::Deleted);
+    }
 }
 
 #[test]
