@@ -133,7 +133,7 @@ pub enum Event<M: StateMachine> {
     Readable { group: GroupId },
     /// This satellite stopped being the holder. `successor` is set after a planned transfer.
     LeaseReleased { group: GroupId, lease_number: LeaseNumber, successor: Option<SatelliteId> },
-    /// The holder in `Engine::get_lease` changed.
+    /// The holder in `Engine::get_lease` changed, or a replica without state was removed.
     HolderChanged { group: GroupId },
     /// A new set of voters was committed.
     MembershipChanged { group: GroupId },

@@ -364,9 +364,10 @@ impl<M: StateMachine> Replica<M> {
             created_at: context.now,
         };
         context.write_tombstone(self.group, tombstone);
-        if let Some(state) = self.state {
-            context.emit(Event::ReplicaRemoved { group: self.group, state });
-        }
+        context.emit(match self.state {
+            Some(state) => Event::ReplicaRemoved { group: self.group, state },
+            None => Event::HolderChanged { group: self.group },
+        });
     }
 
     /// Changes the role. A leader must do so before it adopts a later term.

@@ -345,3 +345,16 @@ fn transfer_that_overtakes_an_append_needs_no_election() {
     cluster.wait_for_convergence();
     assert_eq!((cluster.statistics.election_count, cluster.statistics.abandoned_count), (0, 0));
 }
+
+#[test]
+fn learner_that_retires_before_its_checkpoint_arrives_reports_its_removal() {
+    let mut cluster = Cluster::start();
+    cluster.intercept = |frame| frame.contains(|it| matches!(it, GroupMessage::Stream(_)));
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.run_for(from_ms(100));
+    assert_eq!(cluster.get_role(3), Some(Role::Staging));
+    assert!(cluster.nodes[3].is_replica_tracked);
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[]));
+    cluster.wait_until(from_ms(1000), |cluster| cluster.get_role(3).is_none());
+    assert!(!cluster.nodes[3].is_replica_tracked, "no event followed the removal");
+}

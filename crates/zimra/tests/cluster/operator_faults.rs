@@ -285,7 +285,6 @@ fn new_host_starts_after_its_fixed_key_is_corrected() {
 
 #[test]
 #[ignore = "takes minutes: cargo test -p zimra --test cluster repeated_rolling -- --ignored"]
-#[should_panic(expected = "503")]
 fn repeated_rolling_restarts_show_users_no_error() {
     let environment = create_three_host_cluster();
     let mut hosts = BTreeMap::from_iter((1..).zip(start_healthy_hosts::<3>(&environment)));

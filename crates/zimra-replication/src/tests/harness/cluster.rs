@@ -38,6 +38,8 @@ pub(crate) struct Node {
     pub(crate) pending_proposals: BTreeSet<ProposalId>,
     /// Whether a read was refused at the holder, so that `Event::Readable` is owed.
     is_readable_owed: bool,
+    /// Whether the replica existed at the last event that makes a core look for it.
+    pub(crate) is_replica_tracked: bool,
 }
 
 #[derive(Default)]
@@ -98,6 +100,7 @@ impl Cluster {
             paused_until: MonotonicTime(0),
             pending_proposals: BTreeSet::new(),
             is_readable_owed: false,
+            is_replica_tracked: false,
         };
         Self {
             now: MonotonicTime(0),
@@ -364,10 +367,12 @@ impl Cluster {
             Event::Readable { .. } => self.nodes[node].is_readable_owed = false,
             Event::ReplicaInstalled { .. } => self.statistics.installation_count += 1,
             Event::SuspicionChanged { .. } => self.statistics.suspicion_change_count += 1,
-            Event::LeaseReleased { .. }
-            | Event::HolderChanged { .. }
+            Event::HolderChanged { .. }
             | Event::MembershipChanged { .. }
-            | Event::ReplicaRemoved { .. } => {}
+            | Event::ReplicaRemoved { .. } => {
+                self.nodes[node].is_replica_tracked = engine.get_status(GROUP).is_some();
+            }
+            Event::LeaseReleased { .. } => {}
         }
     }
 
