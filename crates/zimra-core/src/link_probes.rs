@@ -114,14 +114,22 @@ impl LinkProbes {
     }
 
     /// A satellite that sends nothing at all has failed or is paused, which the engine detects.
+    /// The burst itself may silence a slow link, so that takes a whole `CHECK_LEAD` to tell.
     async fn is_burst_late(&self, satellite: SatelliteId, size_bytes: usize) -> bool {
         let start = self.worker.get_time().monotonic;
         if self.is_burst_timely(satellite, size_bytes).await {
             return false;
         }
-        self.worker.timers.sleep_until(start + 2 * ATTEMPT_MARGIN).await;
-        let now = self.worker.get_time().monotonic;
-        !self.sender.calls.borrow().router.peers.is_silent(now, satellite, now - start)
+        let mut check_at = start + 2 * ATTEMPT_MARGIN;
+        while check_at < start + CHECK_LEAD {
+            self.worker.timers.sleep_until(check_at).await;
+            let now = self.worker.get_time().monotonic;
+            if !self.sender.calls.borrow().router.peers.is_silent(now, satellite, now - start) {
+                return true;
+            }
+            check_at = now + BURST_TIMEOUT;
+        }
+        false
     }
 
     async fn is_burst_timely(&self, satellite: SatelliteId, size_bytes: usize) -> bool {
