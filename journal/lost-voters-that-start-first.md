@@ -18,6 +18,7 @@ because the operator must stop the satellites that a recovery does not reach.
 |---|---|
 | Waiting for all satellites, or all but one host | One or two dead satellites would keep every cell from restarting. |
 | A tombstone with the recovery's commit position | Returning voters would delete their replicas, even if the survivor had died before it made a copy. |
+| A recovery names the arbiters that later restarts need, such as those that it reached | Host X is recovered alone, and names its own satellites. X stops, Y is recovered alone, and X starts while Y is down. X's disks equal those after a plain restart, so it would serve. One of the two histories must then lose acknowledged writes: X's new ones (this bug) or Y's (core5-4). Y's recovery cannot be refused, because X may be destroyed. `voters_of_a_replaced_recovery_that_start_alone_elect_no_holder` has that case. |
 | A list of recoveries in `cluster.toml` | It works only if the operator copies the file to the lost hosts first. |
 
 **Tests.** `lost_voters_that_start_first_elect_no_holder` and `arbiter_without_a_replica_keeps_the_lost_voters_from_electing_a_holder` fail without the fix.
@@ -25,7 +26,7 @@ The tester's script lost 0 of 388 messages. `recovery_on_good_disks_does_not_nee
 It became one test with a surviving voter and one with half of the arbiters.
 
 **Cost.** When all three voters restart while more than half of the arbiters are down, the cell waits for them, or for `zimra recover`. So does a cluster that was recovered on one
-of three hosts and restarts there, which 0.4.0 served: that host cannot tell whether a later recovery on another has replaced it (recovery-from-before-a-recovery.md). A forced recovery that reaches no
+of three hosts and restarts there, which 0.4.0 served: that host cannot tell whether a later recovery on another has replaced it (recovery-from-before-a-recovery.md). So the promise that a group recovers once its own voters have returned holds only with half of the arbiters. It conflicts with keeping the writes after a forced recovery, and waiting loses nothing. A forced recovery that reaches no
 majority takes 0.7 s longer. If its survivor dies before it has made a copy, returning voters need another `zimra recover`.
 
 **Open,** by the argument above: half of the arbiters or more were lost, and start before all others. `lost_majority_that_starts_first_elects_no_holder` is expected to fail.

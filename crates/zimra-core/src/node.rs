@@ -11,9 +11,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
-use zimra_protocol::admin::{CoreRequest, ReplicaFilter, ReplicaStatus};
+use zimra_protocol::admin::{CoreRequest, LeaseEvent, ReplicaFilter, ReplicaStatus};
+use zimra_protocol::api::ServerFrame;
 use zimra_protocol::codec::{self, DecodeError};
-use zimra_protocol::{Error, GroupId, LogRecord, MonotonicTime, Now, SatelliteId, WorkerAddress};
+use zimra_protocol::{
+    Error, GroupId, LogOperation, LogRecord, MonotonicTime, Now, SatelliteId, WorkerAddress,
+};
 use zimra_replication::{Engine, GroupStatus};
 use zimra_service::{Service, SharedState};
 use zimra_social::CellState;
@@ -25,7 +28,7 @@ use crate::creation::Creation;
 use crate::groups::Groups;
 use crate::handlers::Handlers;
 use crate::host::WorkerHost;
-use crate::io::{Input, Outputs};
+use crate::io::{Input, Job, Outputs};
 use crate::leases::Leases;
 use crate::link_probes::{LinkProbes, SLOW_LINK_DURATION};
 use crate::placement::Placer;
@@ -440,6 +443,14 @@ impl NodeCore {
 // no crate that a core runs keeps an `Rc` in a thread-local variable.
 #[expect(unsafe_code, reason = "see the comment above")]
 unsafe impl Send for NodeCore {}
+
+// No type in the signature of a public method, or of a method of `Outputs`, can hold an `Rc`.
+const _: () = {
+    const fn require_send<T: Send>() {}
+    require_send::<(CoreConfig, LogRecord, Input, Slowdown, Round, ReplicaFilter)>();
+    require_send::<(DecodeError, ReplicaStatus, GroupStatus, CellState)>();
+    require_send::<(ServerFrame, Error, LogOperation, Job, LeaseEvent)>();
+};
 
 impl Drop for NodeCore {
     fn drop(&mut self) {

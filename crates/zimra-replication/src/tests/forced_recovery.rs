@@ -151,6 +151,16 @@ fn later_of_two_recoveries_overwrites_the_earlier_one() {
     }
 }
 
+/// Their disks equal those of a group that was recovered once, on a minority, and merely restarts.
+#[test]
+fn voters_of_a_replaced_recovery_that_start_alone_elect_no_holder() {
+    let mut cluster = start_recovered_twice(&[], 0);
+    [1, 5, 6].into_iter().for_each(|node| cluster.crash(node));
+    [0, 3, 4].into_iter().for_each(|node| cluster.restart(node));
+    cluster.run_for(from_ms(15_000));
+    assert_eq!(cluster.find_readable(), None, "the voters of the first recovery serve");
+}
+
 #[test]
 fn recovery_from_before_the_previous_recovery_counts_both() {
     let cluster = start_recovered_twice(&[7], 0);

@@ -399,3 +399,34 @@ fn write_of_a_holder_that_shares_its_host_is_acknowledged_by_the_other_host() {
     cluster.run_for(from_ms(1000));
     assert_eq!(cluster.count_commands(2), Some(2));
 }
+
+/// Returns the number of commands that the group loses, or `None` if it stays unavailable, when
+/// nodes 0 and 1 are rolled back to before one write. Node 2 loses power `delay_ms` after that write.
+fn count_losses_of_two_old_disks(delay_ms: u64) -> Option<usize> {
+    let mut cluster = Cluster::start();
+    cluster.run_for(from_ms(1000));
+    let operation_counts = [0, 1].map(|node| cluster.count_operations(node));
+    cluster.write(0, 0);
+    let command_count = cluster.count_commands(0).unwrap();
+    cluster.run_for(from_ms(delay_ms));
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster.run_for(from_ms(1000));
+    cluster.panics_on_violation = false;
+    (0..2).for_each(|node| cluster.restart_with_old_disk(node, operation_counts[node]));
+    cluster.restart(2);
+    cluster.run_for(from_ms(5000));
+    Some(command_count - cluster.count_commands(cluster.find_readable()?)?)
+}
+
+#[test]
+fn write_that_the_third_voter_has_survives_two_old_disks() {
+    assert_eq!(count_losses_of_two_old_disks(1000), Some(0));
+}
+
+/// All disks equal those after a power loss just before the write, from which the group must recover.
+#[test]
+#[should_panic(expected = "the group serves without an acknowledged write")]
+fn loss_of_both_copies_of_a_write_is_detected() {
+    let is_safe = count_losses_of_two_old_disks(0).is_none_or(|count| count == 0);
+    assert!(is_safe, "the group serves without an acknowledged write");
+}

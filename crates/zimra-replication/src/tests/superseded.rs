@@ -285,3 +285,22 @@ fn host_restored_with_two_voters_waits_for_the_hosts_of_the_current_voters() {
     assert_eq!(cluster.statistics.election_count, 0);
     cluster.heal_and_check().unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the shard waits for a forced recovery")]
+fn shard_recovers_from_one_bad_disk_beside_a_voter_without_its_first_entry() {
+    let mut cluster = Cluster::new(4, Config::default(), 1);
+    cluster.is_fixed = true;
+    cluster.heal();
+    cluster.wait_until(from_ms(2000), |cluster| cluster.statistics.election_count == 1);
+    let holder = (0..3).find(|&node| cluster.get_role(node) == Some(Role::Holder)).unwrap();
+    cluster.crash((holder + 1) % 3);
+    cluster.wait_until(from_ms(2000), |cluster| cluster.is_readable(holder));
+    cluster.write(holder, 0);
+    cluster.nodes[(holder + 2) % 3].disk.operations.clear();
+    (0..4).for_each(|node| cluster.crash(node));
+    cluster.run_for(from_ms(1000));
+    cluster.restart_all();
+    let has_holder = cluster.run_until(from_ms(30_000), |it| it.find_readable().is_some());
+    assert!(has_holder, "the shard waits for a forced recovery");
+}
