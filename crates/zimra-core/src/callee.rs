@@ -191,6 +191,10 @@ impl Callee {
                         break self.forward_call(holder.satellite, caller, route, body);
                     }
                     Resolution::Remote(_) | Resolution::Absent => {
+                        if !self.groups.is_accepting_replicas() {
+                            let notice = PeerMessage::DecliningReplicas;
+                            self.worker.send_message(caller.address, caller.priority, &notice);
+                        }
                         (None, Err(ErrorCode::NotHolder.into()))
                     }
                 };

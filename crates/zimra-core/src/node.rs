@@ -401,6 +401,7 @@ impl NodeCore {
                     self.update_replica_acceptance();
                     self.clients.announce_slow_link();
                 }
+                PeerMessage::DecliningReplicas => calls.router.peers.record_declining(now, from),
                 PeerMessage::ExpectedPeers(satellites) => {
                     calls.router.expected_peers.extend(satellites)
                 }

@@ -37,6 +37,8 @@ pub(crate) enum PeerMessage<'a> {
     LinkBurst(MonotonicTime, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The receiver's bursts have shown that its link cannot carry the sender's cells.
     SlowLink,
+    /// Precedes a `NotHolder` from a satellite that holders skip in their placements.
+    DecliningReplicas,
 }
 
 /// A satellite, and the lease that it is believed to hold. The greater one is newer.

@@ -8,6 +8,8 @@ use zimra_protocol::{MonotonicTime, SatelliteId};
 /// How long a satellite that did not answer is tried last, unless it replies or returns a later
 /// attempt. Other frames also come from one that receives nothing.
 const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
+/// How long a satellite is assumed to decline replicas after it has said so.
+const DECLINING_DURATION: Duration = Duration::from_secs(10);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
 
@@ -16,6 +18,7 @@ struct Peer {
     last_frame_at: Option<MonotonicTime>,
     last_reply_at: Option<MonotonicTime>,
     unresponsive_until: MonotonicTime,
+    declining_until: MonotonicTime,
     /// When this peer may next be sent the list of recent peers.
     next_peer_list_at: MonotonicTime,
 }
@@ -29,6 +32,16 @@ impl Peers {
     /// Returns false for a while after a timeout, unless `satellite` has replied since.
     pub(crate) fn is_responsive(&self, now: MonotonicTime, satellite: SatelliteId) -> bool {
         self.by_satellite.get(&satellite).is_none_or(|peer| peer.unresponsive_until <= now)
+    }
+
+    /// Returns whether a holder would place a replica on `satellite`, as far as is known here.
+    pub(crate) fn is_usable(&self, now: MonotonicTime, satellite: SatelliteId) -> bool {
+        self.is_responsive(now, satellite)
+            && self.by_satellite.get(&satellite).is_none_or(|peer| peer.declining_until <= now)
+    }
+
+    pub(crate) fn record_declining(&mut self, now: MonotonicTime, satellite: SatelliteId) {
+        self.by_satellite.entry(satellite).or_default().declining_until = now + DECLINING_DURATION;
     }
 
     /// Returns whether `satellite` has sent no frame for `duration`.

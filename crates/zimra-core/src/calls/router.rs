@@ -142,12 +142,15 @@ impl Router {
         }
         let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
         // A cell's holder replaces voters that are silent. It also replaces those that decline
-        // replicas, which only a whole pass of failed guesses suggests.
+        // replicas, which only a whole pass of failed guesses suggests. Each substitute that
+        // declines them too says so, which moves the search on.
         let voters = &entry.candidates[..3];
         if let (Target::Cell(cell), 1..) = (target, guess_count)
             && (!voters.iter().any(is_responsive) || guess_count / GUESS_ORDER.len() % 2 == 1)
         {
-            let is_usable = |satellite| !voters.contains(&satellite) && is_responsive(&satellite);
+            let is_usable = |satellite| {
+                !voters.contains(&satellite) && self.peers.is_usable(now.monotonic, satellite)
+            };
             return self.schedule.select_voters(cell, now.wall, is_usable)[index % voters.len()];
         }
         let scheduled = entry.candidates[index % entry.candidates.len()];

@@ -181,6 +181,27 @@ fn learner_of_a_failed_holder_delays_no_request() {
 }
 
 #[test]
+fn call_finds_a_cell_whose_next_eight_owners_are_draining() {
+    let cluster = &mut start_cluster();
+    let (cell, frame) = build_sign_up();
+    let tenures = Vec::from_iter(cluster.schedule.list_tenures(cell, cluster.get_time()).take(8));
+    let address = WorkerAddress { satellite: tenures[0].owner, worker: 0 };
+    let _connection = cluster.open_connection(address, frame);
+    run_for(cluster, Duration::from_secs(1));
+    for tenure in &tenures {
+        cluster.add_condition(tenure.owner, Condition::Draining, 6 * FAULT_DURATION);
+    }
+    run_for(cluster, tenures[1].start - cluster.get_time() + Duration::from_secs(5));
+    let holder = find_cell_holder(cluster).unwrap();
+    assert!(tenures.iter().all(|tenure| tenure.owner != holder));
+
+    let (_, mut frames) = cluster.open_connection(address, build_sign_up().1);
+    run_for(cluster, Duration::from_millis(1800));
+    let frame = frames.try_recv();
+    assert!(matches!(frame, Ok(ServerFrame::Response { result: Ok(_), .. })), "{frame:?}");
+}
+
+#[test]
 fn failovers_under_congestion_break_no_promise() {
     use FaultKind::{CpuShortage, Cutoff, Kill, LinkThrottle, Pause};
     let fault_count = assert_seeds_pass(12, |parameters| {
