@@ -17,9 +17,6 @@ status request that spans a handoff does not miss them.
 **Cost.** Every archive holder starts one worker with its process, connects to its peers, and scans their version keys. A holder that restarts
 while a peer is down copies from the other, but stays unconfirmed until the peer returns.
 
-**Remaining window.** A holder that acknowledges a batch, loses its disk and is compared again before either peer has stored that batch, all within
-the batch's 5 s, lacks it until the partition's next batch or audit. The other two have it.
-
 **Tests.** `archive/tests/reconciliation.rs`, above all `holders_that_restart_empty_or_old_in_turn_lose_nothing` and
 `corrupt_store_is_reset_and_repaired_without_a_call`, which fail without the comparison.
 On real processes, `replacing_every_host_as_fast_as_the_status_permits_loses_nothing` gets 503 for the history without it.

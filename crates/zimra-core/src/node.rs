@@ -481,6 +481,7 @@ async fn execute_admin_request(
     match request {
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
         CoreRequest::Archive { cell } => service.archive_cell(cell).await,
+        CoreRequest::RecoverArchive { cell } => service.recover_archive(cell).await,
         CoreRequest::Suspend { account, is_suspended, key } => {
             service.suspend_account(account, is_suspended, key).await
         }

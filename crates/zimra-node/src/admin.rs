@@ -127,9 +127,9 @@ impl Admin {
     fn forward_request(&mut self, requester: Requester, request: CoreRequest) {
         let layout = self.satellite.cluster.get_worker_layout();
         let index = match &request {
-            CoreRequest::Import { cell, .. } | CoreRequest::Archive { cell } => {
-                cell.select_worker(layout)
-            }
+            CoreRequest::Import { cell, .. }
+            | CoreRequest::Archive { cell }
+            | CoreRequest::RecoverArchive { cell } => cell.select_worker(layout),
             CoreRequest::ForceRecovery { group, .. } => group.select_worker(layout),
             CoreRequest::Suspend { .. } => 0,
         };

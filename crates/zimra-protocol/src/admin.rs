@@ -61,6 +61,9 @@ pub enum CoreRequest {
     /// Archives the records of `cell` that are due, without waiting for its next inspection. Any
     /// worker of any satellite routes it.
     Archive { cell: CellId },
+    /// Replaces the archived records of `cell` of which every copy is lost with tombstones, or fails
+    /// with `NotFound` if there are none. Any worker of any satellite routes it.
+    RecoverArchive { cell: CellId },
 }
 
 /// How an operator names an account.

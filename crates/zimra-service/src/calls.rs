@@ -21,6 +21,7 @@ pub enum CellCall {
     Import(ImportBatch),
     Archive(archive::CellCall),
     ArchiveDueRecords,
+    ReplaceLostRecords,
 }
 
 /// The reply to a [`CellCall`].

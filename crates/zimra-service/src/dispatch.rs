@@ -134,6 +134,10 @@ impl Service {
             CellCall::ArchiveDueRecords => {
                 archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)
             }
+            CellCall::ReplaceLostRecords => {
+                let replacement = Box::pin(archive::replace_lost_records(self, cell));
+                replacement.await.map(|()| CellReply::Archived)
+            }
             CellCall::Import(batch) => {
                 // An empty handle marks a deleted account.
                 if batch.accounts.iter().any(|account| account.handle.is_empty()) {
@@ -174,6 +178,12 @@ impl Service {
     /// Archives the records of `cell` that are due. It runs on any worker.
     pub async fn archive_cell(&self, cell: CellId) -> Result<(), Error> {
         self.host.call_cell(cell, CellCall::ArchiveDueRecords, IMPORT_OPTIONS).await.map(drop)
+    }
+
+    /// Replaces the archived records of `cell` of which every copy is lost with tombstones, or fails
+    /// with `NotFound` if there are none. It runs on any worker.
+    pub async fn recover_archive(&self, cell: CellId) -> Result<(), Error> {
+        self.host.call_cell(cell, CellCall::ReplaceLostRecords, IMPORT_OPTIONS).await.map(drop)
     }
 
     /// Suspends or reinstates an account, once for each `key`. It runs on any worker.

@@ -110,16 +110,38 @@ pub(crate) struct RecoverArguments {
 impl RecoverArguments {
     pub(crate) async fn run(self) -> Result<()> {
         let admin = self.cluster.create_admin_client()?;
-        let cell = self.cell.find_cell(admin.get_cluster())?.map(GroupName::Cell);
+        let cell = self.cell.find_cell(admin.get_cluster())?;
         let shard = self.directory_shard.map(GroupName::DirectoryShard);
-        let name = cell.or(shard).expect("the argument group is required");
+        let name = cell.map(GroupName::Cell).or(shard).expect("the argument group is required");
         ensure!(
             self.accept_data_loss,
             "recovering {name} without all of its replicas can lose acknowledged writes: restart \
              the satellites that `zimra status` lists as unreachable, or pass --accept-data-loss"
         );
-        admin.force_recovery(name, Duration::from_secs(self.timeout.into())).await?;
-        println!("Recovered {name}.");
+        let timeout = Duration::from_secs(self.timeout.into());
+        let is_recovered = admin.force_recovery(name, timeout).await?;
+        if is_recovered {
+            println!("Recovered {name}.");
+        }
+        if let Some(cell) = cell {
+            // The archive's holders may have been lost with the replicas, and not run yet.
+            let timeout = if is_recovered { Duration::ZERO } else { timeout };
+            match admin.recover_archive(cell, timeout).await {
+                Ok(true) => {
+                    println!("Recovered the archive of {name}. Its lost records read as deleted.");
+                    return Ok(());
+                }
+                Ok(false) => {}
+                Err(error) if is_recovered => println!(
+                    "Its archive was not checked ({error:#}). Repeat this command once the lost \
+                     satellites run again, on any disk."
+                ),
+                Err(error) => {
+                    return Err(error.context(format!("cannot check the archive of {name}")));
+                }
+            }
+        }
+        ensure!(is_recovered, "{name} is available and needs no recovery");
         if shard.is_some() {
             println!("It permits new cells once the lost satellites run again, on any disk.");
         }

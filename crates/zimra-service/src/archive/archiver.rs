@@ -246,7 +246,8 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
     let audit_period =
         audit::find_due_period(service, &*service.host.read_cell(id.cell)?, id.number);
     let is_any_size_due = audit_period.is_some() || inspection.is_continuation;
-    let mut has_more = get_partition(service, id)?.sealed_batch.is_some();
+    let previous = get_partition(service, id)?;
+    let mut has_more = previous.sealed_batch.is_some();
     if !has_more
         && let Some((manifest, is_full)) = plan_due_batch(service, id, is_any_size_due).await?
     {
@@ -261,12 +262,17 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
         archive_sealed_batch(service, id).await?;
     }
     let partition = get_partition(service, id)?;
+    // A holder that lost its disk just after its acknowledgement may have compared its store with
+    // the others before they had the batch. The next batch or a probe finds that out.
+    let has_new_batch = inspection.is_continuation || partition.version != previous.version;
     // An audit follows the last batch of old records, but a tail may exceed its size for any time.
     match audit_period {
         Some(period) if !has_more || partition.tail_bytes > MAX_TAIL_BYTES => {
             audit::start_audit(service, id, period)
         }
-        _ if !has_more && partition.is_under_replicated => audit::start_probe(service, id),
+        _ if !has_more && (partition.is_under_replicated || has_new_batch) => {
+            audit::start_probe(service, id)
+        }
         _ => {}
     }
     Ok(has_more)
@@ -308,7 +314,12 @@ async fn plan_due_batch(
     }
     let account_bytes = read_cell()?.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;
     let due_bytes = if is_any_size_due { 1 } else { account_bytes.max(MIN_DUE_BYTES) };
-    let is_due = plan.is_full || plan.size_bytes >= due_bytes || !plan.manifest.erasures.is_empty();
+    // The first batch after a forced recovery tells the holders which batches are lost.
+    let follows_recovery = plan.manifest.base_version < read_cell()?.streams.get_version_floor();
+    let is_due = plan.is_full
+        || plan.size_bytes >= due_bytes
+        || !plan.manifest.erasures.is_empty()
+        || follows_recovery;
     Ok(is_due.then_some((plan.manifest, plan.is_full)))
 }
 
@@ -329,7 +340,11 @@ async fn archive_sealed_batch(service: &Service, partition: PartitionId) -> Resu
     spare_call.as_mut().now_or_never();
     let mut acknowledgements =
         FuturesUnordered::from_iter(calls).filter(|result| std::future::ready(result.is_ok()));
-    if acknowledgements.by_ref().take(2).count().await < 2 {
+    let copy_count = acknowledgements.by_ref().take(2).count().await;
+    if copy_count == 0 {
+        partition.warn_of_no_holder();
+    }
+    if copy_count < 2 {
         return Err(ErrorCode::Unavailable.into());
     }
     let reply_times = holders.map(|holder| estimate_reply_time(service, service.address, holder));

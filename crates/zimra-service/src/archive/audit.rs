@@ -79,6 +79,9 @@ async fn check_holders(
     let replies = join_all(calls).await;
     let failed_holders = (0..).zip(&replies).filter(|(_, reply)| reply.is_err());
     let failed_holders = Vec::from_iter(failed_holders.map(|(index, _)| index));
+    if failed_holders.len() == replies.len() {
+        id.warn_of_no_holder();
+    }
     let is_under_replicated = !failed_holders.is_empty();
     if is_under_replicated != partition.is_under_replicated {
         let command = TrimBatch { partition: id.number, version, is_under_replicated };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Error, ErrorCode, JobPool, Priority, SatelliteId, StoreError};
 use zimra_social::define_requests;
-use zimra_social::streams::{Manifest, Record, RecordId, StreamId};
+use zimra_social::streams::{Manifest, Record, RecordId, RecordRange, StreamId};
 
 use super::holder::{Batch, Holder, HolderError, VersionPage};
 use super::key_index::IndexedKey;
@@ -82,6 +82,30 @@ pub struct FindErasures {
     pub(super) versions: Range<u64>,
 }
 
+/// Compares the holder's copy with `version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeCopy {
+    pub(super) partition: PartitionId,
+    pub(super) version: u64,
+}
+
+/// The result of [`ProbeCopy`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyState {
+    pub(super) stored_version: u64,
+    pub(super) has_version: bool,
+    /// Whether the holder can supply a batch that follows the version.
+    pub(super) has_next_batch: bool,
+}
+
+/// Returns the parts of `ranges` that no batch up to `version` has. The holder must have `version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindMissingRecords {
+    pub(super) partition: PartitionId,
+    pub(super) version: u64,
+    pub(super) ranges: Vec<RecordRange>,
+}
+
 define_requests! {
     Archive: WorkerCall -> WorkerReply {
         WriteBatch -> (),
@@ -93,6 +117,8 @@ define_requests! {
         PushedRecords -> (),
         ListPartitions -> VersionPage,
         FindErasures -> Option<Manifest>,
+        ProbeCopy -> CopyState,
+        FindMissingRecords -> Vec<RecordRange>,
     }
 }
 
@@ -106,6 +132,8 @@ pub(crate) async fn handle_worker_call(
         | WorkerCall::FindKey(FindKey { partition, .. })
         | WorkerCall::AuditPartition(AuditPartition { partition, .. })
         | WorkerCall::FindErasures(FindErasures { partition, .. })
+        | WorkerCall::ProbeCopy(ProbeCopy { partition, .. })
+        | WorkerCall::FindMissingRecords(FindMissingRecords { partition, .. })
         | WorkerCall::ReadBatches(ReadBatches { partition, .. }) => partition,
         WorkerCall::ListPartitions(ref call) => {
             return list_partitions(service, call).await.map(WorkerReply::ListPartitions);
@@ -179,6 +207,21 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
         WorkerCall::FindErasures(FindErasures { partition, versions }) => holder
             .read_partition(partition, 0, |stored| stored.find_erasures(versions))
             .map(WorkerReply::FindErasures),
+        WorkerCall::ProbeCopy(ProbeCopy { partition, version }) => holder
+            .read_partition(partition, 0, |stored| {
+                Ok(CopyState {
+                    stored_version: stored.get_version()?,
+                    has_version: stored.has_version(version)?,
+                    has_next_batch: stored.has_next_batch(version)?,
+                })
+            })
+            .map(WorkerReply::ProbeCopy),
+        WorkerCall::FindMissingRecords(FindMissingRecords { partition, version, ranges }) => holder
+            .read_partition(partition, version, |stored| {
+                let find_suffix = |range| stored.find_missing_suffix(range, version).transpose();
+                ranges.into_iter().filter_map(find_suffix).collect()
+            })
+            .map(WorkerReply::FindMissingRecords),
         // Any intact batch is valid, so holders with damage in different batches repair each other.
         WorkerCall::ReadBatches(ReadBatches { partition, version }) => holder
             .read_partition(partition, 0, |stored| stored.read_intact_batches(version, STEP_BYTES))

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use zimra_social::streams::{Record, RecordId, RecordRange, StreamId};
+use zimra_social::streams::{Manifest, Record, RecordId, RecordRange, StreamId};
 
 use super::holder::{Batch, HolderError, StoredPartition};
 use super::layout::{Entry, decode_value, encode_entry};
@@ -57,6 +57,58 @@ impl StoredPartition<'_> {
         Ok(records)
     }
 
+    /// Returns the records of `range` that no batch up to `version` has. A stream is archived in
+    /// ascending order, so they are a suffix.
+    pub(super) fn find_missing_suffix(
+        &self,
+        range: RecordRange,
+        version: u64,
+    ) -> Result<Option<RecordRange>, HolderError> {
+        let RecordRange { stream, mut first, last: mut missing } = range;
+        if self.has_record((stream, missing), version)? {
+            return Ok(None);
+        }
+        while first < missing {
+            let middle = first.midpoint(missing);
+            if self.has_record((stream, middle), version)? {
+                first = middle + 1;
+            } else {
+                missing = middle;
+            }
+        }
+        Ok(Some(RecordRange { first, ..range }))
+    }
+
+    /// Returns whether a batch up to `version` has the record. Releases up to 0.4.0 emptied only the
+    /// manifest of a lost batch; its chunks do not count, because no repair copies them.
+    fn has_record(&self, id: RecordId, version: u64) -> Result<bool, HolderError> {
+        for chunk in self.read_record_chunks(id)? {
+            let key = self.partition.build_manifest_key(chunk.version);
+            if chunk.version <= version
+                && self.get_value::<Manifest>(&key)?.is_some_and(|it| !it.ranges.is_empty())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the stored chunks of `manifest` without their records.
+    pub(super) fn build_empty_chunks(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<Entry>, HolderError> {
+        let mut entries = Vec::new();
+        for &range in &manifest.ranges {
+            let chunks = self.read_chunks(range)?.into_iter();
+            entries.extend(chunks.filter(|it| it.version == manifest.version).map(|chunk| {
+                let key = self.partition.build_chunk_key((range.stream, chunk.first_sequence));
+                encode_entry(key, &Chunk { records: Vec::new(), ..chunk })
+            }));
+        }
+        Ok(entries)
+    }
+
     /// Returns the chunks of `batch`, whose records must match its manifest.
     pub(super) fn build_chunk_entries(&self, Batch { manifest, records }: &Batch) -> Vec<Entry> {
         let (mut entries, mut remainder) = (Vec::new(), records.as_slice());
@@ -78,9 +130,7 @@ impl StoredPartition<'_> {
     pub(super) fn build_erased_entries(&self, ids: &[RecordId]) -> Result<Vec<Entry>, HolderError> {
         let mut erased_chunks = BTreeMap::new();
         for &(stream, sequence) in ids {
-            let mut chunks =
-                self.read_chunks(RecordRange { stream, first: sequence, last: sequence })?;
-            chunks.retain(|chunk| sequence - chunk.first_sequence < chunk.records.len() as u64);
+            let chunks = self.read_record_chunks((stream, sequence))?;
             if chunks.is_empty() {
                 return Err(HolderError::Damaged);
             }
@@ -91,6 +141,14 @@ impl StoredPartition<'_> {
         }
         let encode_chunk = |(id, chunk)| encode_entry(self.partition.build_chunk_key(id), &chunk);
         Ok(erased_chunks.into_iter().map(encode_chunk).collect())
+    }
+
+    /// Returns the intact chunks that hold one record.
+    fn read_record_chunks(&self, (stream, sequence): RecordId) -> Result<Vec<Chunk>, HolderError> {
+        let mut chunks =
+            self.read_chunks(RecordRange { stream, first: sequence, last: sequence })?;
+        chunks.retain(|chunk| sequence - chunk.first_sequence < chunk.records.len() as u64);
+        Ok(chunks)
     }
 
     /// Returns the intact chunks that may overlap `range`, oldest first. A corrupt chunk is skipped,

@@ -4,8 +4,8 @@
 //! have checksums, so a lost or corrupt record is detected when it is read. The partition's version
 //! then drops to 0: it answers no further read, and repair overwrites it batch by batch.
 
-use std::collections::BTreeSet;
-use std::ops::{ControlFlow, Range};
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use serde::de::DeserializeOwned;
@@ -14,7 +14,7 @@ use zimra_protocol::{KeyValueStore, StoreError, WriteKind, codec};
 use zimra_social::streams::{Manifest, Record};
 
 use super::PartitionId;
-use super::layout::{Entry, decode_value, encode_entry, verify_value};
+use super::layout::{decode_value, encode_entry, verify_value};
 use super::reconciliation::Confirmation;
 use crate::steps::STEP_BYTES;
 
@@ -39,6 +39,8 @@ pub struct VersionPage {
 pub(super) enum HolderError {
     #[error("the archive partition has version {stored}, expected at least {required}")]
     Stale { stored: u64, required: u64 },
+    #[error("the archive partition follows another forced recovery after version {fork}")]
+    Diverged { fork: u64 },
     #[error("the archive partition has a missing or corrupt entry")]
     Damaged,
     #[error("the records of the batch do not match its manifest")]
@@ -113,6 +115,29 @@ impl Holder {
         StoredPartition { store: &**store, partition }.write_batch(batch)
     }
 
+    /// Like [`Self::write_batch`] for a batch from another holder. If the batch is on another branch,
+    /// that holder has all of it, so this one returns to the fork instead, and copies from there.
+    pub(super) fn copy_batch(
+        &self,
+        partition: PartitionId,
+        batch: &Batch,
+    ) -> Result<ControlFlow<()>, HolderError> {
+        let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
+        let stored = StoredPartition { store: &**store, partition };
+        let fork = match stored.write_batch(batch) {
+            Err(HolderError::Diverged { fork }) => fork,
+            result => return result.map(ControlFlow::Continue),
+        };
+        let (stored_version, manifest) = (stored.get_version()?, &batch.manifest);
+        if stored_version < manifest.version {
+            let mut entries =
+                stored.build_void_entries(fork, stored_version, manifest.base_version)?;
+            entries.push(encode_entry(partition.build_version_key(), &fork));
+            store.write_batch(entries, WriteKind::Erasure)?;
+        }
+        Ok(ControlFlow::Break(()))
+    }
+
     /// Invalidates the data that `error` shows to be wrong.
     pub(super) fn discard_damage(
         &self,
@@ -170,11 +195,17 @@ impl StoredPartition<'_> {
         Ok(batches)
     }
 
+    /// Returns whether the batch that follows `version` is stored and intact.
+    pub(super) fn has_next_batch(&self, version: u64) -> Result<bool, HolderError> {
+        match self.read_next_batch(version) {
+            Err(HolderError::Damaged) => Ok(false),
+            result => Ok(result?.is_some()),
+        }
+    }
+
     /// Rebuilds the batch after `version` from the current records, so it has no erased payload.
     fn read_next_batch(&self, version: u64) -> Result<Option<Batch>, HolderError> {
-        let first_key = self.partition.build_manifest_key(version.saturating_add(1));
-        let last_key = self.partition.build_manifest_key(u64::MAX);
-        match self.scan_values::<Manifest>(&first_key, &last_key, 1)?.pop() {
+        match self.scan_manifests(version.saturating_add(1)..=u64::MAX, 1)?.pop() {
             Some(manifest) if manifest.base_version <= version => {
                 let records = self.read_records(&manifest.list_ids().collect::<Vec<_>>())?;
                 Ok(Some(Batch { manifest, records }))
@@ -197,37 +228,23 @@ impl StoredPartition<'_> {
             encode_entry(self.partition.build_version_key(), &manifest.version),
             encode_entry(self.partition.build_manifest_key(manifest.version), manifest),
         ];
-        if stored_version > manifest.base_version {
-            entries.extend(self.build_void_manifests(manifest.base_version, stored_version)?);
+        let has_lost_batches = stored_version > manifest.base_version;
+        entries.extend(self.build_erased_entries(&manifest.erasures)?);
+        if has_lost_batches {
+            let fork = manifest.base_version;
+            entries.extend(self.build_void_entries(fork, stored_version, fork)?);
         }
         entries.extend(self.build_chunk_entries(batch));
         entries.extend(self.build_index_entries(batch));
-        entries.extend(self.build_erased_entries(&manifest.erasures)?);
-        // A batch that overwrites a lost one leaves that one's text to be purged.
-        let may_overwrite_text = stored_version > manifest.base_version;
-        let is_erasure = !manifest.erasures.is_empty() || may_overwrite_text;
+        if has_lost_batches {
+            // A new chunk replaces the empty one with its key.
+            let mut unique_entries = BTreeMap::new();
+            unique_entries.extend(entries);
+            entries = Vec::from_iter(unique_entries);
+        }
+        let is_erasure = !manifest.erasures.is_empty() || has_lost_batches;
         let kind = if is_erasure { WriteKind::Erasure } else { WriteKind::Update };
         Ok(self.store.write_batch(entries, kind)?)
-    }
-
-    /// Empties the manifests after `base_version`, whose batches the cell lost in a forced recovery.
-    /// Its new batches overwrite their records, which a scrub would otherwise take for damage.
-    fn build_void_manifests(
-        &self,
-        base_version: u64,
-        last_version: u64,
-    ) -> Result<Vec<Entry>, HolderError> {
-        let build_key = |version| self.partition.build_manifest_key(version);
-        let manifests =
-            self.scan_values(&build_key(base_version + 1), &build_key(last_version), usize::MAX)?;
-        let lost_ids = BTreeSet::from_iter(manifests.iter().flat_map(Manifest::list_ids));
-        let entries = manifests.into_iter().map(|mut manifest: Manifest| {
-            // The cell repeats the erasures of the records that it has kept.
-            manifest.erasures.retain(|id| !lost_ids.contains(id));
-            manifest.ranges.clear();
-            encode_entry(build_key(manifest.version), &manifest)
-        });
-        Ok(entries.collect())
     }
 
     /// Returns the first manifest within `versions` that has erasures.
@@ -236,9 +253,7 @@ impl StoredPartition<'_> {
         mut versions: Range<u64>,
     ) -> Result<Option<Manifest>, HolderError> {
         while !versions.is_empty() {
-            let [first_key, last_key] =
-                [versions.start, versions.end - 1].map(|it| self.partition.build_manifest_key(it));
-            match self.scan_values::<Manifest>(&first_key, &last_key, 1)?.pop() {
+            match self.scan_manifests(versions.start..=versions.end - 1, 1)?.pop() {
                 Some(manifest) if manifest.erasures.is_empty() => {
                     versions.start = manifest.version + 1
                 }
@@ -268,7 +283,29 @@ impl StoredPartition<'_> {
 
     fn require_version(&self, required: u64) -> Result<u64, HolderError> {
         let stored = self.get_version()?;
-        if stored >= required { Ok(stored) } else { Err(HolderError::Stale { stored, required }) }
+        if stored < required {
+            return Err(HolderError::Stale { stored, required });
+        }
+        self.find_fork(required, stored)?
+            .map_or(Ok(stored), |fork| Err(HolderError::Diverged { fork }))
+    }
+
+    /// Returns whether the partition has every batch up to `version`.
+    pub(super) fn has_version(&self, version: u64) -> Result<bool, HolderError> {
+        match self.require_version(version) {
+            Err(HolderError::Stale { .. } | HolderError::Diverged { .. }) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    pub(super) fn scan_manifests(
+        &self,
+        versions: RangeInclusive<u64>,
+        limit: usize,
+    ) -> Result<Vec<Manifest>, HolderError> {
+        let [first_key, last_key] =
+            [*versions.start(), *versions.end()].map(|it| self.partition.build_manifest_key(it));
+        self.scan_values(&first_key, &last_key, limit)
     }
 
     pub(super) fn get_value<T: DeserializeOwned>(

@@ -13,6 +13,7 @@
 
 mod archiver;
 mod audit;
+mod branches;
 mod calls;
 mod capacity;
 mod chunks;
@@ -20,6 +21,7 @@ mod holder;
 mod key_index;
 mod layout;
 mod lost_erasures;
+mod lost_records;
 mod memory_store;
 mod placement;
 mod prefetch;
@@ -36,6 +38,7 @@ pub(crate) use archiver::{archive_due_records, handle_lease_acquired, handle_lea
 pub(crate) use calls::{IndexMatch, WorkerCall, WorkerReply, handle_worker_call};
 pub(crate) use capacity::{check_append_capacity, check_write_capacity};
 pub(crate) use holder::Holder;
+pub(crate) use lost_records::replace_lost_records;
 pub use memory_store::MemoryStore;
 pub use placement::select_first_archive_shard;
 pub(crate) use prefetch::prefetch_ranges;
@@ -52,6 +55,7 @@ pub(crate) struct WorkerState {
     archiver: Archiver,
     auditing_partitions: RefCell<BTreeSet<PartitionId>>,
     repairing_partitions: RefCell<BTreeSet<PartitionId>>,
+    replacement_lock: futures::lock::Mutex<()>,
     push_waiters: RefCell<prefetch::Waiters>,
     batch_count: Cell<u64>,
     record_count: Cell<u64>,

@@ -76,7 +76,12 @@ impl Repair<'_> {
         let (source, batches) = replies.filter_map(std::future::ready).next().await?;
         let batch_count = batches.len() as u64;
         let write_batches = run_holder_job(service, Some(partition), move |holder| {
-            batches.iter().try_for_each(|batch| holder.write_batch(partition, batch))
+            for batch in &batches {
+                if holder.copy_batch(partition, batch)?.is_break() {
+                    break;
+                }
+            }
+            Ok(())
         });
         write_batches.await.ok()?.ok()?;
         service.archive.repaired_batch_count.update(|count| count + batch_count);

@@ -32,7 +32,7 @@ pub(super) async fn read_changes(
             state.streams.get_last_sequence(StreamKey::Changes(owner))
         };
         let previous_position = position;
-        for (_, old_changes) in search_records(service, owner, position, last_sequence).await? {
+        for old_changes in search_records(service, owner, position, last_sequence).await? {
             changes.extend(old_changes.list_changes(owner, position).take_while(is_requested));
             position = changes.last().map_or(position, |change| change.position);
         }
@@ -49,30 +49,33 @@ async fn search_records(
     owner: AccountKey,
     position: u64,
     last_sequence: u64,
-) -> Result<Vec<(u64, OldChanges)>, Error> {
+) -> Result<Vec<OldChanges>, Error> {
     let (mut first, mut last) = (1, last_sequence);
     while first + SAMPLE_COUNT < last {
         let samples = (first..last).step_by((last - first).div_ceil(SAMPLE_COUNT) as usize);
         for (sequence, changes) in read_records(service, owner, samples.map(|it| it..=it)).await? {
-            if changes.get_last_position() <= position {
+            // A cursor from before a lost record has expired.
+            if changes.is_none_or(|changes| changes.get_last_position() <= position) {
                 first = sequence + 1;
             } else {
                 last = last.min(sequence);
             }
         }
     }
-    read_records(service, owner, [first..=last + SAMPLE_COUNT]).await
+    let records = read_records(service, owner, [first..=last.max(first) + SAMPLE_COUNT]).await?;
+    Ok(records.into_iter().filter_map(|(_, changes)| changes).collect())
 }
 
+/// A record has no changes if the archive has lost it.
 async fn read_records(
     service: &Service,
     owner: AccountKey,
     ranges: impl IntoIterator<Item = RangeInclusive<u64>>,
-) -> Result<Vec<(u64, OldChanges)>, Error> {
+) -> Result<Vec<(u64, Option<OldChanges>)>, Error> {
     let ranges = Vec::from_iter(ranges.into_iter().map(|it| (StreamKey::Changes(owner), it)));
     let records = service.read_ranges(owner.cell, &ranges).await?.into_iter().flatten();
     let changes = records.map(|(sequence, record)| {
-        let changes = codec::decode(record.get_payload().unwrap_or_default());
+        let changes = record.get_payload().map(codec::decode).transpose();
         Ok((sequence, changes.map_err(|it| Error::new(ErrorCode::Internal, it.to_string()))?))
     });
     changes.collect()

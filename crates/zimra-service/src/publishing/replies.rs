@@ -55,7 +55,8 @@ pub struct ReadReplyLinks {
 /// The result of [`ReadReplyLinks`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplyLinks {
-    replies: Vec<PostKey>,
+    /// `None` for a link that the archive has lost.
+    replies: Vec<Option<PostKey>>,
     total_count: u32,
     recovery_count: u8,
 }
@@ -74,8 +75,7 @@ pub(super) async fn read_reply_links(
     let sequences = skipped_count + 1..=skipped_count + check_limit(count)? as u64;
     let total_count = service.restore_reply_list(parent).await? as u32;
     let records = service.read_records(StreamKey::Replies(parent), sequences).await?;
-    let replies =
-        records.iter().filter_map(|(_, record)| ReplyLink::decode_reply(record)).collect();
+    let replies = records.iter().map(|(_, record)| ReplyLink::decode_reply(record)).collect();
     Ok(ReplyLinks { replies, total_count, recovery_count })
 }
 
@@ -134,7 +134,7 @@ async fn scan_replies(
             links = service.call_cell(parent.author.cell, call).await?;
         }
         let keys = links.replies.iter().take(compute_round_length(limit, round) as usize);
-        let keys = keys.map(|&key| (!blocked.contains(&key.author)).then_some(key));
+        let keys = keys.map(|&key| key.filter(|key| !blocked.contains(&key.author)));
         let bodies = fetch_replies(service, reader, items.len(), keys).await?;
         links.replies.drain(..bodies.len());
         for body in bodies {

@@ -10,7 +10,7 @@ use zimra_protocol::{AccountKey, PostKey, Timestamp};
 
 use crate::messaging::EraseMessage;
 use crate::publishing::DeletePost;
-use crate::streams::{RecordId, Streams};
+use crate::streams::{RecordId, StreamKey, Streams};
 use crate::{CellState, Command, Effects, Table};
 
 /// The ranges of archive versions that belong to no batch of the cell's log.
@@ -41,10 +41,19 @@ pub struct RepeatErasures {
     pub now: Timestamp,
 }
 
+/// Deletes those of `ids` that are messages or posts, as their senders would.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteRecords {
+    /// The records.
+    pub ids: Vec<RecordId>,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
 pub(super) fn record_lost_batches(streams: &mut Streams) {
     let end = streams.get_version_floor();
     let archived = streams.list_partitions().filter_map(|(number, partition)| {
-        let version = partition.sealed_batch.as_ref().map_or(partition.version, |it| it.version);
+        let version = partition.get_last_version();
         (version > 0).then_some((number, version + 1))
     });
     for (number, start) in Vec::from_iter(archived) {
@@ -64,15 +73,29 @@ pub(super) fn repeat_erasures(
     if versions.end < end {
         ends.insert((partition, versions.end), end);
     }
-    for (stream, sequence) in erasures {
-        let command: Command = match stream.to_conversation(state.cell) {
-            Some(conversation) => EraseMessage { conversation, sequence, now }.into(),
+    delete_records(state, DeleteRecords { ids: erasures, now }, effects);
+}
+
+pub(super) fn delete_records(
+    state: &mut CellState,
+    DeleteRecords { ids, now }: DeleteRecords,
+    effects: &mut Effects,
+) {
+    for (stream, sequence) in ids {
+        let (key, command): (_, Command) = match stream.to_conversation(state.cell) {
+            Some(conversation) => {
+                (conversation.into(), EraseMessage { conversation, sequence, now }.into())
+            }
             None if stream.is_post_list() => {
                 let author = AccountKey { cell: state.cell, index: stream.owner };
-                DeletePost(PostKey { author, sequence: sequence as u32 }).into()
+                let post = PostKey { author, sequence: sequence as u32 };
+                (StreamKey::Posts(author), DeletePost(post).into())
             }
             None => continue,
         };
-        state.dispatch_command(command, effects).expect("no deletion is refused");
+        // A recovery may have lost the record too, and no holder could apply its erasure.
+        if state.streams.has_record(key, sequence) {
+            state.dispatch_command(command, effects).expect("no deletion is refused");
+        }
     }
 }

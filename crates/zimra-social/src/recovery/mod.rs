@@ -10,12 +10,14 @@
 
 mod announcements;
 mod lost_batches;
+mod lost_records;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 pub(crate) use announcements::apply_notices;
 pub use announcements::{AnnounceRecovery, Announcements, RecoveryNotice};
-pub use lost_batches::{LostBatches, RepeatErasures};
+pub use lost_batches::{DeleteRecords, LostBatches, RepeatErasures};
+pub use lost_records::ReserveVersions;
 
 use crate::checkpoint::checkpoint_fields;
 use crate::streams::{RecordId, StreamId, StreamKey};
@@ -121,6 +123,8 @@ define_requests! {
     Recovery: Command -> Outcome {
         RepeatErasures -> (),
         AnnounceRecovery -> (),
+        ReserveVersions -> Option<RangeInclusive<u64>>,
+        DeleteRecords -> (),
     }
 }
 
@@ -137,6 +141,13 @@ pub(crate) fn apply_command(
         Command::RepeatErasures(command) => {
             lost_batches::repeat_erasures(state, command, effects);
             Outcome::RepeatErasures(())
+        }
+        Command::ReserveVersions(command) => {
+            Outcome::ReserveVersions(lost_records::reserve_versions(&mut state.streams, command))
+        }
+        Command::DeleteRecords(command) => {
+            lost_batches::delete_records(state, command, effects);
+            Outcome::DeleteRecords(())
         }
     }
 }

@@ -26,7 +26,8 @@ use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
 pub use audits::{Audit, RecordAudit};
 pub use key::{StreamId, StreamKey};
 pub use partition::{
-    BatchPlan, Command, Manifest, Outcome, Partition, RecordRange, SealBatch, TrimBatch,
+    BatchPlan, Command, MAX_BATCH_RECORDS, Manifest, Outcome, Partition, RecordRange, SealBatch,
+    TrimBatch,
 };
 pub use record::{Body, Record, RecordRef};
 pub use reply_lists::{EvictReplyLists, RestoreReplyList, build_header_record};

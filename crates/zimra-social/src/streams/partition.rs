@@ -16,7 +16,7 @@ use super::{
 use crate::{PREFETCH_BATCH_LENGTH, Shared, define_requests};
 
 /// Bounds the time for which trimming a batch occupies a worker.
-const MAX_BATCH_RECORDS: usize = 2048;
+pub const MAX_BATCH_RECORDS: usize = 2048;
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
 /// Microseconds since the Unix epoch fit in this many bits until the year 2540.
 const VERSION_TIME_BITS: u32 = 54;
@@ -61,6 +61,11 @@ impl Manifest {
         Timestamp(self.version % (1 << VERSION_TIME_BITS))
     }
 
+    /// Returns the lowest version of a batch that follows the next forced recovery after `version`.
+    pub fn get_next_floor(version: u64) -> u64 {
+        (version | ((1 << VERSION_TIME_BITS) - 1)).saturating_add(1)
+    }
+
     /// Lists the ids of the new records.
     pub fn list_ids(&self) -> impl Iterator<Item = RecordId> {
         self.ranges.iter().flat_map(|range| range.list_ids())
@@ -80,6 +85,13 @@ pub struct Partition {
     pub tail_bytes: usize,
     /// The batch that is sealed but not trimmed.
     pub sealed_batch: Option<Shared<Manifest>>,
+}
+
+impl Partition {
+    /// Returns the version of the sealed batch, or else that of the last trimmed one.
+    pub(crate) fn get_last_version(&self) -> u64 {
+        self.sealed_batch.as_ref().map_or(self.version, |batch| batch.version)
+    }
 }
 
 /// A candidate for a partition's next batch.
@@ -142,8 +154,17 @@ impl Streams {
         self.erasures.range((first, 0)..=(last, u64::MAX)).map(|(id, ())| *id)
     }
 
+    /// Lists the streams of `partition`, each with its archived sequence number. An evicted reply list
+    /// is included while its header is in the tail; an archived header follows its list's records.
+    pub(crate) fn list_archived_ends(&self, partition: u32) -> impl Iterator<Item = RecordId> {
+        let tails = self.tails.list_tails(StreamId::get_range(StreamId::list_owners(partition)));
+        tails.flat_map(|tail| {
+            self.list_evicted_ends(tail).chain([(tail.stream, tail.get_archived_sequence())])
+        })
+    }
+
     /// Returns a number above the version of every batch from before the last forced recovery.
-    pub(crate) fn get_version_floor(&self) -> u64 {
+    pub fn get_version_floor(&self) -> u64 {
         u64::from(self.gaps.count_recoveries()) << VERSION_TIME_BITS
     }
 

@@ -8,7 +8,8 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, IdempotencyKey, PostKey, Timestamp, codec};
 
-use super::{Body, Record, StreamId, StreamKey, Streams};
+use super::tail::{EvictedHeader, Tail};
+use super::{Body, Record, RecordId, StreamId, StreamKey, Streams};
 
 /// The lists of an author's newest posts with replies, which are never evicted.
 const RETAINED_LIST_COUNT: usize = 16;
@@ -79,6 +80,19 @@ impl Streams {
             .map(|(sequence, _)| PostKey { author, sequence })
             .take(MAX_EVICTIONS_PER_AUTHOR)
             .collect()
+    }
+
+    /// Lists the evicted reply lists whose headers are records of `tail`, each with its length.
+    pub(super) fn list_evicted_ends(&self, tail: Tail) -> impl Iterator<Item = RecordId> {
+        let author = AccountKey { cell: self.cell, index: tail.stream.owner };
+        let has_headers = tail.stream == StreamKey::ReplyHeaders(author).to_id();
+        let records = has_headers.then(|| tail.list_records(0..=u64::MAX)).into_iter().flatten();
+        records.filter_map(move |(_, record)| {
+            let sequence = record.idempotency_key.as_ref()?.get_time_ms()? as u32;
+            let stream = StreamKey::Replies(PostKey { author, sequence });
+            let header: EvictedHeader = codec::decode(record.get_payload()?).ok()?;
+            self.get_tail(stream).is_none().then_some((stream.to_id(), header.record_count.into()))
+        })
     }
 
     pub(super) fn evict_reply_lists(&mut self, command: &EvictReplyLists) {

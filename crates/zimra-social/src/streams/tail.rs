@@ -32,7 +32,7 @@ impl Header {
 /// The header of a reply list whose records are all archived.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct EvictedHeader {
-    record_count: u32,
+    pub(super) record_count: u32,
     watermarks: Watermarks,
 }
 

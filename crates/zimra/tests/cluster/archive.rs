@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
-use crate::harness::{Environment, copy_directory, wait_until};
-use crate::http::{Conversation, User, resume_cluster};
+use crate::harness::{Environment, LAGOS, copy_directory, wait_until};
+use crate::http::{Conversation, User, get_text, resume_cluster};
 
 pub(crate) fn list_satellite_directories(environment: &Environment) -> Vec<PathBuf> {
     let status = environment.get_status("");
@@ -103,4 +104,35 @@ fn archive_holders_whose_syncs_or_reads_fail_are_repaired() {
     send_until("the store is replaced", &|| archive.with_extension("corrupt").exists());
     send_until("the holder is repaired", &has_three_copies);
     conversation.check_history(&user);
+}
+
+#[test]
+fn recover_replaces_the_batches_that_every_holder_has_lost() {
+    let environment = Environment::new();
+    environment.extend_profile("archive_tail_age_s = 0");
+    let server = environment.start_cluster("");
+    let directories = list_satellite_directories(&environment);
+    let mut user = User::sign_up(&server, "alice");
+    let archive_post = |user: &User, text: &str| {
+        let post = user.post("/v1/posts", text, json!({"text": text.repeat(1000)}));
+        wait_until("three holders have the post", || find_archives(&directories, text).len() == 3);
+        format!("/v1/posts/{}", get_text(&post, "post_id"))
+    };
+    let lost_path = archive_post(&user, "lost-post");
+    // A second batch proves that the cell has trimmed the first.
+    archive_post(&user, "second-post");
+    server.stop(Signal::TERM);
+    find_archives(&directories, "lost-post").iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    let server = environment.start_cluster("");
+    user.set_terminal(&server);
+    wait_until("the cell is served", || {
+        user.send_request("GET", "/v1/accounts/me", "", Value::Null).0 == 200
+    });
+    assert_eq!(user.send_request("GET", &lost_path, "", Value::Null).0, 503);
+
+    environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
+    let new_path = archive_post(&user, "new-post");
+    environment.expect_success("status --wait-healthy");
+    assert_eq!(user.send_request("GET", &lost_path, "", Value::Null).0, 404);
+    assert!(get_text(&user.get(&new_path), "text").starts_with("new-post"));
 }

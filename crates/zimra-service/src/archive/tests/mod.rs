@@ -2,6 +2,7 @@
 
 mod capacity;
 mod inspections;
+mod lost_records;
 mod reconciliation;
 
 use std::collections::BTreeMap;

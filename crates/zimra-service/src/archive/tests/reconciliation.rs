@@ -60,6 +60,21 @@ fn holder_copies_from_one_peer_but_is_confirmed_only_by_both() {
 }
 
 #[test]
+fn holder_that_is_emptied_after_its_acknowledgement_is_repaired_at_once() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_at_audit("first");
+    chat.send_request(&chat.build_send(&"second".repeat(1000))).unwrap();
+    while chat.count_copies("second") < 3 {
+        cluster.advance_time(Duration::from_millis(5));
+    }
+    // The holder stays confirmed, as after a comparison that preceded its peers' writes.
+    chat.edit_store(0, Entries::clear);
+    cluster.advance_time(Duration::from_secs(1));
+    assert_eq!(chat.count_copies("second"), 3);
+}
+
+#[test]
 fn empty_holders_of_a_new_cluster_confirm_one_another() {
     let cluster = create_slow_cluster();
     let chat = Chat::new(&cluster);
@@ -197,20 +212,4 @@ fn deletion_that_a_recovery_lost_reaches_the_holder_that_missed_it() {
     cluster.advance_time(AUDIT_TIME);
     assert_eq!((chat.count_copies("secret"), chat.count_copies("kept")), (0, 3));
     assert!(!chat.get_partition().is_under_replicated);
-}
-
-#[test]
-#[should_panic(expected = "the partition never archives again")]
-fn partition_archives_again_after_every_copy_of_a_batch_is_lost() {
-    let cluster = create_cluster();
-    let chat = Chat::new(&cluster);
-    chat.archive_texts(&["first"]);
-    let old_entries = chat.edit_store(0, |entries| entries.clone());
-    chat.archive_texts(&["lost"]);
-    chat.edit_store(0, |entries| *entries = old_entries);
-    (1..3).for_each(|index| chat.edit_store(index, Entries::clear));
-    cluster.prepare_forced_recovery(chat.user.key.cell)();
-    chat.send_request(&chat.build_send("new")).unwrap();
-    cluster.advance_time(4 * AUDIT_TIME);
-    assert_eq!(chat.get_partition().tail_bytes, 0, "the partition never archives again");
 }

@@ -1,0 +1,252 @@
+//! Batches that the cell has lost in a forced recovery, and those that every holder has lost.
+
+use zimra_protocol::PostId;
+use zimra_protocol::api::{PageQuery, PostRequest, SyncPosition};
+
+use super::*;
+
+impl Chat<'_> {
+    /// Archives the records of `write`, and then destroys every copy of their batches.
+    fn lose_batches<T>(&self, write: impl FnOnce() -> T) -> T {
+        let old_entries = self.edit_store(0, |entries| entries.clone());
+        let result = write();
+        self.archive_texts(&[]);
+        self.keep_one_store(old_entries);
+        result
+    }
+
+    fn keep_one_store(&self, kept_entries: Entries) {
+        self.edit_store(0, |entries| *entries = kept_entries);
+        (1..3).for_each(|index| self.edit_store(index, Entries::clear));
+    }
+
+    fn replace_disks_in_turn(&self) {
+        for index in 0..3 {
+            assert!(!self.get_partition().is_under_replicated);
+            self.edit_store(index, Entries::clear);
+            self.cluster.advance_time(AUDIT_TIME);
+        }
+    }
+
+    /// Runs a prepared forced recovery, and keeps the lease off the archive holders.
+    fn recover_cell(&self, recover_cell: impl FnOnce()) {
+        recover_cell();
+        self.move_lease();
+    }
+
+    fn recover_archive(&self) -> Result<(), ErrorCode> {
+        let service = self.cluster.get_holder(self.user.key.cell);
+        self.cluster.block_on(service.recover_archive(self.user.key.cell)).map_err(|it| it.code)
+    }
+
+    fn create_post(&self, reply_to: Option<PostId>) -> PostId {
+        self.cluster.advance_time(Duration::from_millis(50));
+        match self.user.execute(PostRequest::CreatePost { text: "post".into(), reply_to }) {
+            Ok(Response::Post(post, _)) => post.decode().unwrap().post_id,
+            result => panic!("expected a post, got {result:?}"),
+        }
+    }
+
+    fn count_replies(&self, post_id: PostId) -> usize {
+        let page = PageQuery { cursor: None, limit: 10 };
+        match self.user.execute(PostRequest::ListReplies { post_id, page }) {
+            Ok(Response::Posts(page)) => page.items.len(),
+            result => panic!("expected posts, got {result:?}"),
+        }
+    }
+}
+
+#[test]
+fn partition_archives_again_after_every_copy_of_a_batch_is_lost() {
+    for is_cell_recovered in [false, true] {
+        let cluster = create_cluster();
+        let chat = Chat::new(&cluster);
+        chat.archive_texts(&["first"]);
+        let post_id = chat.lose_batches(|| {
+            chat.archive_texts(&["lost", "lost"]);
+            chat.create_post(None)
+        });
+        chat.send_request(&chat.build_send("new")).unwrap();
+        if is_cell_recovered {
+            cluster.prepare_forced_recovery(chat.user.key.cell)();
+        }
+        cluster.advance_time(AUDIT_TIME);
+        assert_eq!(chat.read_history(), Err(ErrorCode::Unavailable));
+
+        assert_eq!(chat.recover_archive(), Ok(()));
+        assert_eq!(chat.read_history().unwrap(), "first - - new");
+        assert_eq!(chat.user.execute(PostRequest::GetPost { post_id }), Err(ErrorCode::NotFound));
+        chat.archive_texts(&[]);
+        chat.assert_three_equal_copies();
+        assert_eq!(chat.read_history().unwrap(), "first - - new");
+        assert_eq!(chat.recover_archive(), Err(ErrorCode::NotFound));
+    }
+}
+
+#[test]
+fn recovery_replaces_no_batch_that_a_silent_or_damaged_holder_has() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let mut entries = chat.edit_store(0, |entries| entries.clone());
+    entries.retain(|key, _| key[1] != b'v');
+    chat.keep_one_store(entries);
+    chat.set_reachable_holders(&[1, 2]);
+    assert_eq!(chat.recover_archive(), Err(ErrorCode::Unavailable));
+    chat.set_reachable_holders(&[0, 1, 2]);
+    assert!(chat.recover_archive().is_err());
+    cluster.advance_time(AUDIT_TIME);
+    assert_eq!(chat.read_history().unwrap(), "first");
+}
+
+#[test]
+fn interrupted_recoveries_replace_many_batches() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let cell = chat.user.key.cell;
+    chat.archive_texts(&["first"]);
+    chat.lose_batches(|| {
+        let posts = vec!["text".into(); 9000];
+        let account =
+            ImportedAccount { index: 2, handle: "carol".into(), posts, ..Default::default() };
+        let batch = ImportBatch { accounts: vec![account], ..ImportBatch::default() };
+        cluster.block_on(cluster.get_holder(cell).import_batch(cell, batch)).unwrap();
+    });
+    for duration_ms in (50..1000).step_by(25) {
+        cluster.get_holder(cell).spawn_task(async move |service| {
+            let _ = crate::archive::replace_lost_records(&service, cell).await;
+        });
+        cluster.advance_time(Duration::from_millis(duration_ms));
+        chat.move_lease();
+    }
+    chat.archive_texts(&["new"]);
+    assert!(!chat.get_partition().is_under_replicated);
+    let stream = StreamKey::Posts(AccountKey { cell, index: 2 });
+    for index in 0..3 {
+        chat.set_reachable_holders(&[index]);
+        let records = cluster.block_on(cluster.get_holder(cell).read_records(stream, 1..=9000));
+        assert_eq!(records.unwrap().iter().filter(|it| it.1.get_payload().is_none()).count(), 9000);
+        assert_eq!(chat.read_history().unwrap(), "first new");
+    }
+}
+
+#[test]
+fn lost_events_expire_older_cursors_and_lost_text_leaves_the_list() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let list_conversations = || {
+        let (position, limit) = (SyncPosition::Newest, 10);
+        let list =
+            ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
+        match chat.user.execute(list) {
+            Ok(Response::Conversations(page)) => page,
+            result => panic!("expected conversations, got {result:?}"),
+        }
+    };
+    let archive_with_cursor = |text| {
+        let stream = chat.user.subscribe(None);
+        (0..3).for_each(|_| chat.archive_texts(&[text; 100]));
+        stream.take_events().pop().unwrap().cursor
+    };
+    let cursor = archive_with_cursor("first");
+    chat.lose_batches(|| archive_with_cursor("secret"));
+    assert!(format!("{:?}", list_conversations()).contains("secret"));
+    chat.recover_archive().unwrap();
+    assert!(!format!("{:?}", list_conversations()).contains("secret"));
+    let mut stream = chat.user.subscribe(Some(cursor));
+    cluster.advance_time(Duration::from_secs(2));
+    assert_eq!(stream.take_error(), Some(ErrorCode::CursorExpired));
+}
+
+#[test]
+fn evicted_reply_list_is_readable_after_its_records_are_lost() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let post_ids = Vec::from_iter((0..20).map(|_| chat.create_post(None)));
+    chat.archive_texts(&[]);
+    let old_entries = chat.edit_store(0, |entries| entries.clone());
+    post_ids.iter().for_each(|&post_id| _ = chat.create_post(Some(post_id)));
+    let headers = StreamKey::ReplyHeaders(chat.user.key);
+    while cluster.get_state(chat.user.key.cell).streams.get_last_sequence(headers) == 0 {
+        cluster.advance_time(Duration::from_secs(1));
+    }
+    chat.keep_one_store(old_entries);
+    chat.recover_archive().unwrap();
+    assert_eq!(chat.count_replies(post_ids[0]), 0);
+    chat.create_post(Some(post_ids[0]));
+    assert_eq!(chat.count_replies(post_ids[0]), 1);
+}
+
+#[test]
+fn text_of_batches_that_a_recovery_lost_leaves_the_holders() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.archive_texts(&["secret"]);
+    recover_cell();
+    chat.archive_texts(&[]);
+    assert_eq!((chat.count_copies("first"), chat.count_copies("secret")), (3, 0));
+    chat.assert_three_equal_copies();
+}
+
+#[test]
+fn erasure_of_a_record_that_a_recovery_lost_is_not_repeated() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.set_reachable_holders(&[0, 1]);
+    chat.archive_texts(&["lost"]);
+    chat.delete_message(2).unwrap();
+    chat.archive_texts(&[]);
+    chat.edit_store(1, Entries::clear);
+    chat.set_reachable_holders(&[1, 2]);
+    chat.recover_cell(recover_cell);
+    chat.archive_texts(&["second"]);
+    chat.set_reachable_holders(&[0, 1, 2]);
+    chat.archive_texts(&[]);
+    chat.archive_texts(&["third"]);
+    assert!(!chat.get_partition().is_under_replicated);
+}
+
+#[test]
+fn holders_of_the_branch_that_a_second_recovery_abandons_copy_the_other_branch() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let recover_older_replica = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.set_reachable_holders(&[0, 1]);
+    chat.archive_texts(&["second"]);
+    let recover_newer_replica = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.edit_store(1, Entries::clear);
+    chat.set_reachable_holders(&[1, 2]);
+    chat.recover_cell(recover_older_replica);
+    chat.archive_texts(&["abandoned"]);
+    chat.set_reachable_holders(&[0]);
+    chat.recover_cell(recover_newer_replica);
+    cluster.advance_time(AUDIT_TIME);
+    chat.set_reachable_holders(&[0, 1, 2]);
+    chat.archive_texts(&[]);
+    assert_eq!((chat.count_copies("second"), chat.count_copies("abandoned")), (3, 0));
+    chat.replace_disks_in_turn();
+    assert_eq!(chat.read_history().unwrap(), "first second");
+}
+
+#[test]
+fn second_recovery_returns_to_a_branch_that_every_holder_has_discarded() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    chat.send_request(&chat.build_send("common")).unwrap();
+    let recover_older_replica = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.archive_texts(&["discarded"]);
+    let recover_newer_replica = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.recover_cell(recover_older_replica);
+    chat.archive_texts(&[]);
+    chat.recover_cell(recover_newer_replica);
+    assert_eq!(chat.recover_archive(), Ok(()));
+    chat.archive_texts(&[]);
+    chat.replace_disks_in_turn();
+    assert_eq!(chat.read_history().unwrap(), "first common -");
+}

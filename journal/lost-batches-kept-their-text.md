@@ -1,0 +1,17 @@
+# Archive batches that a recovery lost kept their text for good
+
+**Found by** a model reading the code.
+
+**Symptom.** After `zimra recover`, the holders kept messages and posts that the cell no longer knew. Nobody could read them or delete them, not even by deleting the account.
+
+**Cause.** A holder emptied only the manifests of such batches, and only when the partition archived again.
+
+**Fix.** It empties their chunks too, and purges. A recovered cell sends each partition a batch at once, an empty one if necessary.
+
+The first version wrote tombstones. The newest chunk of a number wins, so after a second recovery they would have hidden the valid records of an older batch.
+
+**Cost.** A second recovery from a replica that still has those batches finds them erased ([archive-followed-an-abandoned-recovery.md](archive-followed-an-abandoned-recovery.md)).
+
+**Limits.** Text stays in a partition whose every account was lost, and in batches that 0.4.0 had already abandoned.
+
+**Test.** `text_of_batches_that_a_recovery_lost_leaves_the_holders`.
