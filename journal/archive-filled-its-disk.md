@@ -18,3 +18,7 @@ the write and the marker, or with files of 0.4.0. Nothing then shows that the ba
 **Cost.** One `statvfs` for each archive batch, one 12-byte buffered write for each sync, and one wake-up of an idle satellite every 10 s.
 
 **Tests.** `full_store_refuses_writes_and_opens_for_reads_without_writing` and `start_up_after_a_synced_batch_needs_no_free_space` fail without the fix.
+
+**Open.** `start_up_after_a_crash_during_a_batch_needs_no_free_space` is expected to fail. Without a free block, the unconfirmed batch can only be trusted, dropped or
+rewritten in place. The first loses it if its sync had failed, the second if it had succeeded, and the third if the power fails meanwhile ([failed-syncs.md](failed-syncs.md)). Only a preallocated
+file of the largest batch's size on every satellite would avoid the wait. It was not built, because the log's next write would wait anyway.

@@ -6,7 +6,7 @@
 
 **Cause.** A shard's holders are a function of the configuration, and nothing else took a copy.
 
-**Fix.** Each shard has a fixed spare satellite. A partition's audits record which holder fails, and since when. After two periods the cell also sends
+**Fix.** Each shard has a spare satellite. A partition's audits record which holder fails, and since when. After two periods the cell also sends
 its batches and probes to the spare, which copies the rest by the ordinary repair. Every repair asks the spare too.
 
 **Rejected.** Replacing the holder needs a replicated map that every reader and repair follows, and leaves deleted text on a holder that returns. Counting the spare in
@@ -17,7 +17,10 @@ erasures. A wrong guess came first: that the cell had to probe a failing spare. 
 
 **Cost.** Such a partition keeps four copies for good, because a store cannot drop one. A repair makes one more call.
 
-**Limits.** A spare that is down has no substitute; with three hosts, that is so for a third of the shards when a host is lost. A forced recovery that loses the decision
+**Found later** by a model reviewer: with three hosts, a third of the shards had their spare on the lost host. The spare now depends on the holder that is down, and the cell records that
+holder. `shard_gets_a_third_copy_whichever_of_three_hosts_is_lost` failed before. On three hosts a repair makes one further call.
+
+**Limits.** A spare that is down as well has no substitute. A forced recovery that loses the decision
 leaves the spare's copy without erasures until the outage is recorded again.
 
 **Tests.** `shard_gets_a_third_copy_although_a_holder_never_returns` failed without the fix. It used to assert that the partition is no longer reported; it now erases

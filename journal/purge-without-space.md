@@ -16,3 +16,5 @@ all keys merges with the whole last level.
 
 **Tests.** `store_that_is_larger_than_the_free_space_is_purged_during_writes_and_restarts`, and `copy_resumes_after_its_first_rename_and_never_starts_without_its_new_tree`.
 On real processes, three stores of 200 MiB on one disk with 215 MiB free were purged together under writes. At least 147 MiB stayed free, and all 13,106 other messages read back.
+
+K28 also noted that no test read the files for a deleted preview. `deleted_preview_leaves_the_files_of_a_members_cell` does, and showed no bug.

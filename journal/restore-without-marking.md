@@ -32,6 +32,8 @@ In the first, it must keep the conversation's id valid and give the next message
 leaves no gap. So it does that in the second too, and answers `after=7` with message 8 in both. The request is the same bytes, but in the second
 history its sender has missed two messages. Telling them apart needs a fact from outside the backup, which is what `mark-restored` supplies.
 
+The argument covers sequence numbers. It does not cover account ids, which could be random or depend on the time. That remedy is in the table below.
+
 ## Other remedies (reasoned, none built)
 
 | Remedy | Why not |
@@ -42,4 +44,4 @@ history its sender has missed two messages. Telling them apart needs a fact from
 
 A step 3 that is missed on only some hosts, or undone later, is refused ([values-that-survived-a-restore.md](values-that-survived-a-restore.md)).
 
-**Test.** `id_of_a_lost_account_names_nobody_after_an_unmarked_restore_of_a_snapshot` is expected to fail.
+**Test.** `id_of_a_lost_account_names_nobody_after_an_unmarked_restore_of_a_snapshot` and `..._of_a_backup_of_0_4_0` are expected to fail.

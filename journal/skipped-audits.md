@@ -15,7 +15,7 @@ previous tick, so a late timer skips nothing either. "Differs" rather than "is e
 **K1.** Coverage in a stated time comes from the [verification of the files](latent-disk-damage.md): every byte of the store, at 84 GiB a day,
 with a cursor on disk. A holder that finds damage there now resets and repairs its store without a call. An audit still decodes only 128 KiB
 or one batch, so in a large partition an entry that was already wrong in memory when it was written is found only by a read. Decoding everything
-at the rate of the files was considered and not built: it costs a point lookup for each post.
+at the rate of the files was considered and not built: it costs a point lookup for each post. Such an entry needs faulty memory, which the guarantees exclude.
 
 **Cost.** One small commit for each partition every 10 minutes, and up to 15 bytes of state. A new checkpoint section and a new command.
 

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 use tokio::time::{self, Instant};
 use zimra_protocol::admin::{AdminRequest, CoreRequest};
-use zimra_protocol::{CellId, ErrorCode, GroupId, LeaseNumber, SatelliteId};
+use zimra_protocol::{CellId, ErrorCode, GroupId, LEASES_PER_RECOVERY, LeaseNumber, SatelliteId};
 use zimra_storage::create_directory;
 
 use crate::cluster::write_atomically;
@@ -15,6 +16,15 @@ use crate::maintenance::{POLL_INTERVAL, REQUEST_TIMEOUT};
 use crate::{AdminClient, ClusterStatus, GroupName, GroupStatus};
 
 const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The last recovery of a group from this data directory.
+#[derive(Serialize, Deserialize)]
+struct RecoveryRecord {
+    /// The group's lease number after the recovery, or before it if it is unfinished.
+    lease_number: LeaseNumber,
+    /// The satellite that was asked, until the command has seen the group available.
+    unfinished_on: Option<SatelliteId>,
+}
 
 impl AdminClient {
     /// Recovers the unavailable group `name` from its reachable replicas, which loses the writes
@@ -26,7 +36,10 @@ impl AdminClient {
             return Ok(false);
         }
         let (satellite, group) = require_newest_replica(&status, name)?;
-        let previous_lease_number = self.load_recovery(name).unwrap_or(0);
+        let previous_lease_number = self.load_recovery(name, satellite).unwrap_or(0);
+        // The recovery continues if this process ends.
+        let lease_number = status.find_group(name).map_or(0, |group| group.lease_number);
+        self.save_recovery(name, lease_number.max(previous_lease_number), Some(satellite));
         let request =
             AdminRequest::Core(CoreRequest::ForceRecovery { group, previous_lease_number });
         let is_recovered =
@@ -37,9 +50,7 @@ impl AdminClient {
             self.send_request(satellite, request.clone(), REQUEST_TIMEOUT).await?;
             let status = self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_recovered).await;
             if let Some(group) = status.find_group(name).filter(|group| group.is_available()) {
-                if let Err(error) = self.save_recovery(name, group.lease_number) {
-                    tracing::warn!("{name} is recovered, but that was not recorded: {error:#}");
-                }
+                self.save_recovery(name, group.lease_number, None);
                 return Ok(true);
             }
             ensure!(
@@ -72,14 +83,30 @@ impl AdminClient {
         self.cluster.directory.get_recoveries_directory().join(name.to_string().replace(' ', "-"))
     }
 
-    fn load_recovery(&self, name: GroupName) -> Option<LeaseNumber> {
-        fs::read_to_string(self.get_recovery_path(name)).ok()?.parse().ok()
+    /// Returns a lease number that counts the earlier recoveries, for one that starts on `satellite`.
+    /// An unfinished one counts unless it ran on that satellite, which knows its outcome.
+    fn load_recovery(&self, name: GroupName, satellite: SatelliteId) -> Option<LeaseNumber> {
+        let text = fs::read_to_string(self.get_recovery_path(name)).ok()?;
+        let RecoveryRecord { lease_number, unfinished_on } = serde_json::from_str(&text).ok()?;
+        let is_unknown = unfinished_on.is_some_and(|other| other != satellite);
+        Some(lease_number.saturating_add(if is_unknown { LEASES_PER_RECOVERY } else { 0 }))
     }
 
     /// The next recovery may reach none of the satellites that know of this one.
-    fn save_recovery(&self, name: GroupName, lease_number: LeaseNumber) -> Result<()> {
-        create_directory(&self.cluster.directory.get_recoveries_directory())?;
-        write_atomically(&self.get_recovery_path(name), lease_number.to_string().as_bytes())
+    fn save_recovery(
+        &self,
+        name: GroupName,
+        lease_number: LeaseNumber,
+        unfinished_on: Option<SatelliteId>,
+    ) {
+        let write_record = || {
+            create_directory(&self.cluster.directory.get_recoveries_directory())?;
+            let bytes = serde_json::to_vec(&RecoveryRecord { lease_number, unfinished_on })?;
+            write_atomically(&self.get_recovery_path(name), &bytes)
+        };
+        if let Err(error) = write_record() {
+            tracing::warn!("cannot record the recovery of {name}: {error:#}");
+        }
     }
 }
 

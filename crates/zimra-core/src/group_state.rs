@@ -87,7 +87,7 @@ impl StateMachine for GroupState {
     fn encode_data_loss(&self) -> Option<Bytes> {
         Some(match self {
             Self::Cell(_) | Self::InactiveCell(_) => codec::encode(&Command::SkipLostNumbers),
-            Self::Directory(_) => DirectoryState::encode_registration(true),
+            Self::Directory(_) => DirectoryState::encode_pending_registration(),
         })
     }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use zimra_protocol::{Error, ErrorCode, GroupId, Priority};
 use zimra_service::Service;
 
-use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryKey, DirectoryState};
+use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryState};
 use crate::group_state::GroupState;
 use crate::groups::Groups;
 use crate::proposals::ProposalResult;
@@ -89,13 +89,13 @@ impl Handlers {
     ) -> Result<Option<DirectoryEntry>, Error> {
         let now = self.worker.get_time().monotonic;
         let existing = match self.groups.engine.borrow().read_state(now, group) {
-            Some(GroupState::Directory(state)) => match (state.get_entry(&call.key), &call.key) {
-                (None, DirectoryKey::Cell(_)) if state.is_registration_pending() => {
+            Some(GroupState::Directory(state)) => match state.get_entry(&call.key) {
+                None if state.may_have_lost(&call.key) => {
                     let detail =
                         "the directory shard has not registered its cells after a recovery";
                     return Err(Error::new(ErrorCode::Unavailable, detail));
                 }
-                (entry, _) => entry,
+                entry => entry,
             },
             _ => return Err(ErrorCode::NotHolder.into()),
         };

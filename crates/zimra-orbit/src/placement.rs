@@ -87,13 +87,20 @@ impl Schedule {
         }
     }
 
-    /// Returns the satellite that takes a further copy of archive shard `shard` if one of its own
-    /// stays down. It is on a fourth host if there is one.
-    pub fn get_archive_spare(&self, shard: u16) -> SatelliteId {
+    /// Returns the satellite that takes a further copy of archive shard `shard` if the one at
+    /// `holder_index` stays down. It avoids that one's host, and is on a fourth host if there is one.
+    pub fn get_archive_spare(&self, shard: u16, holder_index: u8) -> SatelliteId {
         let holders = self.get_archive_satellites(shard);
+        let lost_holder = [holders[usize::from(holder_index) % holders.len()]];
         let others = self.get_constellation().list_satellites().filter(|it| !holders.contains(it));
         others
-            .min_by_key(|&it| (self.shares_host(it, &holders), rank_archive_satellite(shard, it)))
+            .min_by_key(|&it| {
+                (
+                    self.shares_host(it, &lost_holder),
+                    self.shares_host(it, &holders),
+                    rank_archive_satellite(shard, it),
+                )
+            })
             .expect("a constellation has more than 3 satellites")
     }
 

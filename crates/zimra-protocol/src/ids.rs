@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// The number of a cell's lease, which is the Raft term of its group.
 pub type LeaseNumber = u64;
 
+/// A lease number divided by this is the number of its group's forced recoveries.
+pub const LEASES_PER_RECOVERY: LeaseNumber = 35_000_000_000_000;
+
 /// A satellite: `plane * slots_per_plane + slot`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SatelliteId(pub u16);

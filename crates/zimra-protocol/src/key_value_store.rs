@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 
+use crate::Timestamp;
+
 /// A failed operation of a [`KeyValueStore`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -20,6 +22,8 @@ pub enum WriteKind {
     Update,
     /// They hold deleted text, which must leave the store's files within its time limit.
     Erasure,
+    /// Like [`Self::Erasure`], with a limit that has run since this wall time.
+    ErasureSince(Timestamp),
 }
 
 /// Receives the key and value of each entry of a range, and may end the scan.

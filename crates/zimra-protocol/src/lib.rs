@@ -31,7 +31,9 @@ pub use cipher::{CursorKind, IdCipher, STRICT_GENERATION_FLAG};
 pub use error::{Error, ErrorCode};
 pub use fair_queue::FairQueue;
 pub use idempotency_key::IdempotencyKey;
-pub use ids::{CellId, GroupId, LeaseNumber, SatelliteId, WorkerAddress, WorkerLayout};
+pub use ids::{
+    CellId, GroupId, LEASES_PER_RECOVERY, LeaseNumber, SatelliteId, WorkerAddress, WorkerLayout,
+};
 pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};

@@ -4,11 +4,11 @@
 //! issued. The time orders two recoveries that had no running satellite in common, and so have the
 //! same count. Terms of up to 250 recoveries stay below 2^53, which JSON clients read exactly.
 
-use zimra_protocol::Timestamp;
+use zimra_protocol::{LEASES_PER_RECOVERY, Timestamp};
 
 use crate::log::Term;
 
-const TERMS_PER_RECOVERY: Term = 35_000_000_000_000;
+const TERMS_PER_RECOVERY: Term = LEASES_PER_RECOVERY;
 const MICROSECONDS_PER_TERM: u64 = 100;
 /// The limit of the time's part, reached in 2077. The terms above it are left to elections.
 const MAX_TIME_TERM_COUNT: Term = 34_000_000_000_000;

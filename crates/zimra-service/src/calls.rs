@@ -22,6 +22,7 @@ pub enum CellCall {
     Archive(archive::CellCall),
     ArchiveDueRecords,
     ReplaceLostRecords,
+    Recovery(recovery::CellCall),
 }
 
 /// The reply to a [`CellCall`].
@@ -34,6 +35,7 @@ pub enum CellReply {
     Imported,
     Archive(archive::CellReply),
     Archived,
+    Recovery(recovery::CellReply),
 }
 
 /// A call to one worker of one satellite.

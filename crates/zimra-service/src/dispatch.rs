@@ -138,6 +138,9 @@ impl Service {
                 let replacement = Box::pin(archive::replace_lost_records(self, cell));
                 replacement.await.map(|()| CellReply::Archived)
             }
+            CellCall::Recovery(call) => {
+                recovery::handle_cell_call(self, cell, call).map(CellReply::Recovery)
+            }
             CellCall::Import(batch) => {
                 // An empty handle marks a deleted account.
                 if batch.accounts.iter().any(|account| account.handle.is_empty()) {

@@ -11,6 +11,7 @@ use crate::{CallOptions, Service};
 
 /// The directory may need a recovery too, which takes an operator.
 const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_secs(1);
+const HANDLE_PAGE_LENGTH: u32 = 2048;
 
 /// A replica of a cell that may have been claimed in the directory.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -29,6 +30,38 @@ define_requests! {
     Recovery: WorkerCall -> WorkerReply {
         ListReplicas -> Vec<CellReplica>,
     }
+}
+
+/// Returns the handles of the accounts that follow this many others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListHandles(u32);
+
+/// The result of [`Service::fetch_handles`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandlePage {
+    /// Account indexes with their handles.
+    pub handles: Vec<(u32, Box<str>)>,
+    /// The position of the next page.
+    pub next_position: Option<u32>,
+}
+
+define_requests! {
+    Recovery: CellCall -> CellReply {
+        ListHandles -> HandlePage,
+    }
+}
+
+pub(crate) fn handle_cell_call(
+    service: &Service,
+    cell: CellId,
+    &CellCall::ListHandles(ListHandles(position)): &CellCall,
+) -> Result<CellReply, Error> {
+    let (state, end) = (service.host.read_cell(cell)?, position.saturating_add(HANDLE_PAGE_LENGTH));
+    let next_position = Some(end).filter(|&end| end < state.get_account_count());
+    Ok(CellReply::ListHandles(HandlePage {
+        handles: state.list_claimed_handles(position..end),
+        next_position,
+    }))
 }
 
 pub(crate) fn handle_worker_call(
@@ -57,6 +90,11 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 }
 
 impl Service {
+    /// Returns a page of the handles that the accounts of `cell` own. The first has `position` 0.
+    pub async fn fetch_handles(&self, cell: CellId, position: u32) -> Result<HandlePage, Error> {
+        self.call_cell(cell, ListHandles(position)).await
+    }
+
     /// Returns the replicas of all workers of `satellite`.
     pub async fn fetch_replicas(&self, satellite: SatelliteId) -> Result<Vec<CellReplica>, Error> {
         let mut replicas = Vec::new();

@@ -1,15 +1,18 @@
-//! Restores the entries of cells that a shard may have lost in a forced recovery.
+//! Restores the entries of cells and handles that a shard may have lost in a forced recovery.
 //!
 //! Safety argument: a claimed cell has replicas on at least two satellites. So once all satellites but
 //! one have listed their replicas, a cell without an entry does not exist. Until then the shard
 //! permits no new cell. Hosts prove nothing, because a cell's voters share them while others are down.
+//! It permits no new handle until every cell that has a reachable replica has listed its own.
 
 use std::cell::Ref;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use zimra_protocol::{Error, ErrorCode, GroupId, Priority, SatelliteId};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, GroupId, Priority, SatelliteId};
 use zimra_service::{CellReplica, Service};
 
 use super::{DirectoryEntry, DirectoryKey, DirectoryState};
@@ -20,6 +23,7 @@ use crate::worker::Worker;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_SATELLITES: usize = 128;
+const MAX_CONCURRENT_CELLS: usize = 16;
 
 pub(crate) struct Registration<'a> {
     pub(crate) worker: &'a Worker,
@@ -34,11 +38,13 @@ impl Registration<'_> {
         while !self.groups.replicas.borrow().served.contains_key(&Target::Directory(self.shard)) {
             self.groups.replica_changed.listen().await;
         }
+        let mut registered_cells = BTreeSet::new();
         while self.get_state().is_some_and(|state| state.is_registration_pending()) {
             let satellites = self.worker.schedule.get_constellation().list_satellites().collect();
             let (replicas, silent) = self.fetch_replicas(satellites).await;
             let is_complete = silent.len() <= 1;
-            let is_committed = self.commit_claims(replicas, is_complete).await.is_ok();
+            let is_committed =
+                self.commit_claims(replicas, is_complete, &mut registered_cells).await.is_ok();
             // The others are asked again only when a silent satellite has returned.
             loop {
                 let time = self.worker.get_time().monotonic + RETRY_INTERVAL;
@@ -75,31 +81,68 @@ impl Registration<'_> {
         (results.into_iter().flatten().flatten().collect(), silent)
     }
 
+    /// `registered_cells` are those whose handles are committed.
     async fn commit_claims(
         &self,
         mut replicas: Vec<CellReplica>,
         is_complete: bool,
+        registered_cells: &mut BTreeSet<CellId>,
     ) -> Result<(), Error> {
         // An inactive replica may have an activation in its log. It is the cell if none is active.
         replicas.retain(|replica| replica.is_active || is_complete);
         replicas.sort_by_key(|replica| (!replica.is_active, replica.group));
         replicas.dedup_by_key(|replica| replica.group);
-        let group = GroupId::Directory(self.shard);
-        let propose_command = |it| self.groups.propose_command(group, it, Priority::Interactive);
-        let claims = {
-            let state = self.get_state().ok_or(ErrorCode::NotHolder)?;
-            Vec::from_iter(replicas.into_iter().filter_map(|replica| {
-                let GroupId::Cell { cell, attempt } = replica.group else { return None };
-                let key = DirectoryKey::Cell(cell);
-                let shard = key.select_shard(self.worker.cluster.directory_shard_count);
-                (shard == self.shard && state.get_entry(&key).is_none())
-                    .then(|| DirectoryState::encode_claim(&key, DirectoryEntry::Attempt(attempt)))
-            }))
-        };
-        try_join_all(claims.into_iter().map(propose_command)).await?;
-        if is_complete {
-            propose_command(DirectoryState::encode_registration(false)).await?;
+        let (mut claims, mut cells) = (Vec::new(), BTreeSet::new());
+        for replica in replicas {
+            let GroupId::Cell { cell, attempt } = replica.group else { continue };
+            claims.push((DirectoryKey::Cell(cell), DirectoryEntry::Attempt(attempt)));
+            cells.extend((replica.is_active && !registered_cells.contains(&cell)).then_some(cell));
+        }
+        self.insert_entries(claims).await?;
+        let registrations = stream::iter(cells.clone())
+            .map(async |cell| self.register_handles(cell).await.map(|()| cell));
+        let results: Vec<_> = registrations.buffer_unordered(MAX_CONCURRENT_CELLS).collect().await;
+        registered_cells.extend(results.into_iter().flatten());
+        if !cells.is_subset(registered_cells) {
+            return Err(ErrorCode::Unavailable.into());
+        }
+        let key =
+            if is_complete { DirectoryKey::Registration } else { DirectoryKey::RegisteredHandles };
+        let entry = DirectoryEntry::Registration { is_pending: false };
+        self.propose_command(DirectoryState::encode_claim(&key, entry)).await
+    }
+
+    async fn register_handles(&self, cell: CellId) -> Result<(), Error> {
+        let mut next_position = Some(0);
+        while let Some(position) = next_position {
+            let page = self.service.fetch_handles(cell, position).await?;
+            let claims = page.handles.into_iter().map(|(index, handle)| {
+                (DirectoryKey::Handle(handle), DirectoryEntry::Account(AccountKey { cell, index }))
+            });
+            self.insert_entries(claims.collect()).await?;
+            next_position = page.next_position;
         }
         Ok(())
+    }
+
+    /// Commits those of `entries` that belong to this shard and are missing, in their order.
+    async fn insert_entries(
+        &self,
+        mut entries: Vec<(DirectoryKey, DirectoryEntry)>,
+    ) -> Result<(), Error> {
+        {
+            let state = self.get_state().ok_or(ErrorCode::NotHolder)?;
+            let shard_count = self.worker.cluster.directory_shard_count;
+            entries.retain(|(key, _)| {
+                key.select_shard(shard_count) == self.shard && state.get_entry(key).is_none()
+            });
+        }
+        let claims = entries.iter().map(|(key, entry)| DirectoryState::encode_claim(key, *entry));
+        try_join_all(claims.map(|claim| self.propose_command(claim))).await.map(drop)
+    }
+
+    async fn propose_command(&self, command: Bytes) -> Result<(), Error> {
+        let group = GroupId::Directory(self.shard);
+        self.groups.propose_command(group, command, Priority::Interactive).await.map(drop)
     }
 }

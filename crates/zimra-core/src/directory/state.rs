@@ -15,6 +15,8 @@ pub(crate) enum DirectoryKey {
     Handle(Box<str>),
     /// Exists once the shard has had a forced recovery.
     Registration,
+    /// Exists once the handles of all known cells are registered after the last forced recovery.
+    RegisteredHandles,
 }
 
 impl DirectoryKey {
@@ -51,6 +53,14 @@ impl DirectoryState {
             == Some(DirectoryEntry::Registration { is_pending: true })
     }
 
+    /// Returns whether `key` may have had an entry that a forced recovery lost, and that the
+    /// registration is going to restore.
+    pub(crate) fn may_have_lost(&self, key: &DirectoryKey) -> bool {
+        self.is_registration_pending()
+            && (matches!(key, DirectoryKey::Cell(_))
+                || self.get_entry(&DirectoryKey::RegisteredHandles).is_none())
+    }
+
     pub(crate) fn list_cells(&self) -> Vec<GroupId> {
         // Cells sort before handles, so no handle is visited.
         let cells = self.entries.iter().map_while(|entry| match entry {
@@ -62,8 +72,11 @@ impl DirectoryState {
         cells.collect()
     }
 
-    pub(crate) fn encode_registration(is_pending: bool) -> Bytes {
-        Self::encode_claim(&DirectoryKey::Registration, DirectoryEntry::Registration { is_pending })
+    pub(crate) fn encode_pending_registration() -> Bytes {
+        Self::encode_claim(
+            &DirectoryKey::Registration,
+            DirectoryEntry::Registration { is_pending: true },
+        )
     }
 
     pub(crate) fn encode_claim(key: &DirectoryKey, entry: DirectoryEntry) -> Bytes {
@@ -83,6 +96,7 @@ impl DirectoryState {
         });
         if key == DirectoryKey::Registration {
             self.entries.remove(&key);
+            self.entries.remove(&DirectoryKey::RegisteredHandles);
         }
         *self.entries.entry(key).or_insert(entry)
     }

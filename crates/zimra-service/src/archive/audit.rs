@@ -53,8 +53,9 @@ async fn run_audit(service: &Service, id: PartitionId, period: u64) -> Result<()
         try_join(check, evict_reply_lists(service, id)).await?;
     let outage = (last_audit.outage.filter(|(index, _)| failed_holders.contains(index)))
         .or(failed_holders.first().map(|&index| (index, period)));
-    let has_spare = outage.is_some_and(|(_, start)| period.abs_diff(start) >= SPARE_PERIOD_COUNT);
-    let audit = Audit { period, verified_version, outage, has_spare };
+    let spared_holder = (outage.filter(|&(_, start)| period.abs_diff(start) >= SPARE_PERIOD_COUNT))
+        .map(|(index, _)| index);
+    let audit = Audit { period, verified_version, outage, spared_holder };
     let command = RecordAudit { partition: id.number, audit };
     service.propose_in_background(id.cell, command).await
 }

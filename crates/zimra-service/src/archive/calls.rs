@@ -147,7 +147,8 @@ pub(crate) async fn handle_worker_call(
             return Ok(WorkerReply::PushedRecords(()));
         }
     };
-    let (is_from_holder, call) = (matches!(call, WorkerCall::ReadBatches(_)), call.clone());
+    let assigns_copy = matches!(call, WorkerCall::WriteBatch(_) | WorkerCall::AuditPartition(_));
+    let call = call.clone();
     let result =
         run_holder_job(service, Some(partition), |holder| execute_call(holder, call)).await?;
     result.map_err(|error| {
@@ -156,7 +157,7 @@ pub(crate) async fn handle_worker_call(
                 tracing::warn!(%error, "an archive call failed");
             }
             // Only the cell decides that the spare has a copy.
-            _ if is_from_holder && service.address == partition.get_spare(service) => {}
+            _ if !assigns_copy && partition.list_spares(service).contains(&service.address) => {}
             _ => repair::start_repair(service, partition),
         }
         Error::new(ErrorCode::Unavailable, error.to_string())

@@ -242,8 +242,15 @@ impl StoredPartition<'_> {
             unique_entries.extend(entries);
             entries = Vec::from_iter(unique_entries);
         }
-        let is_erasure = !manifest.erasures.is_empty() || has_lost_batches;
-        let kind = if is_erasure { WriteKind::Erasure } else { WriteKind::Update };
+        // A copy from another holder has tombstones already, so its old erasures are not overdue.
+        let erased_records = self.find_records(&manifest.erasures)?;
+        let kind = if erased_records.iter().flatten().any(|it| it.get_payload().is_some()) {
+            WriteKind::ErasureSince(manifest.get_seal_time())
+        } else if !erased_records.is_empty() || has_lost_batches {
+            WriteKind::Erasure
+        } else {
+            WriteKind::Update
+        };
         Ok(self.store.write_batch(entries, kind)?)
     }
 

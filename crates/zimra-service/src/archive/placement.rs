@@ -1,6 +1,8 @@
 //! Maps a partition to its shard and holders. The result decides where records are stored, so
 //! changing it breaks existing clusters.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::hash::select_bucket;
 use zimra_protocol::{CellId, Error, SatelliteId, WorkerAddress};
@@ -37,16 +39,21 @@ impl PartitionId {
         service.schedule.get_archive_satellites(shard).map(|it| self.locate_worker(service, it))
     }
 
-    /// Returns the worker that takes a further copy if a holder stays down.
-    pub(super) fn get_spare(self, service: &Service) -> WorkerAddress {
+    /// Returns the worker that takes a further copy if the holder at `holder_index` stays down.
+    pub(super) fn get_spare(self, service: &Service, holder_index: u8) -> WorkerAddress {
         let shard = self.select_shard(service.cluster.archive_shard_count);
-        self.locate_worker(service, service.schedule.get_archive_spare(shard))
+        self.locate_worker(service, service.schedule.get_archive_spare(shard, holder_index))
+    }
+
+    /// Returns the spares of all holders. They differ only in a cluster of two or three hosts.
+    pub(super) fn list_spares(self, service: &Service) -> BTreeSet<WorkerAddress> {
+        (0..3).map(|holder_index| self.get_spare(service, holder_index)).collect()
     }
 
     /// Returns the spare if the served partition has one.
     pub(super) fn find_used_spare(self, service: &Service) -> Result<Option<WorkerAddress>, Error> {
         let audit = service.host.read_cell(self.cell)?.streams.get_last_audit(self.number);
-        Ok(audit.has_spare.then(|| self.get_spare(service)))
+        Ok(audit.spared_holder.map(|holder_index| self.get_spare(service, holder_index)))
     }
 
     /// Names the cell for the operator, who must recover it if every copy of a batch is lost.

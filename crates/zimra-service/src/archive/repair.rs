@@ -36,7 +36,7 @@ pub(super) async fn repair_partition(
     target_version: Option<u64>,
 ) -> Option<()> {
     let mut peers = partition.list_holders(service).to_vec();
-    peers.push(partition.get_spare(service));
+    peers.extend(partition.list_spares(service));
     peers.retain(|peer| peer.satellite != service.address.satellite);
     let repair = Repair { service, partition, timeout: Cell::new(BACKGROUND_OPTIONS.timeout) };
     let mut source = None;

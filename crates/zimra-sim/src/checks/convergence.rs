@@ -1,7 +1,7 @@
 //! The state that a cluster must reach by itself once faults and load have ended.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Deref, Range};
+use std::ops::Range;
 use std::time::Duration;
 
 use zimra_core::NodeCore;
@@ -67,7 +67,7 @@ pub(crate) fn check_redundancy(
 }
 
 /// Checks that three stores have every archive entry, with equal values unless a bit was flipped.
-/// A spare that has any entry of a partition must have all of them too.
+/// A spare that the cell uses must have all entries of its partition too.
 pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     let archives = || cluster.satellites.values().map(|satellite| &satellite.archive);
     let stores: Vec<_> = archives().map(|archive| archive.store.lock_entries()).collect();
@@ -75,7 +75,7 @@ pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     for (key, value) in stores.iter().flat_map(|entries| entries.iter()) {
         copies.entry(key).or_default().push(value);
     }
-    let spared_partitions = list_spared_partitions(cluster, &stores);
+    let spared_partitions = list_spared_partitions(cluster);
     for (key, values) in copies {
         let key_text = key.escape_ascii();
         if values.len() != 3 + usize::from(spared_partitions.contains(&key[PARTITION_BYTES])) {
@@ -90,27 +90,19 @@ pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns the partitions whose entries are in exactly the stores of a shard's holders and spare.
-fn list_spared_partitions<'a>(
-    cluster: &Cluster,
-    stores: &'a [impl Deref<Target = BTreeMap<Vec<u8>, Vec<u8>>>],
-) -> BTreeSet<&'a [u8]> {
-    let mut partitions = BTreeMap::<_, BTreeSet<_>>::new();
-    for (&satellite, entries) in cluster.satellites.keys().zip(stores) {
-        for key in entries.keys() {
-            partitions.entry(&key[PARTITION_BYTES]).or_default().insert(satellite);
+/// Returns the [`PARTITION_BYTES`] of the partitions whose cells use a spare.
+fn list_spared_partitions(cluster: &Cluster) -> BTreeSet<Vec<u8>> {
+    let mut partitions = BTreeSet::new();
+    for (_, core) in cluster.list_cores() {
+        for state in core.list_groups().into_iter().filter_map(|it| core.get_cell_state(it)) {
+            for (number, _) in state.streams.list_partitions() {
+                if state.streams.get_last_audit(number).spared_holder.is_some() {
+                    partitions.insert([state.cell.0, number].map(u32::to_be_bytes).concat());
+                }
+            }
         }
     }
-    let schedule = &cluster.schedule;
-    let list_members = |shard| {
-        let holders = schedule.get_archive_satellites(shard).into_iter();
-        BTreeSet::from_iter(holders.chain([schedule.get_archive_spare(shard)]))
-    };
-    partitions.retain(|_, satellites| {
-        satellites.len() == 4
-            && (0..schedule.get_archive_shard_count()).any(|it| list_members(it) == *satellites)
-    });
-    partitions.into_keys().collect()
+    partitions
 }
 
 fn collect_replicas(cluster: &Cluster) -> BTreeMap<GroupId, Replicas<'_>> {

@@ -4,6 +4,8 @@
 //! or loses the handle, nobody can reach the account to delete its password hash. So the cell lists
 //! it until it has a session, or until the holder has learnt who owns the handle.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::Account;
@@ -16,6 +18,19 @@ pub struct FinishSignUp {
     pub index: u32,
     /// Whether the account owns its handle. Otherwise it is deleted.
     pub owns_handle: bool,
+}
+
+impl CellState {
+    /// Lists the indexes and handles of those accounts at `positions`, in the order of their creation,
+    /// that have claimed their handles. An imported account has no password, and claims none.
+    pub fn list_claimed_handles(&self, positions: Range<u32>) -> Vec<(u32, Box<str>)> {
+        (self.accounts.accounts.iter_positions(positions))
+            .filter(|(index, it)| {
+                it.password.is_some() && !self.unfinished_sign_ups.contains_key(index)
+            })
+            .map(|(index, account)| (index, account.handle.clone()))
+            .collect()
+    }
 }
 
 /// Lists the account `index` if it has a password and has never had a session.

@@ -14,9 +14,9 @@ pub struct Audit {
     pub verified_version: u64,
     /// The index of a holder that has failed every audit since the given period.
     pub outage: Option<(u8, u64)>,
-    /// Whether the shard's spare satellite has a copy. That never ends, because the copy must keep
-    /// receiving erasures.
-    pub has_spare: bool,
+    /// The index of the holder whose spare satellite has a copy. That never ends, because the copy
+    /// must keep receiving erasures.
+    pub spared_holder: Option<u8>,
 }
 
 /// Replaces the last audit of a partition.
@@ -31,7 +31,7 @@ pub struct RecordAudit {
 impl Streams {
     pub(super) fn record_audit(&mut self, RecordAudit { partition, audit }: RecordAudit) {
         let last = self.audits.get_or_default(partition);
-        *last = Audit { has_spare: audit.has_spare || last.has_spare, ..audit };
+        *last = Audit { spared_holder: last.spared_holder.or(audit.spared_holder), ..audit };
     }
 
     /// Returns the default if `partition` was never audited.

@@ -173,7 +173,12 @@ impl<V: Clone> DenseTable<V> {
 
     /// Iterates over the indexes and values in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &V)> {
-        let indexes = (0..self.len).map(|position| self.get_index(position));
+        self.iter_positions(0..self.len)
+    }
+
+    /// Like [`Self::iter`], for the values that follow as many others as one of `positions`.
+    pub(crate) fn iter_positions(&self, positions: Range<u32>) -> impl Iterator<Item = (u32, &V)> {
+        let indexes = positions.map(|position| self.get_index(position));
         indexes.filter_map(|index| Some((index, self.get(index)?)))
     }
 

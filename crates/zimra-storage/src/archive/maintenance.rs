@@ -8,7 +8,7 @@ use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use super::Store;
 use super::error::Failure;
@@ -158,18 +158,29 @@ impl Maintenance {
         self.has_work.notify_one();
     }
 
-    /// Durably schedules a purge that starts after `erase` has returned.
+    /// Durably schedules a purge that starts after `erase` has returned. Its timer runs from
+    /// `start_time`, or from now.
     pub(super) fn run_erasure<T>(
         &self,
+        start_time: Option<SystemTime>,
         erase: impl FnOnce() -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let mut state = self.lock_state();
-        if !state.has_due_marker {
-            let path = self.directory.join(DUE_MARKER);
-            let marker = File::options().append(true).create(true).open(&path);
-            marker.and_then(|marker| marker.sync_all()).describe_error("write", &path)?;
+        let (mut state, path) = (self.lock_state(), self.directory.join(DUE_MARKER));
+        let marker_time = fs::metadata(&path).and_then(|it| it.modified()).ok();
+        let earlier_time =
+            start_time.filter(|&it| it < marker_time.unwrap_or_else(SystemTime::now));
+        if !state.has_due_marker || earlier_time.is_some() {
+            let write_marker = || {
+                let marker = File::options().append(true).create(true).open(&path)?;
+                earlier_time.map_or(Ok(()), |time| marker.set_modified(time))?;
+                marker.sync_all()
+            };
+            write_marker().describe_error("write", &path)?;
             sync_parent(&path)?;
             state.has_due_marker = true;
+        }
+        if earlier_time.is_some() {
+            state.purge_timer.resume_from_file(&path);
         }
         state.purge_timer.start();
         erase()

@@ -16,7 +16,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rustix::io::Errno;
 use zimra_protocol::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
@@ -258,7 +258,7 @@ impl Store {
     fn open_database(&self) -> Result<Database, Failure> {
         let old_path = self.directory.join(migration::KEYSPACES_DIRECTORY);
         if old_path.try_exists().describe_error("find", &old_path)? {
-            return self.maintenance.run_erasure(|| {
+            return self.maintenance.run_erasure(None, || {
                 migration::migrate_store(&self.directory)?;
                 Database::open(&self.directory)
             });
@@ -296,8 +296,13 @@ impl KeyValueStore for ArchiveStore {
             self.0.require_space(0)?;
             let is_sync_failing = is_active(self.0.lock_health().failing_sync_until);
             let write = || database.write_batch(entries, is_sync_failing);
-            let is_erasure = kind == WriteKind::Erasure;
-            let result = if is_erasure { maintenance.run_erasure(write) } else { write() };
+            let is_erasure = kind != WriteKind::Update;
+            let start_time = match kind {
+                WriteKind::ErasureSince(time) => Some(UNIX_EPOCH + Duration::from_micros(time.0)),
+                _ => None,
+            };
+            let result =
+                if is_erasure { maintenance.run_erasure(start_time, write) } else { write() };
             let needs_flush = database.needs_flush() || database.is_compaction_behind();
             if needs_flush {
                 maintenance.request_flush();

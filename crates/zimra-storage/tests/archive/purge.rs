@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::time::{Duration, SystemTime};
 
-use zimra_protocol::KeyValueStore;
+use zimra_protocol::{KeyValueStore, WriteKind};
 use zimra_storage::ArchiveFault;
 
 use crate::files::{Snapshot, flip_bit, wait_until};
@@ -97,5 +97,15 @@ fn purge_deletes_a_replaced_table_whose_deletion_failed() {
     fixture.write_value("key", "secret").unwrap();
     fs::write(fixture.directory.join("tree/tables/999"), "secret").unwrap();
     fixture.erase_value("key");
+    wait_for_purge(&fixture);
+}
+
+#[test]
+fn erasure_that_arrives_after_its_limit_is_purged_at_once() {
+    let fixture = Fixture::new();
+    fixture.write_value("key", "secret").unwrap();
+    fixture.erase_value("recent");
+    let kind = WriteKind::ErasureSince((SystemTime::now() - DAY).into());
+    fixture.get_store().write_batch(vec![("key".into(), "tombstone".into())], kind).unwrap();
     wait_for_purge(&fixture);
 }

@@ -63,6 +63,18 @@ fn start_up_after_a_synced_batch_needs_no_free_space() {
     assert!(Snapshot::take(directory.path()) == files);
 }
 
+/// journal/archive-filled-its-disk.md explains why the last batch must be written again.
+#[test]
+#[should_panic(expected = "start-up needs free space")]
+fn start_up_after_a_crash_during_a_batch_needs_no_free_space() {
+    let directory = tempdir().unwrap();
+    TestLog::open(directory.path()).commit_batch(vec![create_append(GROUP, "written")]);
+    std::fs::remove_file(directory.path().join("wal.synced")).unwrap();
+    let files = Snapshot::take(directory.path());
+    assert_eq!(TestLog::open(directory.path()).get_replayed_contents()[&GROUP], ["written"]);
+    assert!(Snapshot::take(directory.path()) == files, "start-up needs free space");
+}
+
 #[test]
 fn purge_is_overdue_until_the_group_checkpoints() {
     let directory = tempdir().unwrap();

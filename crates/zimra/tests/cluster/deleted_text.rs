@@ -108,6 +108,26 @@ fn deleted_text_leaves_former_replicas_and_the_archive() {
 }
 
 #[test]
+fn deleted_preview_leaves_the_files_of_a_members_cell() {
+    let environment = create_environment();
+    environment.extend_profile("archive_tail_age_s = 3600");
+    let lagos = environment.start_cluster("--time-scale 0.001");
+    let dhaka = environment.start_terminal(DHAKA);
+    let (author, reader) = (User::sign_up(&lagos, "author"), User::sign_up(&dhaka, "reader"));
+    let body = json!({"member_ids": [reader.account_id], "title": "group"});
+    let id = get_text(&author.post("/v1/conversations", "group", body), "conversation_id");
+    let path = format!("/v1/conversations/{id}/messages");
+    let message = author.post(&path, "secret", json!({"text": SECRET}));
+    wait_until("the files of the reader's cell have the preview", || {
+        let owner = &environment.get_status(&format!("--at {DHAKA}"))["owner"]["id"];
+        let directory = format!("/satellites/{owner}/");
+        list_files_with_text(&environment, SECRET).iter().any(|it| it.contains(&directory))
+    });
+    author.expect_success("DELETE", &format!("{path}/{}", message["sequence"]), "", Value::Null);
+    wait_for_purge(&environment, SECRET);
+}
+
+#[test]
 fn text_of_a_deleted_account_leaves_every_file() {
     let environment = create_environment();
     environment.extend_profile("archive_tail_age_s = 0");

@@ -1,6 +1,7 @@
 //! Clusters on several hosts, and the operator's commands.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 use std::{array, fs, thread};
 
 use rustix::process::Signal;
@@ -333,6 +334,25 @@ fn cell_that_lost_every_replica_is_unavailable_and_not_absent() {
 
 #[test]
 fn second_recovery_on_another_host_issues_no_number_of_the_first_again() {
+    check_two_recoveries(Environment::expect_success);
+}
+
+#[test]
+fn second_recovery_counts_a_first_one_whose_command_was_killed() {
+    check_two_recoveries(|environment, command| {
+        let mut run_duration = Duration::ZERO;
+        wait_until("a killed command has recovered the cell", || {
+            run_duration += Duration::from_millis(500);
+            let mut process = environment.build_command(command).spawn().unwrap();
+            thread::sleep(run_duration);
+            process.kill().and_then(|()| process.wait()).unwrap();
+            thread::sleep(Duration::from_secs(4));
+            environment.get_lagos_status()["state"] != "unavailable"
+        });
+    });
+}
+
+fn check_two_recoveries(run_command: impl Fn(&Environment, &str)) {
     let environment = create_three_host_cluster();
     let [first, second, third] = start_healthy_hosts(&environment);
     let mut ada = User::sign_up(&first, "ada");
@@ -346,7 +366,7 @@ fn second_recovery_on_another_host_issues_no_number_of_the_first_again() {
         wait_until("the cell is unavailable", || {
             environment.get_lagos_status()["state"] == "unavailable"
         });
-        environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
+        run_command(&environment, &format!("recover --at {LAGOS} --accept-data-loss"));
         ada.set_terminal(host);
         conversation.skip_sequences_through(sequence_floor);
         conversation.send_message_with_retries(&ada);

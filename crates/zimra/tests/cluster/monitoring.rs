@@ -32,7 +32,14 @@ fn console_needs_the_token_of_the_admin_credential() {
         operator.get("/admin/state")["cells"][0]["cell"],
         environment.get_lagos_status()["cell"]
     );
-    fs::remove_file(environment.get_path("zimra-data/credentials/admin.pem")).unwrap();
+    let credential = environment.get_path("zimra-data/credentials/admin.pem");
+    fs::write(&credential, fs::read_to_string(&credential).unwrap() + "# token 2\n").unwrap();
+    let terminal = environment.start_without_receipts("terminal --latitude 0 --longitude 0");
+    operator.set_terminal(&terminal);
+    assert_eq!(operator.send_raw_request("GET", "/admin/state", &[], "").status(), 401);
+    operator.with_token(terminal.get_console_token()).get("/admin/state");
+
+    fs::remove_file(credential).unwrap();
     let terminal = environment.start_without_receipts("terminal --latitude 0 --longitude 0");
     operator.set_terminal(&terminal);
     assert_eq!(operator.send_raw_request("GET", "/admin/state", &[], "").status(), 404);

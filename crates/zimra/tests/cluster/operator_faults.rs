@@ -100,6 +100,20 @@ fn recovered_directory_shard_has_the_cell_that_its_voter_missed() {
     cluster.wait_until_cell_is_unavailable();
 }
 
+#[test]
+fn recovered_directory_shard_gives_nobody_the_handle_that_its_voter_missed() {
+    let cluster = LaggingDirectory::new();
+    cluster.environment.expect_success(RECOVER_SHARD);
+    let stranger = User::sign_up_with_retries(&cluster.terminal, "rafi").with_token("");
+    let mut status = 503;
+    wait_until("the sign-up has a result", || {
+        let body = json!({"handle": "ada", "password": "another password"});
+        status = stranger.send_request("POST", "/v1/accounts", "", body).0;
+        status != 503
+    });
+    assert_eq!(status, 409);
+}
+
 /// While the third host is down, the cell has all of its voters on the other two.
 #[test]
 fn recovered_directory_shard_creates_no_cell_while_one_may_be_unreachable() {

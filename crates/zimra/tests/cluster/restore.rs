@@ -247,20 +247,32 @@ fn copy_of_one_of_three_hosts_starts_only_beside_both_others() {
 #[test]
 #[should_panic(expected = "the id of a lost account names another person")]
 fn id_of_a_lost_account_names_nobody_after_an_unmarked_restore_of_a_snapshot() {
+    // The original files stay as they are, like a snapshot, while a copy runs.
+    check_unmarked_restore("copy", "zimra-data");
+}
+
+/// Such a backup has no record of its last start.
+#[test]
+#[should_panic(expected = "the id of a lost account names another person")]
+fn id_of_a_lost_account_names_nobody_after_an_unmarked_restore_of_a_backup_of_0_4_0() {
+    check_unmarked_restore("zimra-data", "copy");
+}
+
+fn check_unmarked_restore(lost_directory: &str, restored_directory: &str) {
     let environment = Environment::new();
     let [data, copy] = ["zimra-data", "copy"].map(|name| environment.get_path(name));
     let server = environment.start_cluster("");
     User::sign_up(&server, "ada");
     server.stop(Signal::TERM);
-    // The original files stay as they are, like a snapshot, while a copy runs.
     copy_directory(&data, &copy);
     fs::remove_file(copy.join("satellites/last-start.json")).unwrap();
-    let [lost, newcomer] = [("copy", "lost"), ("zimra-data", "newcomer")].map(|(name, handle)| {
-        let server = environment.start_server(&format!("up --data-dir {name}"));
-        let account_id = User::sign_up_with_retries(&server, handle).account_id;
-        server.stop(Signal::TERM);
-        account_id
-    });
+    let [lost, newcomer] =
+        [(lost_directory, "lost"), (restored_directory, "newcomer")].map(|(name, handle)| {
+            let server = environment.start_server(&format!("up --data-dir {name}"));
+            let account_id = User::sign_up_with_retries(&server, handle).account_id;
+            server.stop(Signal::TERM);
+            account_id
+        });
     assert_ne!(newcomer, lost, "the id of a lost account names another person");
 }
 

@@ -160,9 +160,45 @@ fn shard_gets_a_third_copy_although_a_holder_never_returns() {
     cluster.advance_time(AUDIT_TIME);
     assert_eq!(chat.read_history().as_deref(), Ok("first - third"));
     let spare = PartitionId { cell: chat.user.key.cell, number: 0 }
-        .get_spare(&cluster.get_access_service());
+        .get_spare(&cluster.get_access_service(), 0);
     let entries = cluster.get_archive_store(spare.satellite).lock_entries().clone();
     assert!(chat.edit_store(1, |other| *other == entries), "the spare differs from a holder");
+}
+
+#[test]
+fn shard_gets_a_third_copy_whichever_of_three_hosts_is_lost() {
+    for lost_index in 0..3 {
+        let cluster = TestCluster::with_config(|config| {
+            config.archive_tail_age_s = 4;
+            config.hosts = (1..=3).map(|number| format!("127.0.0.{number}")).collect();
+        });
+        let chat = Chat::new(&cluster);
+        chat.archive_texts(&["first"]);
+        let schedule = cluster.get_access_service().schedule.clone();
+        let lost_host = schedule.get_host(chat.holders[lost_index]);
+        let (lost, running): (Vec<_>, Vec<_>) = (schedule.get_constellation().list_satellites())
+            .partition(|&satellite| schedule.get_host(satellite) == lost_host);
+        cluster.move_lease_to(chat.user.key.cell, running[0]);
+        lost.into_iter().for_each(|satellite| cluster.set_reachable(satellite, false));
+        cluster.advance_time(4 * AUDIT_TIME);
+        let has_copy = |it: &SatelliteId| !cluster.get_archive_store(*it).lock_entries().is_empty();
+        assert_eq!(running.into_iter().filter(has_copy).count(), 3);
+    }
+}
+
+#[test]
+fn unused_spare_with_a_corrupt_store_copies_nothing_after_the_probe_of_a_repair() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let partition = PartitionId { cell: chat.user.key.cell, number: 0 };
+    let service = cluster.get_access_service();
+    let spare = partition.get_spare(&service, 0);
+    cluster.get_archive_store(spare.satellite).inject_read_failure();
+    let probe = crate::archive::calls::ReadRecords { partition, version: 0, ids: Vec::new() };
+    assert!(cluster.block_on(service.call_worker(spare, probe, Default::default())).is_err());
+    cluster.advance_time(REPAIR_TIME);
+    assert!(cluster.get_archive_store(spare.satellite).lock_entries().is_empty());
 }
 
 #[test]
@@ -174,7 +210,7 @@ fn short_outages_of_holders_use_no_spare() {
         chat.set_reachable_holders(&reachable);
         cluster.advance_time(AUDIT_TIME / 2);
     }
-    assert!(!cluster.get_state(chat.user.key.cell).streams.get_last_audit(0).has_spare);
+    assert_eq!(cluster.get_state(chat.user.key.cell).streams.get_last_audit(0).spared_holder, None);
 }
 
 #[test]
