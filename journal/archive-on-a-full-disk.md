@@ -13,7 +13,7 @@ cause no series of purges.
 
 **Cost.** One more read of each erased record. A holder that catches up after half of the retention can purge several times in a row.
 
-**Test.** `erasure_that_arrives_after_its_limit_is_purged_at_once` failed without the fix.
+**Test.** `erasure_that_arrives_after_its_limit_is_purged_at_once` failed without the fix. It covers the store; no test checks which time the holder passes.
 
 ## A short write gives an intact table a wrong checksum
 

@@ -10,7 +10,7 @@
 
 **Cost.** Each recovered shard reads all handles once. Sign-ups, new cells and the announcements of recovered cells wait until those cells are available, after a `recover` if necessary.
 
-**Limits.** Waiting for all satellites would permit no sign-up while the lost hosts are down. So a handle can still be taken while every replica of its cell is unreachable too. The lost handle of a deleted account
+**Limits.** Waiting for all satellites would permit no sign-up while the lost hosts are down. So a handle can still be taken while every replica of its cell is unreachable too. That case has no test. The lost handle of a deleted account
 becomes free.
 
 **Test.** `recovered_directory_shard_gives_nobody_the_handle_that_its_voter_missed` failed without the fix.

@@ -12,6 +12,7 @@ The first version wrote tombstones. The newest chunk of a number wins, so after 
 
 **Cost.** A second recovery from a replica that still has those batches finds them erased ([archive-followed-an-abandoned-recovery.md](archive-followed-an-abandoned-recovery.md)).
 
-**Limits.** Text stays in a partition whose every account was lost, and in batches that 0.4.0 had already abandoned.
+**Limits.** Text stays in a partition whose every account was lost, and in batches that 0.4.0 had already abandoned. The skipped account indexes span about 31 partitions. Sending each a
+batch was not built, because the cell would then audit them for good.
 
-**Test.** `text_of_batches_that_a_recovery_lost_leaves_the_holders`.
+**Tests.** `text_of_batches_that_a_recovery_lost_leaves_the_holders` failed without the fix. `text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders` is expected to fail.

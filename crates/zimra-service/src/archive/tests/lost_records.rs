@@ -250,3 +250,29 @@ fn second_recovery_returns_to_a_branch_that_every_holder_has_discarded() {
     chat.replace_disks_in_turn();
     assert_eq!(chat.read_history().unwrap(), "first common -");
 }
+
+/// See journal/lost-batches-kept-their-text.md.
+#[test]
+#[should_panic(expected = "a holder keeps the text")]
+fn text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders() {
+    let cluster = create_cluster();
+    let cell = Chat::new(&cluster).user.key.cell;
+    let recover_cell = cluster.prepare_forced_recovery(cell);
+    let accounts = (2..=2100).map(|index| ImportedAccount {
+        index,
+        handle: format!("user{index}"),
+        posts: vec!["secret".into()],
+        ..ImportedAccount::default()
+    });
+    let batch = ImportBatch { accounts: accounts.collect(), ..ImportBatch::default() };
+    let service = cluster.get_holder(cell);
+    cluster.block_on(service.import_batch(cell, batch)).unwrap();
+    cluster.advance_time(AUDIT_TIME);
+    recover_cell();
+    cluster.advance_time(AUDIT_TIME);
+    for holder in (PartitionId { cell, number: 1 }).list_holders(&service) {
+        let entries = cluster.get_archive_store(holder.satellite).lock_entries().clone();
+        let has_text = entries.values().any(|it| String::from_utf8_lossy(it).contains("secret"));
+        assert!(!has_text, "a holder keeps the text");
+    }
+}
