@@ -1,6 +1,6 @@
 # An unused spare copied a partition, and never got its erasures
 
-**Found by** a model running the simulator (seed 3735 at b7c38a5). The cause is from reading; later changes have moved that seed's faults.
+**Found by** a model running the simulator (seeds 3735, 11791 and 24255 at b7c38a5). All three pass there with this fix alone.
 
 **Symptom.** A fourth store kept an old copy of a partition for good, including text that was deleted later.
 
