@@ -61,6 +61,16 @@ impl Secrets {
                 author.send_request("POST", &path, "secret", build_body(SECRET)).0 < 300
             });
             paths.push(format!("{path}/{}", author.get(&path)["items"][0]["sequence"]));
+            // Only a short text has a preview, which the other member's cell stores.
+            let message = author.post(&path, "preview", json!({"text": SECRET}));
+            paths.push(format!("{path}/{}", message["sequence"]));
+            wait_until("the reader lists the short text", || {
+                let page = reader.get("/v1/conversations");
+                let mut rows = page["items"].as_array().unwrap().iter();
+                rows.any(|row| {
+                    row["conversation_id"] == id && row["last_message"]["text"] == SECRET
+                })
+            });
         }
         Self { author, reader, paths, _dhaka: dhaka }
     }
