@@ -18,7 +18,7 @@ use zimra_social::publishing::CloseDirect;
 
 use crate::Service;
 use crate::accounts::{IsDeleted, check_erasure_backlog};
-use crate::outbox::check_capacity;
+use crate::outbox::check_spare_capacity;
 
 /// The inbox updates of one step, unless a single command has more.
 const STEP_UPDATE_COUNT: usize = 1024;
@@ -100,7 +100,7 @@ async fn admit_updates(
     update_count: usize,
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
-    check_capacity(service, conversation)?;
+    check_spare_capacity(service, conversation)?;
     let next_start = &service.messaging.erasure_schedule.0;
     let start = next_start.get().max(service.host.get_time().monotonic);
     if start > deadline {

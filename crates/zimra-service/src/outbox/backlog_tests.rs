@@ -10,7 +10,7 @@ use zimra_social::messaging::PendingRecords;
 use zimra_social::outbox::DeliveryClass;
 
 use crate::testing::TestCluster;
-use crate::testing::user::{Coordinates, DHAKA, LAGOS, LIMA, TestUser};
+use crate::testing::user::{Coordinates, DHAKA, LAGOS, LIMA, PASSWORD, TestUser};
 
 const MIB: usize = 1024 * 1024;
 const TICK: Duration = Duration::from_millis(50);
@@ -197,6 +197,63 @@ fn unreachable_cells_bound_the_backlog_by_refusing_only_writes_that_concern_them
     cluster.advance_time(Duration::from_secs(10));
     assert_eq!(count_backlog(admin), 0);
     assert!(members.iter().all(|&member| get_row(member, group) == (accepted_count, 0)));
+}
+
+fn send_messages(sender: TestUser, conversation_id: ConversationId, count: usize) {
+    for _ in 0..count {
+        sender
+            .execute(ConversationRequest::SendMessage { conversation_id, text: "text".into() })
+            .unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the erasure waits for the unreachable cells")]
+fn erasure_finishes_despite_unreachable_member_cells() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let members = create_members(&cluster, 1000);
+    send_messages(admin, create_group(admin, &members), 400);
+    let satellite = SatelliteId(20);
+    members.iter().for_each(|member| cluster.move_lease_to(member.key.cell, satellite));
+    cluster.set_reachable(satellite, false);
+    admin.delete_account(PASSWORD).unwrap();
+    cluster.advance_time(Duration::from_secs(60));
+    let is_erased = cluster.get_state(admin.key.cell).erasures.is_empty();
+    assert!(is_erased, "the erasure waits for the unreachable cells");
+}
+
+#[test]
+fn erasure_follows_the_rate_of_a_slow_member_cell() {
+    const GROUP_COUNT: usize = 32;
+    const MESSAGE_COUNT: usize = 100;
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let members = create_members(&cluster, 1);
+    let groups = [(); GROUP_COUNT].map(|()| create_group(admin, &members));
+    groups.iter().for_each(|&group| send_messages(admin, group, MESSAGE_COUNT));
+    let (member, groups) = (members[0].key, groups.map(|it| decrypt_conversation(admin, it)));
+    let count_unread = || {
+        let inboxes = &cluster.get_state(member.cell).messaging.inboxes;
+        let rows = groups.iter().map(|&group| inboxes.get_row(member, group).unwrap());
+        rows.map(|row| inboxes.get_read_state(member, row).count_unread(MESSAGE_COUNT as u64))
+            .sum::<u64>()
+    };
+    cluster.advance_time(Duration::from_secs(1));
+    cluster.set_commit_rate(member.cell, 400_000);
+    admin.delete_account(PASSWORD).unwrap();
+    let mut live_counts = Vec::new();
+    for second in 0..120 {
+        cluster.advance_time(Duration::from_secs(1));
+        let conversations = &cluster.get_state(admin.key.cell).messaging.conversations;
+        let count_live = |&group| MESSAGE_COUNT as u64 - conversations.get_deletion_count(group);
+        live_counts.push(groups.iter().map(count_live).sum::<u64>());
+        assert!(
+            second < 10 || count_unread() <= live_counts[second - 10],
+            "a deletion took over 10 s"
+        );
+    }
+    assert_eq!(count_unread(), 0);
 }
 
 #[test]

@@ -50,6 +50,23 @@ pub(crate) fn check_capacity(
     check_backlog(service, cell, DeliveryClass::Interactive, Some(conversation), destinations)
 }
 
+/// Like [`check_capacity`], for background work, which also waits while a member's cell that answers
+/// has any backlog. So it advances at the rate of the slowest such cell.
+pub(crate) fn check_spare_capacity(
+    service: &Service,
+    conversation: ConversationKey,
+) -> Result<(), Error> {
+    check_capacity(service, conversation)?;
+    let (cell, class) = (conversation.get_home_cell(), DeliveryClass::Interactive);
+    let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+    let is_behind = |destination| {
+        state.outbox.get_queue(class).count_destination_backlog(destination) > 0
+            && !is_unreachable(service, cell, class, destination)
+    };
+    let is_refused = state.messaging.conversations.list_member_cells(conversation).any(is_behind);
+    if is_refused { Err(create_overloaded_error()) } else { Ok(()) }
+}
+
 /// Returns `Overloaded` while a new topic of `conversation` would follow one that is overdue.
 pub(crate) fn check_wait(service: &Service, conversation: ConversationKey) -> Result<(), Error> {
     let (cell, class) = (conversation.get_home_cell(), DeliveryClass::Interactive);
@@ -79,8 +96,7 @@ pub(crate) fn check_backlog(
     if total_count < MAX_DESTINATION_ENTRY_COUNT {
         return Ok(());
     }
-    let source = service.outbox.get_pump(class).get_source(cell);
-    let is_unreachable = |cell| source.as_ref().is_some_and(|it| it.borrow().is_unreachable(cell));
+    let is_unreachable = |destination| is_unreachable(service, cell, class, destination);
     let is_full = |cell| match queue.count_destination_backlog(cell) {
         0 => false,
         _ if total_count >= MAX_BACKLOG_ENTRY_COUNT => true,
@@ -95,6 +111,16 @@ pub(crate) fn check_backlog(
         || (total_count >= SHARED_BACKLOG_ENTRY_COUNT
             && own_entries.nth(FLOW_ENTRY_COUNT).is_some());
     if is_refused { Err(create_overloaded_error()) } else { Ok(()) }
+}
+
+fn is_unreachable(
+    service: &Service,
+    cell: CellId,
+    class: DeliveryClass,
+    destination: CellId,
+) -> bool {
+    let source = service.outbox.get_pump(class).get_source(cell);
+    source.is_some_and(|source| source.borrow().is_unreachable(destination))
 }
 
 fn create_overloaded_error() -> Error {

@@ -26,7 +26,7 @@ use zimra_protocol::CellId;
 use zimra_social::outbox::DeliveryClass;
 
 pub(crate) use age::get_backlog_age;
-pub(crate) use capacity::{check_backlog, check_capacity, check_wait};
+pub(crate) use capacity::{check_backlog, check_capacity, check_spare_capacity, check_wait};
 pub(crate) use envelope::{Attachment, Envelope};
 pub(crate) use pump::handle_new_entries;
 pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};

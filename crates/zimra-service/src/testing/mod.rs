@@ -163,6 +163,12 @@ impl TestCluster {
         self.world.byte_delay.set(Duration::from_secs(1) / bytes_per_second);
     }
 
+    /// Makes `cell` commit one command at a time, at `bytes_per_second`.
+    pub(crate) fn set_commit_rate(&self, cell: CellId, bytes_per_second: u32) {
+        let byte_delay = Duration::from_secs(1) / bytes_per_second;
+        self.world.slow_cells.borrow_mut().insert(cell, (byte_delay, self.get_time().monotonic));
+    }
+
     /// Delays the commands that no request waits for, as the node core does.
     pub(crate) fn set_background_delay(&self, delay: Duration) {
         self.world.background_delay.set(delay);

@@ -74,6 +74,8 @@ pub(super) struct World {
     pub(super) faults: Cell<NetworkFaults>,
     /// The time that each byte adds to the delay of a message between two satellites.
     pub(super) byte_delay: Cell<Duration>,
+    /// For each slow cell, the time that a byte of a command takes, and the end of its last command.
+    pub(super) slow_cells: RefCell<BTreeMap<CellId, (Duration, MonotonicTime)>>,
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
     pub(super) background_delay: Cell<Duration>,
     pub(super) expedited_round_count: Cell<u32>,
@@ -105,6 +107,7 @@ impl World {
             released_cell: Cell::default(),
             faults: Cell::default(),
             byte_delay: Cell::default(),
+            slow_cells: RefCell::default(),
             background_delay: Cell::default(),
             expedited_round_count: Cell::default(),
             proposed_bytes: Cell::default(),
@@ -222,9 +225,14 @@ impl World {
             false => command,
         };
         self.proposed_bytes.update(|bytes| bytes + command.len());
+        let mut delay = self.background_delay.get() * u32::from(priority == Priority::Bulk);
+        if let Some((byte_delay, end)) = self.slow_cells.borrow_mut().get_mut(&cell) {
+            let now = self.get_time().monotonic;
+            *end = now.max(*end) + *byte_delay * command.len() as u32;
+            delay += *end - now;
+        }
         let proposal = Proposal { command, proposer, number };
         self.cells.borrow()[&cell].proposals.borrow_mut().push_back(proposal);
-        let delay = self.background_delay.get() * u32::from(priority == Priority::Bulk);
         self.schedule_event(
             delay + COMMIT_DELAY,
             move || while world.apply_proposal(cell, number) {},

@@ -117,3 +117,28 @@ fn groups_without_members_leave_their_cell() {
         "the cell keeps the groups of a deleted account: bytes_per_group is {bytes_per_group}"
     );
 }
+
+#[test]
+#[should_panic(expected = "the cell keeps ended blocks")]
+fn ended_blocks_leave_their_cell() {
+    const ACCOUNT_COUNT: usize = 32;
+    let measure_cell = |has_blocks: bool| {
+        let cluster = create_cluster();
+        let sign_up = |index| TestUser::sign_up(&cluster, &format!("user{index}"), LAGOS);
+        let users = Vec::from_iter((0..ACCOUNT_COUNT).map(sign_up));
+        for user in &users {
+            for &other in users.iter().filter(|other| other.key != user.key) {
+                [has_blocks, false].into_iter().for_each(|it| user.set_blocked(other, it));
+            }
+        }
+        (0..4 * 48).for_each(|_| cluster.advance_time(Duration::from_secs(900)));
+        let chunks = cluster.get_state(users[0].key.cell).take_checkpoint();
+        chunks.map(|chunk| chunk.len()).sum::<usize>()
+    };
+    let bytes_per_block =
+        measure_cell(true).saturating_sub(measure_cell(false)) / ACCOUNT_COUNT.pow(2);
+    assert!(
+        bytes_per_block < 4,
+        "the cell keeps ended blocks: bytes_per_block is {bytes_per_block}"
+    );
+}
