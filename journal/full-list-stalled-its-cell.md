@@ -10,4 +10,5 @@ clients7-2, a regression of [stranger-evicted-conversations.md](stranger-evicted
 
 **Cost.** 50,000 table entries for each full inbox, which its first eviction inserts.
 
-**Tests.** `eviction_finds_the_lowest_row_without_a_scan` bounds the lookups of the new index, so it cannot run on the old code. The tester's script shows the stall.
+**Tests.** `eviction_finds_the_lowest_row_without_a_scan` bounds the lookups of the new index, so it cannot run on the old code. The tester's script and its control pass.
+With ten full lists, its burst failed no send either. Filling those failed 85 of 457 sends at a load average of 260: each insertion still moves the later rows.

@@ -12,3 +12,4 @@ a count before the notice of that deletion arrives, and that notice must still r
 **Cost.** One more lookup of each recipient's row for a notice with a preview.
 
 **Tests.** `late_notice_does_not_restore_a_deleted_text` and `slow_list_does_not_restore_a_deleted_text` fail without the fix.
+The cluster tests of `deleted_text` now also search the files for a text that had a preview (K28), and found none.
