@@ -30,7 +30,11 @@ fn main() {
     );
     write_seeds("checkpoint", logs.values().flatten().filter_map(extract_chunk));
     let segments = logs.into_iter().map(|(satellite, operations)| {
-        [vec![satellite.0 as u8], log::write_segment(operations).1].concat()
+        let (_, segment) = log::write_segment(operations);
+        let records = log::replay_segment(&segment);
+        let has_started = Cluster::default().restart_satellite(satellite, records);
+        assert!(has_started, "the log of satellite {satellite} does not decode");
+        [vec![satellite.0 as u8], segment].concat()
     });
     write_seeds("log", segments);
 }

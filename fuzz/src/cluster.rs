@@ -60,18 +60,20 @@ impl Cluster {
     pub fn start() -> Self {
         let mut cluster = Self::default();
         for satellite in SETTINGS.1.get_directory_satellites(0) {
-            cluster.restart_satellite(satellite, Vec::new());
+            assert!(cluster.restart_satellite(satellite, Vec::new()));
         }
         let connected = Input::ClientConnected { connection: CONNECTION, terminal: 0 };
         cluster.inputs.push_back((ACCESS_SATELLITE, connected));
         cluster
     }
 
-    /// Starts a new incarnation of `satellite` from the log `records`, unless one does not decode.
-    pub fn restart_satellite(&mut self, satellite: SatelliteId, records: Vec<LogRecord>) {
-        let Some(core) = self.create_core(satellite, records) else { return };
+    /// Starts a new incarnation of `satellite` from the log `records`. Returns `false`, and starts
+    /// none, if a record does not decode.
+    pub fn restart_satellite(&mut self, satellite: SatelliteId, records: Vec<LogRecord>) -> bool {
+        let Some(core) = self.create_core(satellite, records) else { return false };
         self.cores.insert(satellite, core);
         self.inputs.push_back((satellite, Input::Draining(false)));
+        true
     }
 
     /// Sends `frame`, and returns the next frame that the client receives within the timeout.

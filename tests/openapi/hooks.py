@@ -14,7 +14,8 @@ UNSTATED_RULES = [
     "bytes long, but is",
     "exceeds the limit of",
     # Names need visible text.
-    "^(display_name|title) ",
+    "^(display_name|title) must have a visible character$",
+    "^(display_name|title) must have no line break, control character or direction override",
     # Fields depend on each other.
     "cannot be combined with",
     "is required with",
@@ -28,12 +29,24 @@ UNSTATED_RULES = [
     "invalid type: floating point",
 ]
 
+keys_by_post_id = {}
+deleted_post_keys = set()
+
 
 @schemathesis.hook
 def before_call(_context, case, _arguments):
-    """Gives each valid post a new key, because a repeated key may return a deleted post."""
-    if case.operation.label == "POST /v1/posts" and case.meta.generation.mode.is_positive:
+    """Replaces the key of a deleted post, whose repeat returns 201 for an id that gives 404."""
+    is_post = case.operation.label == "POST /v1/posts"
+    if is_post and str(case.headers.get("Idempotency-Key")).strip() in deleted_post_keys:
         case.headers["Idempotency-Key"] = str(uuid.uuid4())
+
+
+@schemathesis.hook
+def after_call(_context, case, response):
+    if case.operation.label == "POST /v1/posts" and response.status_code == 201:
+        keys_by_post_id[response.json()["post_id"]] = str(case.headers["Idempotency-Key"]).strip()
+    elif case.operation.label == "DELETE /v1/posts/{id}" and response.status_code == 204:
+        deleted_post_keys.add(keys_by_post_id.get(case.path_parameters["id"]))
 
 
 @schemathesis.check

@@ -109,6 +109,16 @@ fn create_requests(cell: CellId, operation: PostRequest) -> impl Fn(u32) -> Requ
 }
 
 #[test]
+#[should_panic(expected = "the read of another cell waits")]
+fn unreachable_cell_delays_no_other_before_its_first_timeout() {
+    let mut harness = Harness::new();
+    let [cell, other_cell] = [Location::LAGOS, Location::default()].map(|it| it.to_cell());
+    harness.send_requests(create_requests(cell, READ), 2048, 100);
+    let outputs = harness.send_requests(create_requests(other_cell, READ), 1, 1000);
+    assert!(outputs.targets.contains(&Target::Cell(other_cell)), "the read of another cell waits");
+}
+
+#[test]
 fn unreachable_cell_exhausts_only_its_own_permits_and_reads_first() {
     let mut harness = Harness::new();
     let [cell, other_cell] = [Location::LAGOS, Location::default()].map(|it| it.to_cell());

@@ -300,6 +300,21 @@ mod tests {
         socket.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "no problem document")]
+    async fn oversized_headers_over_http2_get_a_problem_document() {
+        // Each byte adds `accept-encoding: gzip, deflate`, which counts as 60 bytes.
+        let (preface, frame) = HTTP2_REQUEST.split_at(HTTP2_REQUEST.len() - 15);
+        let mut frame = [frame, &[0x90; 400]].concat();
+        frame[1..3].copy_from_slice(&406_u16.to_be_bytes());
+        let (mut client, _server) = connect_in_memory(&[preface, &frame].concat()).await;
+        let mut response = Vec::new();
+        client.read_to_end(&mut response).await.unwrap();
+        let response = String::from_utf8_lossy(&response);
+        assert!(!response.contains("payload"), "the request was served");
+        assert!(response.contains("too_large"), "no problem document");
+    }
+
     #[tokio::test]
     async fn idle_connection_closes_with_either_version_but_an_open_response_stays() {
         let address = start_server(8, Duration::from_secs(1)).await;

@@ -23,13 +23,18 @@ class OldAccounts:
     def __init__(self, cluster: Cluster):
         self.cluster, self.anonymous = cluster, Device(History(), cluster.terminal_ports)
         self.devices: dict[str, Device] = {}
+        refusals = {}
         for handle, password in PASSWORDS.items():
             call = self.anonymous.complete_request("sign_up", handle=handle, password=password)
             if call.is_success:
                 self.devices[handle] = Device(History(), cluster.terminal_ports, call.body)
-            elif handle not in ("old_shortest", "old_longest"):
-                raise RuntimeError(f"expected a 2xx status: {call}")
+            else:
+                refusals[handle] = call.status
         self.reader = self.devices["old_ascii"]
+        is_version_0_3 = "removed_post_ids" not in self.reader.require_result("get_feed")
+        expected = {} if is_version_0_3 else {"old_shortest": 400, "old_longest": 400}
+        if refusals != expected:
+            raise RuntimeError(f"the refused sign-ups are {refusals}, expected {expected}")
         login = {"handle": "old_ascii", "password": PASSWORDS["old_ascii"]}
         self.revoked = self.anonymous.open_session("sign_in", **login)
         self.reader.require_result("revoke_session", session_id=self.revoked.session_id)

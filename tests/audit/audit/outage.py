@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from .cluster import Cluster, format_target
 from .history import History
 from .outage_lists import OutageLists
+from .outage_previews import OutagePreviews
 from .probes import (
     Case,
     Comparison,
@@ -32,8 +33,10 @@ def probe_outage(cluster: Cluster) -> Iterator[str]:
     outage = Outage(cluster)
     yield from list_mismatches(outage.compare_unreachable_cell())
     yield from list_mismatches(outage.lists.compare_unreachable_cell())
+    yield from list_mismatches(outage.previews.compare_unreachable_cell())
     yield from list_mismatches(outage.compare_recovered_cell())
     yield from list_mismatches(outage.lists.compare_recovered_cell())
+    yield from list_mismatches(outage.previews.compare_recovered_cell())
 
 
 class Outage:
@@ -45,6 +48,7 @@ class Outage:
         self.writer = sign_up(self.anonymous, "writer", "Dhaka")
         follower = sign_up(self.anonymous, "follower", "Lima")
         self.lists = OutageLists(follower, self.writer, self.reader)
+        self.previews = OutagePreviews(sign_up(self.anonymous, "member", "Lima"), self.writer)
         self.far_id = create_group(self.writer, self.reader)
         self.cursor = self.reader.require_result("list_conversations")["since_cursor"]
         send_message(self.writer, self.far_id)
@@ -60,6 +64,7 @@ class Outage:
         for conversation_id in self.far_id, self.lost_group_id:
             send_message(self.writer, conversation_id)
             self.reader.require_result("get_conversation", conversation_id=conversation_id)
+        self.previews.write_lost_data(self.lost_account)
         self.lists.write_lost_data(self.lost_account)
 
         cell = cluster.get_status(format_target("Dhaka"))

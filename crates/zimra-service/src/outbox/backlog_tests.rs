@@ -258,11 +258,18 @@ fn erasure_follows_the_rate_of_a_slow_member_cell() {
 
 #[test]
 fn backlog_of_long_posts_is_sent_within_the_bound_of_a_link() {
+    drain_long_posts(300, 1);
+    // The posts have 1.25 MiB, and all 40 cells are on one satellite.
+    assert!(drain_long_posts(10, 40) < 2 * MIB as u64);
+}
+
+/// Drains a backlog of 8 long posts of each author for each follower, and returns the bytes sent.
+fn drain_long_posts(author_count: usize, follower_count: usize) -> u64 {
     let cluster = create_cluster();
     let satellite = SatelliteId(20);
     let sign_up = |index| TestUser::sign_up(&cluster, &format!("author{index}"), LAGOS);
-    let authors = Vec::from_iter((0..10).map(sign_up));
-    for index in 0..40 {
+    let authors = Vec::from_iter((0..author_count).map(sign_up));
+    for index in 0..follower_count {
         let follower = TestUser::sign_up(&cluster, &format!("follower{index}"), locate_cell(index));
         for author in &authors {
             let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
@@ -285,11 +292,10 @@ fn backlog_of_long_posts_is_sent_within_the_bound_of_a_link() {
         let previous_bytes = count_sent_bytes();
         cluster.advance_time(Duration::from_millis(200));
         // A link's queue holds 32 MiB.
-        assert!(count_sent_bytes() - previous_bytes < 24 * MIB as u64);
+        assert!(count_sent_bytes() - previous_bytes < 8 * MIB as u64);
     }
     assert_eq!(count_backlog(authors[0]), 0);
-    // The posts have 1.25 MiB, and all 40 cells are on one satellite.
-    assert!(count_sent_bytes() - initial_bytes < 2 * MIB as u64);
+    count_sent_bytes() - initial_bytes
 }
 
 #[test]
@@ -327,6 +333,23 @@ fn age_of_entries_that_await_their_first_attempt_survives_a_failover() {
     assert!(get_age(admin) >= Duration::from_millis(3500), "{:?}", get_age(admin));
     cluster.advance_time(Duration::from_secs(10));
     assert_eq!((get_row(members[0], group).0, get_age(admin)), (2000, Duration::ZERO));
+}
+
+#[test]
+fn age_behind_a_slow_destination_survives_a_failover() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let members = create_members(&cluster, 1);
+    let group = create_group(admin, &members);
+    cluster.set_background_delay(Duration::from_millis(150));
+    rename_group(admin, group, 8000).unwrap();
+    cluster.advance_time(Duration::from_secs(6));
+    cluster.move_lease(admin.key.cell);
+    assert!(get_row(members[0], group).0 < 8000);
+    assert!(get_age(admin) >= Duration::from_millis(3500), "{:?}", get_age(admin));
+    cluster.set_background_delay(Duration::ZERO);
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!((get_row(members[0], group).0, get_age(admin)), (8000, Duration::ZERO));
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod responses;
 use rustc_hash::FxHashMap;
 use zimra_history::{CheckOptions, Checker, Record, Statistics, Translator, Violations};
 use zimra_protocol::admin::LeaseEvent;
+use zimra_protocol::api::Password;
 use zimra_protocol::{IdCipher, SatelliteId, Timestamp};
 
 pub(crate) use self::convergence::{
@@ -21,8 +22,8 @@ pub(crate) use self::convergence::{
 use self::cursors::ExpiredCursors;
 use self::invariants::Invariants;
 pub(crate) use self::invariants::format_write_tag;
-use self::responses::Handles;
 pub(crate) use self::responses::{Attempt, CONFLICTING_TEXT};
+use self::responses::{Handles, PasswordResults};
 use crate::cluster::{Cluster, Observation};
 use crate::parameters::Parameters;
 
@@ -37,12 +38,12 @@ pub(crate) struct Checks {
     pub(crate) available_since: Option<Timestamp>,
     /// The later times from which that holds for satellites that had a fault themselves.
     pub(crate) fault_ends: FxHashMap<SatelliteId, Timestamp>,
-    /// The transport never duplicates a frame, and only the finality of a refusal depends on that:
-    /// the duplicate of a rate-limited write, or of a blocked follow, may be accepted later.
-    are_frames_duplicated: bool,
+    /// The passwords whose change has been requested.
+    pub(crate) replaced_passwords: Vec<Password>,
     cipher: IdCipher,
     invariants: Invariants,
     handles: Handles,
+    password_results: PasswordResults,
     expired_cursors: ExpiredCursors,
     violations: Vec<String>,
 }
@@ -55,10 +56,11 @@ impl Checks {
             history: Vec::new(),
             available_since: None,
             fault_ends: FxHashMap::default(),
-            are_frames_duplicated: parameters.network.duplication_probability > 0.0,
+            replaced_passwords: Vec::new(),
             cipher,
             invariants: Invariants::new(parameters.state_comparison_interval),
             handles: Handles::default(),
+            password_results: PasswordResults::default(),
             expired_cursors: ExpiredCursors::default(),
             violations: Vec::new(),
         }

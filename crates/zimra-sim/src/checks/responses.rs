@@ -6,7 +6,8 @@ use zimra_protocol::api::{
     AccountRequest, ConversationRequest, Operation, PostRequest, Request, Response, SyncPosition,
 };
 use zimra_protocol::{
-    AccountId, ConversationKey, Error, ErrorCode, SatelliteId, Timestamp, WorkerAddress,
+    AccountId, ConversationKey, Error, ErrorCode, IdempotencyKey, SatelliteId, Timestamp, Token,
+    WorkerAddress, codec,
 };
 
 use super::Checks;
@@ -32,22 +33,23 @@ pub(crate) struct Attempt {
 /// The account that each lowercase handle has named.
 pub(super) type Handles = FxHashMap<String, AccountId>;
 
+/// The first final result of each key of a request with a password. A sign-in's has its token.
+pub(super) type PasswordResults = FxHashMap<IdempotencyKey, Result<Option<Token>, ErrorCode>>;
+
 impl Checks {
     /// Records and checks an attempt that has just ended.
     pub(crate) fn record_attempt(&mut self, cluster: &Cluster, attempt: &Attempt) {
         let end = cluster.get_time();
         tracing::debug!(time = end.0, ?attempt);
-        // Password operations have a longer time limit than the history allows any write.
+        // `check_password_repeat` checks password operations, which have a longer time limit.
         let token = attempt.request.token.filter(|_| !attempt.request.operation.hashes_password());
         if let Some(session) = token.and_then(|token| self.cipher.decrypt_session(token.session_id))
         {
             let call = self.translator.translate_request(session.account, &attempt.request);
             let reply = match &attempt.result {
-                // A cell stores no retry signal, so a duplicate of the request's frame can be accepted.
+                // A cell stores no retry signal, so it can accept the second copy of this request.
                 Some(Err(error))
-                    if self.are_frames_duplicated
-                        && call.is_write()
-                        && error.code.is_retryable() =>
+                    if error.code.is_retryable() && was_duplicated(cluster, attempt) =>
                 {
                     Reply::Unanswered
                 }
@@ -69,7 +71,7 @@ impl Checks {
                 self.expired_cursors.check_attempt(&self.cipher, session.account, attempt, end);
             self.record_result(end, result);
         }
-        let result = self.check_attempt(cluster, attempt);
+        let result = self.check_attempt(cluster, attempt).and(self.check_password_repeat(attempt));
         self.record_result(end, result.map_err(|reason| format!("{reason}: {attempt:?}")));
     }
 
@@ -114,6 +116,31 @@ impl Checks {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Checks that all attempts of a sign-in or password change have the same final result.
+    fn check_password_repeat(&mut self, attempt: &Attempt) -> Result<(), String> {
+        let Request { operation, idempotency_key: Some(key), .. } = &attempt.request else {
+            return Ok(());
+        };
+        // A repeat is authenticated like any request.
+        if let (Operation::Account(AccountRequest::SignIn { password, .. }), Some(Err(error))) =
+            (operation, &attempt.result)
+            && error.code == ErrorCode::InvalidCredentials
+            && self.replaced_passwords.contains(password)
+        {
+            return Ok(());
+        }
+        // A sign-up has no key: each attempt with the account's password opens a session.
+        let is_sign_up = matches!(operation, Operation::Account(AccountRequest::SignUp { .. }));
+        let result = match &attempt.result {
+            _ if is_sign_up || !operation.hashes_password() => return Ok(()),
+            Some(Ok(Response::Credentials(credentials))) => Ok(Some(credentials.token)),
+            Some(Ok(_)) => Ok(None),
+            Some(Err(error)) if !error.code.is_retryable() => Err(error.code),
+            _ => return Ok(()),
+        };
+        check_unique(&mut self.password_results, key.clone(), result, "results")
     }
 
     /// Returns whether the workload's own blocks, deletions and membership changes explain `code`.
@@ -182,4 +209,10 @@ fn is_rate_limited(cluster: &Cluster, operation: &Operation, error: &Error) -> b
     has_low_limit
         && operation.is_write()
         && (error.code == ErrorCode::RateLimited || is_refused_resend)
+}
+
+/// Returns whether the network, unlike the real transport, duplicated a frame with the write's key.
+fn was_duplicated(cluster: &Cluster, attempt: &Attempt) -> bool {
+    let key = attempt.request.idempotency_key.as_ref();
+    key.is_some_and(|key| cluster.has_duplicated(&codec::encode(key), attempt.start))
 }

@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
 use zimra_config::ClusterConfig;
@@ -88,6 +89,8 @@ pub(crate) struct Cluster {
     pub(crate) event_count: u64,
     /// A hash of every frame between satellites, with its time.
     pub(crate) traffic_hash: Xxh3Default,
+    /// The frames that the network has duplicated, with the times at which they were sent.
+    duplicated_frames: Vec<(Timestamp, Bytes)>,
     hardware: Hardware,
     random: Random,
     queue: EventQueue,
@@ -117,6 +120,7 @@ impl Cluster {
             observations: Vec::new(),
             event_count: 0,
             traffic_hash: Xxh3Default::new(),
+            duplicated_frames: Vec::new(),
             hardware,
             random,
             queue: EventQueue::new(START_TIME),

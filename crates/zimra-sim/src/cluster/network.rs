@@ -49,7 +49,9 @@ impl Cluster {
         let flow = Flow::Peer { from, to: to.satellite };
         let sent_at = sent_at.max(self.reserve_packets(from, flow, frame.len(), frame_count));
         let route_delay = self.schedule.estimate_delay(from, to.satellite);
-        for _ in 0..=u8::from(self.random.draw_bool(quality.duplication_probability)) {
+        let is_duplicated = self.random.draw_bool(quality.duplication_probability);
+        self.duplicated_frames.extend(is_duplicated.then(|| (now, frame.clone())));
+        for _ in 0..=u8::from(is_duplicated) {
             let extra_delay = if self.random.draw_bool(quality.long_delay_probability) {
                 self.random.draw_duration(50..4000)
             } else {
@@ -58,6 +60,12 @@ impl Cluster {
             let event = Event::PeerFrame { from, to, priority, frame: frame.clone() };
             self.queue.schedule_event(sent_at + route_delay + extra_delay, event);
         }
+    }
+
+    /// Returns whether a frame that contains `bytes` has been duplicated since `start`.
+    pub(crate) fn has_duplicated(&self, bytes: &[u8], start: Timestamp) -> bool {
+        let mut frames = self.duplicated_frames.iter().rev().take_while(|(time, _)| *time >= start);
+        frames.any(|(_, frame)| frame.windows(bytes.len()).any(|window| window == bytes))
     }
 
     pub(super) fn deliver_peer_frame(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zimra_core::{ConnectionId, Input, Job, Outputs};
+use zimra_protocol::JobPool;
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Error, LogOperation, Priority, SatelliteId, Timestamp, WorkerAddress};
@@ -114,7 +115,13 @@ impl Cluster {
         }
         self.start_sync(satellite);
         for job in outputs.jobs {
-            let end = self.draw_sync_end(satellite);
+            let end = match job.pool {
+                // A hash has its own threads, and waits for no disk.
+                JobPool::PasswordHash => {
+                    self.queue.now + self.draw_delay(self.hardware.max_sync_delay_us)
+                }
+                _ => self.draw_sync_end(satellite),
+            };
             let thread = (satellite, ThreadKind::Jobs(job.pool));
             self.schedule_work(end, thread, costs::JOB * scale, Event::Job(address, job));
         }

@@ -174,7 +174,7 @@ fn slow_satellite_disturbs_no_other_cell_and_its_own_only_until_two_seconds_afte
 
 #[test]
 fn client_follows_the_lease_past_a_throttled_successor() {
-    for bytes_per_second in [200_000, 250_000] {
+    for bytes_per_second in [125_000, 200_000, 250_000] {
         run_scenario(1.0, async move |simulation| {
             let [user] = User::sign_up(&simulation, Location::LAGOS).await;
             let tenures =

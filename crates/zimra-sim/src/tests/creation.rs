@@ -29,17 +29,29 @@ fn assert_sign_up_succeeds(cluster: &mut Cluster, satellite: SatelliteId, timeou
     panic!("no sign-up succeeded within {timeout:?}");
 }
 
-#[test]
-fn cell_is_created_while_the_disk_of_its_creator_hangs() {
-    let cluster = &mut start_cluster();
+/// Hangs the disk of a cell's owner, and returns it and its successor a second before the handoff.
+fn hang_disk_of_owner(cluster: &mut Cluster) -> [SatelliteId; 2] {
     let cell = build_sign_up().0;
     let first_end = cluster.schedule.get_tenure(cell, cluster.get_time()).end;
     let tenure = cluster.schedule.get_tenure(cell, first_end);
     let condition = Condition::SlowDisk { sync_delay: FAULT_DURATION };
     cluster.add_condition(tenure.owner, condition, FAULT_DURATION);
     run_for(cluster, tenure.end - cluster.get_time() - Duration::from_secs(1));
-    let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
+    [tenure.owner, cluster.schedule.get_tenure(cell, tenure.end).owner]
+}
+
+#[test]
+fn cell_is_created_while_the_disk_of_its_creator_hangs() {
+    let cluster = &mut start_cluster();
+    let [_, successor] = hang_disk_of_owner(cluster);
     assert_sign_up_succeeds(cluster, successor, Duration::from_secs(5));
+}
+
+#[test]
+fn cell_is_created_through_the_satellite_whose_disk_hangs() {
+    let cluster = &mut start_cluster();
+    let [owner, _] = hang_disk_of_owner(cluster);
+    assert_sign_up_succeeds(cluster, owner, Duration::from_secs(5));
 }
 
 /// Pauses the creator of a cell while its membership is joint, and returns the cell's next owner.

@@ -72,6 +72,7 @@ pub(super) async fn run_account_changes(simulation: &Rc<Simulation>) -> Result<(
             }
             (1, _) => {
                 let current_password = std::mem::replace(&mut login.password, Password(text));
+                simulation.checks.borrow_mut().replaced_passwords.push(current_password.clone());
                 let password = login.password.clone();
                 let change = AccountRequest::ChangePassword { current_password, password };
                 (change, Err(ErrorCode::Unauthenticated))

@@ -7,11 +7,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::channel::mpsc::UnboundedReceiver;
 use zimra_core::ConnectionId;
-use zimra_protocol::WorkerAddress;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
+use zimra_protocol::{SatelliteId, WorkerAddress};
 
 use crate::checks::Attempt;
 use crate::simulation::Simulation;
+
+/// How long a satellite repeats the report of its slow link to new connections.
+const SLOW_LINK_DURATION: Duration = Duration::from_secs(9);
 
 pub(super) enum ReceiveError {
     Timeout,
@@ -22,6 +25,7 @@ pub(super) enum ReceiveError {
 pub(super) struct Connection {
     pub(super) attempt: Option<Attempt>,
     simulation: Rc<Simulation>,
+    satellite: SatelliteId,
     id: ConnectionId,
     frames: UnboundedReceiver<ServerFrame>,
 }
@@ -34,16 +38,33 @@ impl Connection {
         frame: ClientFrame,
     ) -> Self {
         let (id, frames) = simulation.cluster.borrow_mut().open_connection(address, frame);
-        Self { attempt: None, simulation: simulation.clone(), id, frames }
+        Self {
+            attempt: None,
+            simulation: simulation.clone(),
+            satellite: address.satellite,
+            id,
+            frames,
+        }
     }
 
     pub(super) async fn receive_frame(
         &mut self,
         timeout: Duration,
     ) -> Result<ServerFrame, ReceiveError> {
+        let Self { simulation, satellite, frames, .. } = self;
         // A device picks its satellites at random, so it takes no advice.
-        let mut frames = (&mut self.frames).filter(|frame| ready(*frame != ServerFrame::SlowLink));
-        let frame = self.simulation.run_with_timeout(timeout, frames.next()).await;
+        let mut frames = frames.filter(|frame| {
+            let is_report = *frame == ServerFrame::SlowLink;
+            if is_report {
+                let start = simulation.get_time() - SLOW_LINK_DURATION;
+                let result = simulation.checks.borrow().check_retry_signal(*satellite, start);
+                let describe =
+                    |_| format!("satellite {satellite} reports a slow link without a fault");
+                simulation.record_result(result.map_err(describe));
+            }
+            ready(!is_report)
+        });
+        let frame = simulation.run_with_timeout(timeout, frames.next()).await;
         frame.ok_or(ReceiveError::Timeout)?.ok_or(ReceiveError::Closed)
     }
 }

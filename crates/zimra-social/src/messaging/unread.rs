@@ -214,6 +214,8 @@ mod tests {
             let excluded_count = expected.range(read_sequence + 1..).count() as u64;
             let count = exclusions.get_read_state(row, read_sequence).count_unread(LAST_SEQUENCE);
             assert_eq!(count, LAST_SEQUENCE - read_sequence - excluded_count);
+            let entry_count = exclusions.blocks.len() + exclusions.ranges.len();
+            assert!(entry_count as u64 <= LAST_SEQUENCE / 64 + 1, "{entry_count}");
         }
         exclusions.remove_read_ranges(row, LAST_SEQUENCE);
         assert!(exclusions.blocks.is_empty() && exclusions.ranges.is_empty());

@@ -52,6 +52,9 @@ fn check_fixture(archive: &Path) {
                 let since = get_text(&expected, "since_cursor");
                 let refresh = user.get(&format!("/v1/feed?since={since}"));
                 assert_eq!(refresh["items"], json!([]));
+                let removed_ids = refresh["removed_post_ids"].as_array().unwrap();
+                let mut posts = expected["items"].as_array().unwrap().iter();
+                assert!(posts.all(|post| !removed_ids.contains(&post["post_id"])), "{refresh}");
                 expected["since_cursor"] = refresh["since_cursor"].clone();
             }
             let actual = user.get(path);
@@ -80,6 +83,12 @@ fn check_fixture(archive: &Path) {
     assert_eq!(write_record(&author, "/v1/posts", 0)["post_id"], first_post["post_id"]);
     let text = get_text(&write_record(&author, "/v1/posts", RECORD_COUNT), "text");
     wait_for_post(&newcomer.with_token(&recordings[1].token), &text);
+    // Each recorded cursor has kept its position: it delivers the new post, and no other.
+    for (recording, expected) in recordings.iter().zip([&[&*text][..], &[&*text], &[]]) {
+        let since = get_text(&recording.responses_by_path["/v1/feed?limit=100"], "since_cursor");
+        let refresh = newcomer.with_token(&recording.token).get(&format!("/v1/feed?since={since}"));
+        assert_eq!(list_texts(&refresh), expected);
+    }
 }
 
 /// Corrects the `unread_count` of a recorded `row`, in which versions up to 0.3.0 counted deleted

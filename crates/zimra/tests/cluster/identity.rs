@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::harness::{Environment, Server, copy_directory, wait_until};
-use crate::http::{User, resume_cluster};
+use crate::http::{Conversation, User, resume_cluster};
 use crate::maintenance::{create_three_host_cluster, start_healthy_hosts, start_host};
 
 const ID_KEY_HEADER: &str = "-----BEGIN ZIMRA ID KEY-----";
@@ -145,17 +145,24 @@ fn damaged_record_of_the_fixed_keys_is_rewritten() {
 fn replacement_is_unhealthy_until_every_host_has_restarted_and_then_excludes_the_old_machine() {
     let environment = create_three_host_cluster();
     let [first, second, third] = start_healthy_hosts(&environment);
+    let [mut sender, member] = ["sender", "member"].map(|handle| User::sign_up(&first, handle));
+    let mut conversation = Conversation::create(&sender, &member);
+    conversation.send_message(&sender);
     third.stop(Signal::TERM);
     environment.expect_success("replace --host 127.0.0.3 --with 127.0.0.4");
     let fourth = start_host(&environment, 4);
+    sender.set_terminal(&fourth);
     wait_for_mismatch(&environment, &["127.0.0.1", "127.0.0.2"], "hosts");
     environment.expect_error("drain --host 127.0.0.1 --timeout 0", "nor misconfigured");
 
     let [first, _second] = [(1, first), (2, second)].map(|(number, host)| {
         host.stop(Signal::TERM);
-        start_host(&environment, number)
+        let host = start_host(&environment, number);
+        conversation.send_message_with_retries(&sender);
+        host
     });
     environment.expect_success("status --wait-healthy");
+    conversation.check_history(&sender);
     let _old_machine = resume_host(&environment, 3, "host-3");
     wait_for_log_line(&environment, "host-3", "`zimra replace` gave this host's satellites");
     User::sign_up(&fourth, "ada").post("/v1/posts", "key", json!({"text": "text"}));

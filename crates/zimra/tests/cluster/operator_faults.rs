@@ -114,9 +114,19 @@ fn recovered_directory_shard_gives_nobody_the_handle_that_its_voter_missed() {
     assert_eq!(status, 409);
 }
 
-/// While the third host is down, the cell has all of its voters on the other two.
 #[test]
 fn recovered_directory_shard_creates_no_cell_while_one_may_be_unreachable() {
+    check_sign_ups_after_directory_recovery(&[]);
+}
+
+#[test]
+#[should_panic(expected = "the cell was created again")]
+fn cell_that_is_lost_with_its_directory_entry_is_not_created_again() {
+    check_sign_ups_after_directory_recovery(&["host-1", "host-2"]);
+}
+
+/// While the third host is down, the cell has all of its voters on the other two.
+fn check_sign_ups_after_directory_recovery(lost_directories: &[&str]) {
     let environment = &create_three_host_cluster();
     let [first, second, third] = start_healthy_hosts(environment);
     third.stop(Signal::TERM);
@@ -138,9 +148,11 @@ fn recovered_directory_shard_creates_no_cell_while_one_may_be_unreachable() {
     let shards = json!([{"directory_shard": 0}, {"directory_shard": 1}]);
     assert_eq!(environment.get_status("")["unregistered"], shards);
 
+    lost_directories.iter().for_each(|it| fs::remove_dir_all(environment.get_path(it)).unwrap());
     let _hosts = [1, 2].map(|number| start_host(environment, number));
     environment.expect_success("status --wait-healthy");
-    assert_ne!(User::sign_up_with_retries(&third, "rafi").account_id, ada.account_id);
+    let rafi = User::sign_up_with_retries(&third, "rafi");
+    assert_ne!(rafi.account_id, ada.account_id, "the cell was created again");
     User::sign_up_with_retries(&environment.start_terminal(DHAKA), "chidi");
 }
 

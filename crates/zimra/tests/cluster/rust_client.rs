@@ -1,5 +1,7 @@
 //! Every typed method of `zimra-client`.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use zimra_client::api::{EventBody, MessageContent, MessageRange, PageQuery, Role, SyncPosition};
 use zimra_client::{
@@ -100,6 +102,25 @@ async fn conversation_methods_work() -> Result<(), Error> {
         MessageContent::TitleChanged("new".into()),
     ];
     assert_eq!(messages.into_iter().map(|message| message.content).collect::<Vec<_>>(), expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn default_timeout_fails_no_write_across_handoffs() -> Result<(), Error> {
+    let environment = Environment::new();
+    let _server = environment.start_cluster("");
+    let (_, ada) = sign_up(&environment, "ada", LAGOS).await;
+    let cluster = Cluster::open(environment.get_path("zimra-data")).unwrap();
+    let client = Client::new(&cluster, LAGOS.parse().unwrap()).unwrap();
+    let session = client.create_session(ada.get_token());
+    let mut post_count = session.get_own_profile().await?.post_count;
+    while client.list_satellite_changes().len() < 2 {
+        session.create_post("text", None, None).await?;
+        post_count += 1;
+        assert!(post_count < 1200, "the client does not change satellites");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(session.get_own_profile().await?.post_count, post_count);
     Ok(())
 }
 

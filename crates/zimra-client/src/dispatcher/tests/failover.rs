@@ -237,6 +237,22 @@ fn slow_write_is_not_hedged_while_its_satellite_answers_probes() {
 }
 
 #[test]
+#[should_panic(expected = "the write waits for the page")]
+fn page_that_takes_seconds_on_its_link_fails_no_write() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().processing_ms = 2500;
+    let receiver = harness.submit_write_with_timeout(crate::Client::DEFAULT_WRITE_TIMEOUT);
+    // Only the reply that is behind the page is late. Another connection would answer in time.
+    harness.get_network().processing_ms = 0;
+    for _ in 0..50 {
+        harness.run_for(50);
+        harness.receive_partial_reply(owner);
+    }
+    harness.wait_for_reply(receiver).0.expect("the write waits for the page");
+}
+
+#[test]
 fn large_reply_on_a_slow_link_causes_no_hedge_and_no_failover() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;

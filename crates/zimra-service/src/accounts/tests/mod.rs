@@ -407,6 +407,20 @@ fn create_unnormalized_account(cluster: &TestCluster, password: &str) {
 }
 
 #[test]
+#[should_panic(expected = "the password matches only as it was typed")]
+fn mixed_form_password_matches_in_every_form_before_a_sign_in() {
+    let cluster = TestCluster::new();
+    create_unnormalized_account(&cluster, MIXED_PASSWORD);
+    for form in PASSWORD_FORMS.into_iter().filter(|form| *form != MIXED_PASSWORD) {
+        assert_eq!(
+            sign_in(&cluster, form).err(),
+            None,
+            "the password matches only as it was typed"
+        );
+    }
+}
+
+#[test]
 fn password_that_was_stored_in_a_mixed_form_works_in_every_form_after_a_sign_in() {
     let cluster = TestCluster::new();
     create_unnormalized_account(&cluster, MIXED_PASSWORD);

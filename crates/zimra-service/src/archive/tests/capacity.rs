@@ -1,5 +1,7 @@
 //! Tails that are larger than the archiver's limit.
 
+use zimra_protocol::api::PostRequest;
+
 use super::*;
 use crate::archive::capacity::{APPEND_LIMIT_BYTES, WRITE_LIMIT_BYTES};
 
@@ -60,4 +62,22 @@ fn full_tail_refuses_messages_and_then_all_writes_until_it_is_archived() {
     cluster.advance_time(Duration::from_secs(60));
     chat.send_request(&request).unwrap();
     assert_eq!(chat.read_history().unwrap(), "- second third");
+}
+
+#[test]
+#[should_panic(expected = "the tail grows")]
+fn replies_from_another_cell_do_not_grow_a_full_tail() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    let remote_user = TestUser::sign_up(&cluster, "carol", DHAKA);
+    let build_post = |reply_to| PostRequest::CreatePost { text: "text".into(), reply_to };
+    let Ok(Response::Post(post, _)) = chat.user.execute(build_post(None)) else {
+        panic!("expected a post")
+    };
+    chat.set_reachable_holders(&[]);
+    chat.import_posts(WRITE_LIMIT_BYTES);
+    let tail_bytes = chat.get_partition().tail_bytes;
+    _ = remote_user.execute(build_post(Some(post.decode().unwrap().post_id)));
+    cluster.advance_time(Duration::from_secs(2));
+    assert_eq!(chat.get_partition().tail_bytes, tail_bytes, "the tail grows");
 }

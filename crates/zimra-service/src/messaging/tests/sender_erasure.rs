@@ -67,16 +67,16 @@ fn messages_become_tombstones_in_every_conversation_despite_failovers() {
             cluster.move_lease([user, peer][step as usize % 2].key.cell);
         }
         cluster.set_network_faults(NetworkFaults::default());
-        cluster.advance_time(Duration::from_secs(10));
-        assert!(is_erased(user));
+        cluster.advance_time(Duration::from_secs(10) - DELIVERY_TIME);
         let mut events = stream.take_events();
         // Lost polls end a stream with a retry signal, after which a client resumes from its cursor.
         if let Some(code) = stream.take_error() {
             assert_eq!(code, ErrorCode::Unavailable);
-            let stream = peer.subscribe(Some(events.last().map_or(start, |event| event.cursor)));
-            cluster.advance_time(DELIVERY_TIME);
-            events.extend(stream.take_events());
+            stream = peer.subscribe(Some(events.last().map_or(start, |event| event.cursor)));
         }
+        cluster.advance_time(DELIVERY_TIME);
+        assert!(is_erased(user));
+        events.extend(stream.take_events());
         let deletions = events.into_iter().filter(|event| {
             matches!(event.body, EventBody::Conversation { deleted_sequence: Some(_), .. })
         });

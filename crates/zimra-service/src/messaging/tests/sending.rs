@@ -173,6 +173,26 @@ fn text_is_preserved_up_to_its_limit_and_a_send_needs_a_key() {
 }
 
 #[test]
+fn stored_send_has_its_first_result_on_the_next_holder_after_its_sender_is_removed() {
+    let cluster = create_cluster();
+    let (near, far, _) = create_far_pair(&cluster);
+    let conversation_id = near.create_conversation(&[far], Some("title")).unwrap();
+    let send = far.build_send(conversation_id, "stored");
+    let execute_send = || match cluster.execute_request(&send) {
+        Ok(Response::Message(message, _)) => message,
+        result => panic!("got {result:?}"),
+    };
+    let message = execute_send();
+    near.execute(ConversationRequest::RemoveMember { conversation_id, account_id: far.id })
+        .unwrap();
+    for delay_s in [0, 900] {
+        cluster.advance_time(Duration::from_secs(delay_s));
+        [near, far].iter().for_each(|user| cluster.move_lease(user.key.cell));
+        assert_eq!(execute_send(), message);
+    }
+}
+
+#[test]
 fn late_copy_of_a_refused_send_is_not_stored_after_an_unblock() {
     let cluster = create_cluster();
     let (near, far, conversation_id) = create_far_pair(&cluster);

@@ -192,3 +192,27 @@ fn old_reply_lists_leave_the_cell_and_still_take_each_reply_once() {
         assert_eq!(load_replies(bob, post_id), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the list needs a second holder")]
+fn old_reply_list_is_read_from_one_archive_holder() {
+    let cluster = TestCluster::new();
+    let [alice, ..] = sign_up_users(&cluster);
+    let post_ids = create_posts(alice, 0..30);
+    for &post_id in &post_ids {
+        create_reply(alice, "reply", Some(post_id)).unwrap();
+    }
+    (0..2).for_each(|_| wait_for_archiving(&cluster));
+    let list = StreamKey::Replies(PostKey { author: alice.key, sequence: 1 });
+    assert!(cluster.get_state(alice.key.cell).streams.may_be_evicted(list));
+    let schedule = cluster.get_access_service().schedule.clone();
+    let shard =
+        crate::select_first_archive_shard(alice.key.cell, schedule.get_archive_shard_count());
+    let [survivor, stopped @ ..] = schedule.get_archive_satellites(shard);
+    cluster.move_lease_to(alice.key.cell, survivor);
+    stopped.into_iter().for_each(|holder| cluster.set_reachable(holder, false));
+    let (post_id, page) = (post_ids[0], PageQuery { cursor: None, limit: 10 });
+    alice.execute(PostRequest::GetPost { post_id }).unwrap();
+    let result = alice.execute(PostRequest::ListReplies { post_id, page });
+    result.expect("the list needs a second holder");
+}
