@@ -3,7 +3,7 @@
 ## Problem
 
 The busiest satellite serves 230,000 operations a second, and nine in ten serve nothing. On the test
-machine a wake-up costs about 45 µs and an unbatched request 10 µs (`shared/peers/README.md`), so a hop
+machine a wake-up costs about 45 µs and an unbatched request 10 µs, so a hop
 between threads costs more than answering a feed load.
 
 ## Options

@@ -3,7 +3,7 @@
 ## Problem
 
 Routing needs no directory, so every forwarded request asks "who owns this cell now?", and a holder asks for the next three owners of
-each of its cells. The reference model (`shared/tools/orbit_model.py`) answers by scanning 1,584 satellites for the nearest northbound
+each of its cells. A reference model answers by scanning 1,584 satellites for the nearest northbound
 one. One such scan costs 115 µs in Rust (`list_visible`), over twice the whole budget of an operation (50 µs at 20,000 a core-second).
 It also gives only the present owner: the time of the next handoff would take a search over many scans.
 

@@ -15,7 +15,7 @@ revived group then adopted the live group's term, and the live replicas took the
   That covers an evicted tombstone and a host restored alone (L1), and tells a rolled-back replica to remove itself (K24).
 - A holder without a quorum's promises sends no checkpoint, so a frozen one cannot seed two emptied satellites (L1).
 - A replica refuses a holder whose log has a later term at or before its commit index, unless the lead in terms shows a forced
-  recovery. A forced recovery now raises the term by 1,000,000. A counter in the checkpoint header would have changed a stored type.
+  recovery. A forced recovery now raises the term by [over 10^13](recovery-from-before-a-recovery.md). A counter in the checkpoint header would have changed a stored type.
 - A directory shard's replica on an empty disk counts as a bad disk, so two of them block the recovery (K3).
 
 **Tests.** `zimra-replication/src/tests/superseded.rs`.

@@ -21,5 +21,5 @@ A burst proves at most 10 MB a second. A link that is throttled later than 2 s b
 
 **Test.** `throttled_successor_fails_no_write`. Its first form sent every write to the scheduled owner, which no fix can pass: forwarding and the replies alone
 exceed the link. It now follows the lease, as clients do, and has five rates. Without the fix, three of them fail 177, 87 and 8 writes.
-`client_follows_the_lease_past_a_throttled_successor` uses the real client's logic. The simulator's links have no priorities,
-so at 125,000 bytes a second the report can be lost, and the clients then need a hedge to leave. That test therefore starts at 200,000.
+`client_follows_the_lease_past_a_throttled_successor` uses the real client's logic. It first started at 200,000 bytes a second, because the simulator's links have no priorities,
+and at 125,000 the report was lost. That rate passes now, and is part of the test.

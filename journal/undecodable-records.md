@@ -9,6 +9,6 @@ skipped such a claim. An encoding bug would have removed the state from all thre
 A frame with a command that does not decode is refused whole, and so is such a checkpoint from a peer, so neither reaches a log or causes a panic.
 
 **Tests.** The tests named `*_does_not_decode_*` in `zimra-replication` and `zimra-core`. `r9_recovery_tolerates_damage_to_any_record_of_one_disk`
-modelled damage as an undecodable payload. It now discards that record and all later ones, as the write-ahead log does.
+modelled damage as an undecodable payload. It now loses that record alone, and that record with all later ones, as the write-ahead log does.
 
 **Cost.** A follower, and replay, decode each command twice. This was not measured.

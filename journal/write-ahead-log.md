@@ -5,8 +5,8 @@ Later changes are in [failed-syncs.md](failed-syncs.md), [deleted-text.md](delet
 ## Problem
 
 A satellite carries up to a few thousand replicas, each for about four minutes, and every
-acknowledgement waits for a sync. The test machine does at most 35,000 `fdatasync` calls a second
-(`shared/peers/README.md`), and 1,584 satellites share its 80 GB disk. So syncs must be shared between
+acknowledgement waits for a sync. The test machine does at most 35,000 `fdatasync` calls a second,
+and 1,584 satellites share its 80 GB disk. So syncs must be shared between
 groups and workers, and a satellite that has left a city must give its space back.
 
 ## Checkpoints are log records

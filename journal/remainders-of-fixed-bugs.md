@@ -1,0 +1,36 @@
+# What remains of fixed bugs
+
+**Found by** a model reviewer, who compared the journal with the list of known bugs and the promises.
+
+## Open
+
+Each test asserts the promise, and is expected to fail. No fix was built for any of them; the last column is by reasoning.
+
+| Bug | What remains | Test | What a fix needs |
+|---|---|---|---|
+| [A cell was created again](cell-created-again-after-directory-recovery.md) | With all its replicas and its entry lost, the next account gets the id of the first. | `cell_that_is_lost_with_its_directory_entry_is_not_created_again` | Nothing records the cell. Every cell that a recovered shard creates could skip a range of ids. |
+| [stress-4](unbounded-tail.md) | Small records from other cells grow a full tail. | `replies_from_another_cell_do_not_grow_a_full_tail` | Refusing notices, which also holds back the blocks and deletions in the same outbox |
+| [K21](unreachable-cell-held-the-window.md) | The window is shared until the first timeout. No test shows the cache fills of feed loads. | `unreachable_cell_delays_no_other_before_its_first_timeout` | A share of the window for each cell, which limits a busy, healthy one too |
+| [clients-7](large-reply-was-hedged.md) | A write's reply waits behind a page of over 1.8 s. | `page_that_takes_seconds_on_its_link_fails_no_write`, on a mock network | Interleaved frames, or a second connection |
+| [clients-5](slow-stream-never-opened.md) | A stream whose first batch outlasts the timeout never opens. | `stream_opens_although_its_first_batch_outlasts_the_timeout`, on a mock network | Reporting an expired cursor as an event instead of 410 |
+| Old reply lists | They need two archive holders, although history is promised from one. | `old_reply_list_is_read_from_one_archive_holder` | A search for the header that does not use the key lookup's quorum |
+| [review 9](parse-errors-had-no-problem-document.md) | HTTP/2 sends an empty 431. | `oversized_headers_over_http2_get_a_problem_document` | A hook in the h2 library. A higher limit only moves the case. |
+| [K17](mixed-form-password.md) | A mixed-form password matches only as typed until one sign-in. | `mixed_form_password_matches_in_every_form_before_a_sign_in` | No fix exists: the hash does not reveal the form. |
+
+## Unchanged, and as promised
+
+| Bug | Behaviour | The promise |
+|---|---|---|
+| K11 | A second follow delivers 20 posts again. | The API says so. They replace the author's earlier entries, which `removed_post_ids` [now names](replaced-entries-were-not-reported.md). |
+| K12 | `removed_post_ids` misses a post that has left the ring. | It covers the newest 200 entries. More would need a record of every post that each feed ever had. |
+| [web-5](web-queued-send-hid-unread-messages.md) | After a queued send, other devices show 0 unread. | A send raises the read position on all devices. |
+
+## Not settled
+
+| Bug | State |
+|---|---|
+| K18, 53 stale-lease writes | Three examples [fit the measured clock drift](fault-runs.md). The history is gone, and the run needs several machines, so it was not repeated. |
+| K18, backward feed reads | A late post explains the examples, but [the checker could hide a real one](checker-missed-backward-pages.md). The histories are gone. |
+| K18, a post missing after 113 s | The checker had [a mistake that suffices](late-and-lost.md). Nothing shows that it was that run's cause. |
+| K42, a 503 in Schemathesis | [Not reproduced](flaky-second-drain.md), nor in three more runs at load averages above 100. |
+| L7, the upgrade's entries | The upgrade from 0.3.0 still publishes one entry for each account. A backlog [now drains in bounded steps](backlog-never-drained.md), so by reading it starts no loop. No test upgrades a large cell. |
