@@ -13,4 +13,4 @@ for 2 s, and a trace showed that each waited for the ping's timeout. With it, no
 
 **Test.** `satellite_answers_every_write_within_two_seconds_although_no_hedge_succeeds`.
 
-**Cost.** A satellite that completes nothing and answers no probe causes a further copy of each write that it has held for 1.4 s.
+**Cost.** A satellite that completes nothing and answers no probe causes up to two further copies of each write that it has held for 1.4 s.

@@ -143,6 +143,11 @@ impl PendingRequest {
             self.attempts.retain(|attempt| attempt.state != AttemptState::Failed);
             self.select_satellite(context)
         });
+        // A stalled request needs a second satellite, even if all others have failed before.
+        let satellite = satellite.or_else(|| {
+            (self.attempts.len() == 1).then(|| context.router.clear_unprobed_suspects())?;
+            self.select_satellite(context)
+        });
         if let Some(satellite) = satellite {
             self.attempts.push(Attempt { satellite, state: AttemptState::AwaitingConnection });
             self.transmit_attempt(satellite, context);

@@ -114,6 +114,11 @@ impl Router {
         self.suspects.clear();
     }
 
+    /// Ends the suspicions that no probe would end.
+    pub(super) fn clear_unprobed_suspects(&mut self) {
+        self.suspects.retain(|suspect| *suspect == self.plan.tenure.owner);
+    }
+
     /// Follows the schedule and the suspicions, and reports a change of the primary.
     pub(super) fn update_primary(
         &mut self,
@@ -134,6 +139,10 @@ impl Router {
         }
         let owner = self.plan.tenure.owner;
         let fallback = self.is_suspected(owner).then(|| self.list_alternatives(now).next());
+        if fallback == Some(None) {
+            // The last satellite that was not suspected has set.
+            self.clear_suspects();
+        }
         let (to, cause) = match fallback.flatten() {
             Some(satellite) => (satellite, ChangeCause::Failover),
             None => (owner, ChangeCause::Schedule),

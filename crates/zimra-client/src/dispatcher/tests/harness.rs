@@ -56,6 +56,10 @@ impl Harness {
         self.status.lock().statistics
     }
 
+    pub(super) fn get_primary(&self) -> SatelliteId {
+        self.dispatcher.context.router.get_primary()
+    }
+
     pub(super) fn get_handoff_ms(&self) -> u64 {
         (self.tenure.end - self.tenure.start).as_micros().div_ceil(1000) as u64
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use zimra_protocol::{Error, ErrorCode};
+use zimra_protocol::{Error, ErrorCode, SatelliteId};
 
 use super::harness::Harness;
 use super::network::Behaviour;
@@ -71,4 +71,41 @@ fn writes_are_answered_within_two_seconds_while_the_whole_cluster_restarts() {
     }
     assert!(results.iter().flat_map(|it| it.as_ref().err()).all(|it| it.code.is_retryable()));
     assert!(results[0].is_err() && results.last().unwrap().is_ok());
+}
+
+/// Returns a client that suspects every satellite but its primary, although all are healthy again.
+fn start_with_one_unsuspected_satellite(seed: u64) -> (Harness, SatelliteId) {
+    let fail_primary = |harness: &mut Harness| {
+        let primary = harness.get_primary();
+        harness.get_network().set_behaviour(primary, Behaviour::Dead);
+        harness.run_for(50);
+        harness.get_network().set_behaviour(primary, Behaviour::Healthy);
+        harness.get_primary()
+    };
+    let [mut first_run, mut harness] = [seed, seed].map(Harness::start);
+    while fail_primary(&mut first_run) != first_run.tenure.owner {
+        fail_primary(&mut harness);
+    }
+    let primary = harness.get_primary();
+    (harness, primary)
+}
+
+#[test]
+fn write_is_hedged_in_time_although_every_other_satellite_has_failed_before() {
+    let (mut harness, primary) = start_with_one_unsuspected_satellite(0);
+    for satellite in [harness.tenure.owner, primary] {
+        harness.get_network().set_behaviour(satellite, Behaviour::Paused);
+    }
+    assert!(harness.measure_worst_latency_ms(100, 10) < 1500);
+}
+
+#[test]
+fn write_is_sent_after_the_last_unsuspected_satellite_has_set() {
+    for seed in 0..8 {
+        let (mut harness, _) = start_with_one_unsuspected_satellite(seed);
+        let owner = harness.tenure.owner;
+        harness.get_network().set_behaviour(owner, Behaviour::CutOff);
+        let write_count = harness.get_handoff_ms() / 100;
+        assert!(harness.measure_worst_latency_ms(write_count, 100) < 1500, "seed {seed}");
+    }
 }
