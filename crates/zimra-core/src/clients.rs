@@ -10,6 +10,7 @@ use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
 use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
+use zimra_replication::ReadTicket;
 use zimra_service::{CallOptions, Permit, REQUEST_TIMEOUT, ReplyWindow, Service, StreamRequest};
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
@@ -20,6 +21,7 @@ use crate::handlers::convert_to_retry_signal;
 use crate::io::{ConnectionId, Outputs};
 use crate::leases::Leases;
 use crate::scheduler::{ClientRequest, Scheduler, Waiter};
+use crate::unconfirmed_reads::UnconfirmedReads;
 use crate::wire::{HolderCall, Reply, Target};
 use crate::worker::{TaskHandle, Worker};
 
@@ -50,12 +52,14 @@ pub(crate) struct Clients {
     connections: FxHashMap<ConnectionId, Connection>,
     /// The requests that start in this turn.
     admitted: Vec<(ClientRequest, Permit)>,
+    /// The admitted feed loads, which need no task if they wait for their confirmation here.
+    unconfirmed_reads: UnconfirmedReads<(ClientRequest, Permit)>,
 }
 
 impl Clients {
     pub(crate) fn new(context: RequestContext, leases: Rc<Leases>) -> Self {
-        let (connections, admitted) = Default::default();
-        Self { context: context.into(), leases, connections, admitted }
+        let (connections, admitted, unconfirmed_reads) = Default::default();
+        Self { context: context.into(), leases, connections, admitted, unconfirmed_reads }
     }
 
     pub(crate) fn open_connection(&mut self, connection: ConnectionId, terminal: u64) {
@@ -136,33 +140,46 @@ impl Clients {
     }
 
     /// Refuses the overdue work of this turn, and starts the admitted work.
-    pub(crate) fn dispatch_work(&mut self, outputs: &mut impl Outputs) {
-        let RequestContext { scheduler, service, .. } = &*self.context;
-        scheduler.refuse_overdue(|request, delay| self.context.refuse_request(request, delay));
-        scheduler.start_queued(&mut self.admitted);
-        let mut admitted = self.admitted.drain(..);
-        while let length @ 1.. = admitted.len().min(PREFETCH_BATCH_LENGTH) {
-            let batch = &admitted.as_slice()[..length];
-            service.prefetch_requests(batch.iter().map(|(it, _)| &it.request));
-            for (request, permit) in admitted.by_ref().take(length) {
-                let ClientRequest { connection, id, ref window, .. } = request;
-                match window.try_answer_request(service, id, &request.request) {
-                    Some(Some(response)) => {
-                        let frame = ServerFrame::Response { id, result: Ok(response) };
-                        outputs.send_to_client(connection, frame);
-                    }
-                    Some(None) => {}
-                    // A queue is not in the order of deadlines, so it can yield an expired request.
-                    None if request.deadline <= self.context.worker.get_time().monotonic => {
-                        self.context.refuse_request(request, MAX_STANDING_DELAY)
-                    }
-                    None => {
-                        let task = self.context.clone().answer_request(request, permit);
-                        self.context.worker.spawn_task(Box::pin(task));
-                    }
+    pub(crate) fn dispatch_work(&mut self) {
+        let context = &self.context;
+        context.scheduler.refuse_overdue(|request, delay| context.refuse_request(request, delay));
+        context.scheduler.start_queued(&mut self.admitted);
+        context.drain_prefetched(&mut self.admitted, |request, permit| {
+            match context.create_feed_ticket(&request.request) {
+                Some(ticket) => {
+                    let mut engine = context.groups.engine.borrow_mut();
+                    self.unconfirmed_reads.insert(&mut engine, ticket, (request, permit));
                 }
+                None => context.start_request(request, permit),
             }
-        }
+        });
+    }
+
+    /// Answers or starts the feed loads whose tickets have a result. Returns whether there was any.
+    pub(crate) fn start_settled_reads(&mut self, outputs: &mut impl Outputs) -> bool {
+        let (context, mut confirmed, mut unconfirmed) = (&self.context, Vec::new(), Vec::new());
+        let is_any_settled = self.unconfirmed_reads.remove_settled(
+            &context.groups.engine.borrow(),
+            |(request, _)| request.deadline <= context.worker.get_time().monotonic,
+            |read, is_confirmed| {
+                if is_confirmed { &mut confirmed } else { &mut unconfirmed }.push(read)
+            },
+        );
+        unconfirmed
+            .into_iter()
+            .for_each(|(request, permit)| context.start_request(request, permit));
+        context.drain_prefetched(&mut confirmed, |request, permit| {
+            let ClientRequest { connection, id, ref window, .. } = request;
+            match window.try_answer_request(&context.service, id, &request.request) {
+                Some(Some(response)) => {
+                    let frame = ServerFrame::Response { id, result: Ok(response) };
+                    outputs.send_to_client(connection, frame);
+                }
+                Some(None) => {}
+                None => context.start_request(request, permit),
+            }
+        });
+        is_any_settled
     }
 
     fn admit_request(&mut self, ticket: Ticket, request: ClientRequest) {
@@ -191,11 +208,18 @@ impl Clients {
         let StreamRequest { id, token, .. } = request;
         let (context, open_streams) = (self.context.clone(), Rc::downgrade(streams));
         let task = self.context.worker.spawn_cancellable_task(async move {
-            let RequestContext { worker, scheduler, service, .. } = &*context;
+            let RequestContext { worker, groups, scheduler, service, .. } = &*context;
             let deadline = worker.get_time().monotonic + REQUEST_TIMEOUT;
-            let flow = service.find_token_cell(&token).map_or(0, |cell| cell.0.into());
+            let cell = service.find_token_cell(&token);
+            let flow = cell.map_or(0, |cell| cell.0.into());
             let error = match scheduler.admit_task(WorkClass::Stream, flow, deadline).await {
-                Ok(_permit) => service.stream_events(request, &window).await,
+                Ok(_permit) => {
+                    // If the lease ends instead, the stream polls the next holder.
+                    if let Some(cell) = cell {
+                        groups.confirm_lease(Target::Cell(cell)).await;
+                    }
+                    service.stream_events(request, &window).await
+                }
                 Err(error) => error,
             };
             let error = convert_to_retry_signal(error, false);
@@ -209,6 +233,38 @@ impl Clients {
 }
 
 impl RequestContext {
+    fn drain_prefetched(
+        &self,
+        requests: &mut Vec<(ClientRequest, Permit)>,
+        mut handle_request: impl FnMut(ClientRequest, Permit),
+    ) {
+        let mut requests = requests.drain(..);
+        while let length @ 1.. = requests.len().min(PREFETCH_BATCH_LENGTH) {
+            let batch = &requests.as_slice()[..length];
+            self.service.prefetch_requests(batch.iter().map(|(it, _)| &it.request));
+            for (request, permit) in requests.by_ref().take(length) {
+                handle_request(request, permit);
+            }
+        }
+    }
+
+    /// Returns a ticket if `request` is a feed load whose cell this worker serves.
+    fn create_feed_ticket(&self, request: &Request) -> Option<ReadTicket> {
+        if request.operation.get_work_class() != WorkClass::CachedRead {
+            return None;
+        }
+        let cell = self.find_cell(request).filter(|&cell| self.groups.read_cell(cell).is_some())?;
+        self.groups.create_ticket(Target::Cell(cell))
+    }
+
+    fn start_request(self: &Rc<Self>, request: ClientRequest, permit: Permit) {
+        // A queue is not in the order of deadlines, so it can yield an expired request.
+        if request.deadline <= self.worker.get_time().monotonic {
+            return self.refuse_request(request, MAX_STANDING_DELAY);
+        }
+        self.worker.spawn_task(Box::pin(self.clone().answer_request(request, permit)));
+    }
+
     fn estimate_transit_time(&self) -> Duration {
         2 * self.scheduler.admission.borrow().get_queue_delay()
     }

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use event_listener::Event;
+use futures::channel::oneshot;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::{CellId, Error, GroupId, LeaseNumber, MonotonicTime, Priority};
-use zimra_replication::{CandidateRanker, Engine, GroupStatus, Role};
+use zimra_replication::{CandidateRanker, Engine, GroupStatus, ReadTicket, Role};
 use zimra_social::CellState;
 
 use crate::failovers::Failovers;
 use crate::group_state::GroupState;
 use crate::proposals::{ProposalResult, Proposals};
+use crate::unconfirmed_reads::UnconfirmedReads;
 use crate::wire::{Holder, Resolution, Target};
 use crate::witnesses::create_witness_sorter;
 use crate::worker::Worker;
@@ -48,6 +50,7 @@ pub(crate) struct Groups {
     pub(crate) slow_link_expiry: Cell<Option<MonotonicTime>>,
     /// Notified when the holder, readability or membership of any local replica changes.
     pub(crate) replica_changed: Event,
+    unconfirmed_reads: RefCell<UnconfirmedReads<oneshot::Sender<bool>>>,
     /// The last result of `measure_network_delay`, and the heartbeat time until which it is valid.
     network_delay: Cell<(Duration, MonotonicTime)>,
 }
@@ -69,6 +72,7 @@ impl Groups {
             is_disk_full: Cell::new(false),
             slow_link_expiry: Cell::default(),
             replica_changed: Event::new(),
+            unconfirmed_reads: RefCell::default(),
             network_delay: Cell::default(),
         }
     }
@@ -157,8 +161,12 @@ impl Groups {
             })
     }
 
+    pub(crate) fn get_served_lease(&self, target: Target) -> Option<(GroupId, LeaseNumber)> {
+        self.replicas.borrow().served.get(&target).copied()
+    }
+
     pub(crate) fn get_served_group(&self, cell: CellId) -> Option<GroupId> {
-        self.replicas.borrow().served.get(&Target::Cell(cell)).map(|(group, _)| *group)
+        self.get_served_lease(Target::Cell(cell)).map(|(group, _)| group)
     }
 
     /// Returns the state of a served cell under a valid read lease.
@@ -167,6 +175,38 @@ impl Groups {
         let now = self.worker.get_time().monotonic;
         Ref::filter_map(self.engine.borrow(), |engine| engine.read_state(now, group)?.as_cell())
             .ok()
+    }
+
+    /// Marks the start of a read of `target`, if it is served.
+    pub(crate) fn create_ticket(&self, target: Target) -> Option<ReadTicket> {
+        let (group, _) = self.get_served_lease(target)?;
+        self.engine.borrow_mut().create_ticket(group)
+    }
+
+    /// Returns true once `ticket` is confirmed, and false if its lease ends first.
+    pub(crate) async fn confirm_ticket(&self, ticket: ReadTicket) -> bool {
+        if let Some(is_confirmed) = self.engine.borrow().check_ticket(ticket) {
+            return is_confirmed;
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.unconfirmed_reads.borrow_mut().insert(&mut self.engine.borrow_mut(), ticket, sender);
+        receiver.await == Ok(true)
+    }
+
+    /// Returns whether `target` is served, under a lease that is the newest.
+    pub(crate) async fn confirm_lease(&self, target: Target) -> bool {
+        let Some(ticket) = self.create_ticket(target) else { return false };
+        self.confirm_ticket(ticket).await
+    }
+
+    /// Wakes the tasks whose tickets have a result, and returns whether there was any.
+    pub(crate) fn wake_settled_reads(&self) -> bool {
+        let mut reads = self.unconfirmed_reads.borrow_mut();
+        reads.remove_settled(
+            &self.engine.borrow(),
+            oneshot::Sender::is_canceled,
+            |sender, result| _ = sender.send(result),
+        )
     }
 
     /// Returns whether any served group has a valid read lease.

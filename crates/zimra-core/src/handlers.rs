@@ -1,8 +1,10 @@
 //! [`Handlers`]: executes a call on the holder of its target.
 
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 
+use futures::future::join;
 use zimra_protocol::{Error, ErrorCode, GroupId, Priority};
 use zimra_service::Service;
 
@@ -36,8 +38,40 @@ impl Handlers {
         target: Target,
         call: &HolderCall,
     ) -> Option<Result<Reply, Error>> {
+        let result = self.run_confirmed_handler(target, call).await;
+        if !result.as_ref().is_err_and(|error| error.code == ErrorCode::NotHolder) {
+            return Some(result);
+        }
+        self.worker.timers.sleep_until(self.worker.get_time().monotonic).await;
+        None
+    }
+
+    /// Withholds the handler's result until the lease is confirmed. A client's read asks the voters
+    /// while it runs. Any other call may commit, which confirms the lease at no cost.
+    async fn run_confirmed_handler(
+        &self,
+        target: Target,
+        call: &HolderCall,
+    ) -> Result<Reply, Error> {
+        let ticket = self.groups.create_ticket(target).ok_or(ErrorCode::NotHolder)?;
+        let handler = pin!(self.run_handler(target, call));
+        let confirmation =
+            async { call.get_traits().is_read && self.groups.confirm_ticket(ticket).await };
+        let (result, is_confirmed) = join(handler, confirmation).await;
+        let reveals_nothing =
+            |error: &Error| error.code == ErrorCode::NotHolder || error.code.is_retryable();
+        if is_confirmed
+            || result.as_ref().is_err_and(reveals_nothing)
+            || self.groups.confirm_ticket(ticket).await
+        {
+            return result;
+        }
+        Err(ErrorCode::NotHolder.into())
+    }
+
+    async fn run_handler(&self, target: Target, call: &HolderCall) -> Result<Reply, Error> {
         let service = self.get_service();
-        let result = match (target, call) {
+        match (target, call) {
             (_, HolderCall::Client { request, .. })
                 if request.operation.is_write() && !self.groups.has_write_capacity(target) =>
             {
@@ -64,12 +98,7 @@ impl Handlers {
                 self.list_cells(GroupId::Directory(shard)).map(Reply::Cells)
             }
             _ => Err(ErrorCode::Internal.into()),
-        };
-        if !result.as_ref().is_err_and(|error| error.code == ErrorCode::NotHolder) {
-            return Some(result);
         }
-        self.worker.timers.sleep_until(self.worker.get_time().monotonic).await;
-        None
     }
 
     fn list_cells(&self, group: GroupId) -> Result<Vec<GroupId>, Error> {

@@ -49,6 +49,7 @@ mod scheduler;
 mod slowdown;
 mod status;
 mod timers;
+mod unconfirmed_reads;
 mod unreachable_targets;
 mod wire;
 mod witnesses;

@@ -213,13 +213,13 @@ impl NodeCore {
         inputs.drain(..).for_each(|input| self.apply_input(input));
         self.inputs = inputs;
         // The service learns of every applied command before a request reads the state.
-        self.leases.handle_engine_events(outputs);
-        self.clients.dispatch_work(outputs);
+        self.handle_engine_results(outputs);
+        self.clients.dispatch_work();
         loop {
             self.sender.advance_calls();
             self.tasks.run_until_stalled();
             let is_any_refused = self.advance_engine(now.monotonic);
-            if !self.leases.handle_engine_events(outputs) && !is_any_refused {
+            if !self.handle_engine_results(outputs) && !is_any_refused {
                 break;
             }
         }
@@ -288,6 +288,13 @@ impl NodeCore {
     fn get_status(&self) -> Status<'_> {
         let Self { worker, groups, scheduler, sender, service, .. } = self;
         Status { worker, groups, scheduler, sender, service }
+    }
+
+    /// Handles the engine's events and settled tickets, and returns whether there was any.
+    fn handle_engine_results(&mut self, outputs: &mut impl Outputs) -> bool {
+        self.leases.handle_engine_events(outputs)
+            | self.groups.wake_settled_reads()
+            | self.clients.start_settled_reads(outputs)
     }
 
     /// Returns whether the engine refused a command, which wakes a task.

@@ -10,8 +10,10 @@ pub enum Defect {
     AcknowledgeBeforeSecondSync,
     /// A holder without a quorum keeps its lease, and followers accept entries of older leases.
     AcceptOldLease,
-    /// A holder without a quorum keeps its lease, and reads without promises.
+    /// A holder without a quorum keeps its lease, and reads without promises or confirmation.
     ReadWithoutLease,
+    /// A holder relies on its read lease alone.
+    ReadWithoutConfirmation,
     /// A restarted replica resumes the identity, and so the vote, that it finds on its disk.
     VoteFromOldDisk,
     /// A recovery election asks no satellite outside its membership.

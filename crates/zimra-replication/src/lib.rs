@@ -19,6 +19,7 @@ mod api;
 mod catch_up;
 mod checkpoint;
 mod config;
+mod confirmation;
 mod context;
 mod defects;
 mod disk;
@@ -42,6 +43,7 @@ pub use api::{
     Role, WallClock, WitnessSorter,
 };
 pub use config::Config;
+pub use confirmation::ReadTicket;
 pub use defects::Defect;
 #[cfg(any(test, feature = "defects"))]
 pub use defects::set_defect;

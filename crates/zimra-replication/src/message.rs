@@ -34,9 +34,22 @@ pub(crate) struct Sender {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Heartbeat { sent_at: MonotonicTime, grace_period_ms: u16, notices: Vec<(GroupId, Notice)> },
+    Heartbeat {
+        sent_at: MonotonicTime,
+        grace_period_ms: u16,
+        notices: Vec<(GroupId, Notice)>,
+    },
     HeartbeatResponse(HeartbeatResponse),
     Group(GroupId, GroupMessage),
+    ConfirmationRequest {
+        id: u64,
+    },
+    /// The `epoch` of the promise to the engine `incarnation` when its request `id` arrived.
+    ConfirmationResponse {
+        incarnation: Incarnation,
+        id: u64,
+        epoch: Option<Epoch>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -251,7 +264,9 @@ impl Message {
             Self::Heartbeat { notices, .. } => {
                 notices.iter().map(get_notice_term).max().unwrap_or(0)
             }
-            Self::HeartbeatResponse(_) => 0,
+            Self::HeartbeatResponse(_)
+            | Self::ConfirmationRequest { .. }
+            | Self::ConfirmationResponse { .. } => 0,
             Self::Group(_, message) => message.get_highest_counter(),
         }
     }

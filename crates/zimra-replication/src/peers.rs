@@ -14,6 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
 
 use crate::Config;
+use crate::confirmation::PeerConfirmation;
 use crate::message::{Epoch, HeartbeatResponse, Message, Notice};
 use crate::outbox::Outbox;
 
@@ -61,6 +62,7 @@ pub(crate) struct Peer {
     /// Until this time, no commit relies on this peer alone.
     pub(crate) hedged_until: MonotonicTime,
     pub(crate) last_frame_at: MonotonicTime,
+    pub(crate) confirmation: PeerConfirmation,
 }
 
 impl Peer {

@@ -60,6 +60,10 @@ impl Promises {
         promise.epoch
     }
 
+    pub(crate) fn get_epoch(&self, sender: Sender) -> Option<Epoch> {
+        self.by_sender.get(&sender).map(|promise| promise.epoch)
+    }
+
     pub(crate) fn set_grace(&mut self, sender: Sender, extension: Duration, queue_delay: Duration) {
         if let Some(promise) = self.by_sender.get_mut(&sender) {
             (promise.extension, promise.queue_delay) = (extension, queue_delay);

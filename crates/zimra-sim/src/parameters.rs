@@ -98,6 +98,7 @@ impl Parameters {
                 max_turn_delay_us: random.choose_item(&[50, 300, 3000]),
                 max_sync_delay_us: random.choose_item(&[200, 2000, 20_000]),
                 max_clock_drift_ppm: random.choose_item(&[0, 100, 20_000]),
+                pause_stops_clock: false,
             },
             network: if is_overlapping { draw_network(random) } else { NetworkQuality::default() },
             fault_mode,

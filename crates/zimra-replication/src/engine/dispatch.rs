@@ -48,6 +48,16 @@ impl<M: StateMachine> Engine<M> {
                 Message::HeartbeatResponse(response) => {
                     engine.handle_heartbeat_response(from, response);
                 }
+                Message::ConfirmationRequest { id } => {
+                    engine.answer_confirmation_request(sender, id)
+                }
+                Message::ConfirmationResponse { incarnation, id, epoch } => {
+                    if incarnation == engine.context.outbox.get_incarnation()
+                        && let Some(peer) = engine.context.peers.get_mut(from)
+                    {
+                        peer.confirmation.handle_response(id, epoch);
+                    }
+                }
                 Message::Group(group, message) => {
                     engine.handle_group_message(sender, group, message)
                 }
@@ -129,6 +139,12 @@ impl<M: StateMachine> Engine<M> {
         if has_recovered || has_suspicion_changed {
             self.wake_leaders_of(from);
         }
+    }
+
+    fn answer_confirmation_request(&mut self, sender: Sender, id: u64) {
+        let (incarnation, epoch) = (sender.incarnation, self.context.promises.get_epoch(sender));
+        let response = Message::ConfirmationResponse { incarnation, id, epoch };
+        self.context.outbox.send(sender.satellite, &response);
     }
 
     fn handle_group_message(&mut self, sender: Sender, group: GroupId, message: GroupMessage) {

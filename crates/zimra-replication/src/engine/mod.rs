@@ -1,5 +1,6 @@
 //! The engine's public interface, and the bookkeeping of which replicas need attention.
 
+mod confirmation;
 mod dispatch;
 mod prefetch;
 mod turn;
@@ -23,7 +24,7 @@ use crate::replica::{Replica, select_arbiters};
 use crate::tombstones::Tombstone;
 use crate::{
     CandidateRanker, Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId,
-    ProposeError, WallClock, WitnessSorter,
+    ProposeError, ReadTicket, WallClock, WitnessSorter,
 };
 
 /// The number of unreachable satellites that suggests the loss of their host.
@@ -38,6 +39,9 @@ pub struct Engine<M: StateMachine> {
     dirty_groups: Vec<GroupId>,
     timers: BTreeSet<(MonotonicTime, GroupId)>,
     next_peer_sweep_at: MonotonicTime,
+    /// The newest ticket of each group that waits for a confirmation.
+    awaited_tickets: BTreeMap<GroupId, ReadTicket>,
+    next_confirmation_request_at: Option<MonotonicTime>,
     repair: Repair,
     /// Whether the last turn followed a pause.
     was_paused: bool,
@@ -62,6 +66,8 @@ impl<M: StateMachine> Engine<M> {
             dirty_groups: Vec::new(),
             timers: BTreeSet::new(),
             next_peer_sweep_at: now,
+            awaited_tickets: BTreeMap::new(),
+            next_confirmation_request_at: None,
             repair: Repair::default(),
             was_paused: false,
         };

@@ -56,6 +56,7 @@ impl<M: StateMachine> Engine<M> {
         if due_groups.is_some() {
             context.peers.send_new_notices(&context.config, now, &mut context.outbox);
         }
+        self.send_confirmation_requests();
         self.send_checkpoints();
         self.write_checkpoints();
     }
@@ -70,6 +71,7 @@ impl<M: StateMachine> Engine<M> {
             (!context.peers.is_empty()).then_some(context.next_heartbeat_at),
             self.timers.first().map(|&(deadline, _)| deadline),
             promise_expiry,
+            self.next_confirmation_request_at,
             needs_watchdog.then(|| context.now + context.config.get_watchdog_interval()),
             context.checkpoint_sender.get_deadline(),
             context.checkpoint_writer.get_deadline(&context.disk),

@@ -57,7 +57,7 @@ impl Leader {
         self.followers.iter_mut().find(|progress| progress.satellite == satellite)
     }
 
-    fn find_voter_progress(&self, voter: Member) -> Option<&Progress> {
+    pub(super) fn find_voter_progress(&self, voter: Member) -> Option<&Progress> {
         self.followers.iter().find(|progress| progress.get_member() == Some(voter))
     }
 }

@@ -2,6 +2,7 @@
 
 mod arbiters;
 mod ballot;
+mod confirmation;
 mod election;
 mod follower;
 mod install;
@@ -86,6 +87,8 @@ pub(crate) struct Replica<M> {
     storage: Storage,
     /// In ascending order of index. They outlive a planned transfer.
     proposals: VecDeque<PendingProposal>,
+    /// It confirms the earlier reads of its term.
+    last_committed_proposal: Option<(Term, ProposalId)>,
     fixed_satellites: Option<[SatelliteId; 3]>,
     /// Set when the engine should replace this replica by a tombstone with this history.
     removal: Option<History>,
@@ -117,6 +120,7 @@ impl<M: StateMachine> Replica<M> {
             installation: None,
             storage: Storage::default(),
             proposals: VecDeque::new(),
+            last_committed_proposal: None,
             fixed_satellites: None,
             removal: None,
             deadline: None,
@@ -403,6 +407,9 @@ impl<M: StateMachine> Replica<M> {
                     let pending =
                         self.proposals.pop_front_if(|first| first.index == self.commit.index);
                     let proposal = pending.map(|pending| pending.id);
+                    if let Some(id) = proposal {
+                        self.last_committed_proposal = Some((entry.term, id));
+                    }
                     if is_leader || proposal.is_some() {
                         let stored_on = self.stored_on.clone();
                         context.emit(Event::Applied { group, proposal, output, stored_on });

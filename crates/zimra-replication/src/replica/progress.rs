@@ -137,6 +137,11 @@ impl Progress {
             || peers.get(self.satellite).is_some_and(|peer| peer.has_promise(now, self.epoch))
     }
 
+    /// Returns the newest confirmation request that was answered under the replica's promise.
+    pub(super) fn get_confirmed_id(&self, peers: &Peers) -> Option<u64> {
+        peers.get(self.satellite)?.confirmation.get_answered_id(self.epoch?)
+    }
+
     /// Returns the index up to which this satellite needs no entries.
     pub(super) fn get_unneeded_index(&self) -> u64 {
         match self.mode {

@@ -2,6 +2,7 @@
 //! they can aim faults at particular messages.
 
 mod checkpoints;
+mod confirmation;
 mod failover;
 mod forced_recovery;
 mod handoff;

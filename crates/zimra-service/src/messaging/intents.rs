@@ -9,13 +9,14 @@
 //! - by its own execution, which has failed; or
 //! - by the collector, if the conversation's cell lacks the message `COLLECTION_INTERVAL` after the
 //!   intent was seen open. An execution relies on its intent only for a message that was committed
-//!   within the shorter `FAILOVER_TIMEOUT`. Like a read lease, this assumes monotonic clock rates.
+//!   within the shorter `FAILOVER_TIMEOUT`, and only if its lease was still the newest then. No other
+//!   holder's collector had run, so both durations are measured on the same clock.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, MonotonicTime};
@@ -31,8 +32,7 @@ use crate::reachability::FAILOVER_TIMEOUT;
 use crate::records::KeyLookup;
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
-// Clock rates differ by less than a quarter.
-const _: () = assert!(4 * FAILOVER_TIMEOUT.as_millis() <= 3 * COLLECTION_INTERVAL.as_millis());
+const _: () = assert!(FAILOVER_TIMEOUT.as_millis() < COLLECTION_INTERVAL.as_millis());
 
 #[derive(Default)]
 pub(super) struct WorkerState {
@@ -54,6 +54,7 @@ pub(super) struct PendingSend<'a> {
     membership: Membership<'a>,
     id: IntentId,
     valid_until: MonotonicTime,
+    lease_confirmation: LocalBoxFuture<'static, bool>,
     is_stored: bool,
 }
 
@@ -65,7 +66,8 @@ impl<'a> PendingSend<'a> {
         service.messaging.intents.unanswered_ids.borrow_mut().insert(id);
         // A further commit would prolong the stall of a failover.
         let valid_until = service.host.get_time().monotonic + FAILOVER_TIMEOUT;
-        Self { membership, id, valid_until, is_stored: false }
+        let lease_confirmation = service.host.confirm_lease(caller.cell);
+        Self { membership, id, valid_until, lease_confirmation, is_stored: false }
     }
 
     /// Proposes the intent at once, and resolves when it is committed.
@@ -83,7 +85,10 @@ impl<'a> PendingSend<'a> {
         self.is_stored = true;
         let Membership { service, caller, .. } = self.membership;
         let command = build_close_command(self.membership, self.id, Some(view));
-        if is_committed && service.host.get_time().monotonic < self.valid_until {
+        if is_committed
+            && (&mut self.lease_confirmation).await
+            && service.host.get_time().monotonic < self.valid_until
+        {
             close_in_background(service, caller.cell, command);
             return Ok(());
         }

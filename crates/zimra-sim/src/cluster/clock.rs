@@ -25,7 +25,13 @@ impl MonotonicClock {
     }
 
     pub(super) fn read_time(&self, now: Timestamp) -> MonotonicTime {
-        MonotonicTime(self.first_reading.0 + (now.0 - self.started_at.0) * self.rate / MILLION)
+        let true_us = now.0.saturating_sub(self.started_at.0);
+        MonotonicTime(self.first_reading.0 + true_us * self.rate / MILLION)
+    }
+
+    pub(super) fn stop_until(&mut self, now: Timestamp, end: Timestamp) {
+        self.first_reading = self.read_time(now);
+        self.started_at = self.started_at.max(end);
     }
 
     /// Returns the first true time at which the clock shows at least `reading`.

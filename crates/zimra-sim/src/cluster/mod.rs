@@ -49,6 +49,8 @@ pub(crate) struct Hardware {
     pub(crate) max_turn_delay_us: u64,
     pub(crate) max_sync_delay_us: u64,
     pub(crate) max_clock_drift_ppm: u64,
+    /// Whether a pause stops the monotonic clock too, as the suspension of a virtual machine does.
+    pub(crate) pause_stops_clock: bool,
 }
 
 /// Something that no client can see.

@@ -43,9 +43,13 @@ impl Cluster {
         condition: Condition,
         duration: Duration,
     ) {
-        let end = self.queue.now + duration;
+        let (now, end) = (self.queue.now, self.queue.now + duration);
+        let stops_clock = condition == Condition::Paused && self.hardware.pause_stops_clock;
         let satellite = self.get_satellite(id);
         satellite.conditions.insert(condition, end);
+        if stops_clock && let Some(process) = &mut satellite.process {
+            process.clock.stop_until(now, end);
+        }
         if matches!(condition, Condition::Stopped | Condition::Paused) {
             satellite.responsive_since = satellite.responsive_since.max(end);
         }

@@ -172,6 +172,7 @@ impl Plan {
                 max_turn_delay_us: 20,
                 max_sync_delay_us: 600,
                 max_clock_drift_ppm: 100,
+                pause_stops_clock: false,
             },
             network: NetworkQuality::default(),
             state_comparison_interval: 1024,

@@ -34,6 +34,7 @@ fn run_scenario(time_scale: f64, scenario: impl AsyncFnOnce(Rc<Simulation>) + 's
             max_turn_delay_us: 20,
             max_sync_delay_us: 600,
             max_clock_drift_ppm: 0,
+            pause_stops_clock: false,
         },
         network: NetworkQuality::default(),
         state_comparison_interval: 1024,

@@ -6,6 +6,7 @@ use zimra_replication::Defect as ReplicationDefect;
 use zimra_social::defects::Defect as SocialDefect;
 
 use super::simulate_seeds;
+use super::stopped_clocks::stop_clocks_of_owners;
 use crate::cluster::NetworkQuality;
 use crate::{FaultKind, Report, Step, Target, simulate_missed_retirement};
 
@@ -56,6 +57,13 @@ fn accepting_old_lease_is_caught() {
 fn reading_without_lease_is_caught() {
     zimra_replication::set_defect(Some(ReplicationDefect::ReadWithoutLease));
     assert_caught(&[FaultKind::Cutoff], &["UnreadOwnWrite", "BackwardRead"]);
+}
+
+#[test]
+fn reading_without_confirmation_is_caught() {
+    zimra_replication::set_defect(Some(ReplicationDefect::ReadWithoutConfirmation));
+    let reports = simulate_seeds(MAX_SEED_COUNT, stop_clocks_of_owners);
+    assert_any_report(reports, &["UnreadOwnWrite", "BackwardRead"]);
 }
 
 #[test]

@@ -21,8 +21,12 @@ pub(super) fn start_cluster() -> Cluster {
 }
 
 pub(super) fn start_cluster_with(config: ClusterConfig) -> Cluster {
-    let hardware =
-        Hardware { max_turn_delay_us: 50, max_sync_delay_us: 200, max_clock_drift_ppm: 0 };
+    let hardware = Hardware {
+        max_turn_delay_us: 50,
+        max_sync_delay_us: 200,
+        max_clock_drift_ppm: 0,
+        pause_stops_clock: false,
+    };
     let config = ClusterConfig { directory_shard_count: 1, ..config };
     let mut cluster =
         Cluster::new(config.into(), hardware, NetworkQuality::default(), Random::new(0));

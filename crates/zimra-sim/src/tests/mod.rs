@@ -9,6 +9,7 @@ mod failover;
 mod headings;
 mod large_groups;
 mod restarts;
+mod stopped_clocks;
 mod throttled_links;
 
 use crate::Report;

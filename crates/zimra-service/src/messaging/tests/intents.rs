@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures::future::{Either, select};
-use zimra_social::messaging::{AppendMessage, encode_text};
+use zimra_social::messaging::{AppendMessage, CloseIntent, encode_text};
 use zimra_social::streams::Record;
 
 use super::*;
@@ -100,6 +100,30 @@ fn send_that_outlasts_its_intent_commits_the_row_before_its_acknowledgement() {
     let state = cluster.get_state(far.key.cell);
     let conversation = ConversationKey::from_pair(near.key, far.key);
     assert_eq!(state.messaging.inboxes.get_row(far.key, conversation).unwrap().read_sequence, 1);
+}
+
+/// To a holder whose clock was stopped, the next holder's collector seems to run at once.
+#[test]
+fn send_whose_intent_the_next_holder_has_closed_commits_the_row_before_its_acknowledgement() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let previous_holder = cluster.get_holder(far.key.cell).address.satellite;
+    cluster.set_reachable(previous_holder, false);
+    let request = far.build_send(conversation_id, "hello");
+    let mut send = pin!(cluster.send_request(&request));
+    poll_unanswered(&cluster, &mut send, 2 * COMMIT_DELAY);
+    cluster.move_lease(far.key.cell);
+    let id = cluster.get_state(far.key.cell).send_intents.list_ids().next().unwrap();
+    let holder = cluster.get_holder(far.key.cell);
+    cluster
+        .block_on(holder.propose_command(far.key.cell, CloseIntent { id, merge: None }))
+        .unwrap();
+    cluster.set_reachable(previous_holder, true);
+    cluster.block_on(send).unwrap();
+    let state = cluster.get_state(far.key.cell);
+    let row =
+        state.messaging.inboxes.get_row(far.key, ConversationKey::from_pair(near.key, far.key));
+    assert_eq!(row.map(|row| row.read_sequence), Some(1));
 }
 
 #[test]

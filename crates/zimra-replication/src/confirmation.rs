@@ -1,0 +1,76 @@
+//! Confirms, without a clock, that a lease was still the newest when a read began.
+//!
+//! A read lease does not expire while its holder's clock is stopped, as in a suspended virtual
+//! machine. So a read takes a [`ReadTicket`], whose id orders it among the engine's proposals and
+//! confirmation requests. Either of two later events confirms the ticket:
+//!
+//! - A later proposal of the same lease commits.
+//! - A quorum answers a later request with the epochs under which its replicas follow this leader.
+//!   Those promises were then uninterrupted, so none of the replicas had voted (see `promises.rs`).
+//!
+//! One request serves all groups that share the peer.
+
+use std::time::Duration;
+
+use zimra_protocol::{GroupId, MonotonicTime};
+
+use crate::log::Term;
+use crate::message::Epoch;
+
+/// The least time between two requests to one peer. The reads in between share a request.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(5);
+/// The same for a peer whose answer is overdue.
+const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The start of a read on the holder of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReadTicket {
+    /// The group that is read.
+    pub group: GroupId,
+    pub(crate) id: u64,
+    pub(crate) term: Term,
+}
+
+/// The confirmation requests to one peer.
+#[derive(Default)]
+pub(crate) struct PeerConfirmation {
+    requested_id: u64,
+    requested_at: MonotonicTime,
+    /// An unanswered request, and when its answer is overdue.
+    sample: Option<(u64, MonotonicTime)>,
+    answered_id: u64,
+    /// The epoch of the promise when the peer answered `answered_id`.
+    epoch: Option<Epoch>,
+}
+
+impl PeerConfirmation {
+    /// Returns the newest request that was answered, if the peer's promise then had `epoch`.
+    pub(crate) fn get_answered_id(&self, epoch: Epoch) -> Option<u64> {
+        (self.epoch == Some(epoch)).then_some(self.answered_id)
+    }
+
+    pub(crate) fn get_overdue_time(&self) -> Option<MonotonicTime> {
+        self.sample.map(|(_, overdue_at)| overdue_at)
+    }
+
+    /// Returns when the unconfirmed `ticket` needs the next request.
+    pub(crate) fn get_request_time(&self, now: MonotonicTime, ticket: ReadTicket) -> MonotonicTime {
+        let overdue_at = self.get_overdue_time();
+        if self.requested_id < ticket.id && overdue_at.is_none_or(|time| now < time) {
+            return self.requested_at + REQUEST_INTERVAL;
+        }
+        (self.requested_at + RETRANSMISSION_INTERVAL).max(overdue_at.unwrap_or_default())
+    }
+
+    pub(crate) fn record_request(&mut self, now: MonotonicTime, id: u64, timeout: Duration) {
+        (self.requested_id, self.requested_at) = (id, now);
+        self.sample.get_or_insert((id, now + timeout));
+    }
+
+    pub(crate) fn handle_response(&mut self, id: u64, epoch: Option<Epoch>) {
+        if self.answered_id < id {
+            (self.answered_id, self.epoch) = (id, epoch);
+            self.sample.take_if(|(sample_id, _)| *sample_id <= id);
+        }
+    }
+}

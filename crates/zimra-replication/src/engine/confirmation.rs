@@ -1,0 +1,39 @@
+//! The engine's interface to [`crate::confirmation`].
+
+use zimra_protocol::{GroupId, StateMachine};
+
+use super::Engine;
+use crate::ReadTicket;
+
+impl<M: StateMachine> Engine<M> {
+    /// Marks the start of a read, after its request has arrived. Only the holder gets a ticket.
+    pub fn create_ticket(&mut self, group: GroupId) -> Option<ReadTicket> {
+        self.replicas.get(&group)?.create_ticket(self.context.allocate_id())
+    }
+
+    /// Returns true once `ticket` is confirmed, and false if its lease has ended first. If true,
+    /// whatever [`Self::read_state`] has returned since the ticket's creation, or will return,
+    /// includes every write that was acknowledged before that.
+    pub fn check_ticket(&self, ticket: ReadTicket) -> Option<bool> {
+        let replica = self.replicas.get(&ticket.group);
+        replica.map_or(Some(false), |replica| replica.check_ticket(&self.context.peers, ticket))
+    }
+
+    /// Makes [`Self::advance`] ask the voters, until [`Self::check_ticket`] has a result.
+    pub fn request_confirmation(&mut self, ticket: ReadTicket) {
+        let newest = self.awaited_tickets.entry(ticket.group).or_insert(ticket);
+        *newest = ticket.max(*newest);
+    }
+
+    pub(super) fn send_confirmation_requests(&mut self) {
+        let mut deadline = None;
+        self.awaited_tickets.retain(|group, &mut ticket| {
+            let request_at = (self.replicas.get(group))
+                .filter(|replica| replica.check_ticket(&self.context.peers, ticket).is_none())
+                .and_then(|replica| replica.request_confirmation(&mut self.context, ticket));
+            deadline = deadline.into_iter().chain(request_at).min();
+            request_at.is_some()
+        });
+        self.next_confirmation_request_at = deadline;
+    }
+}
