@@ -3,6 +3,7 @@
 import { ApiUser } from "./api-user.js";
 import { openPage, startBrowser, startCluster } from "./harness.js";
 
+export const UNAVAILABLE = { status: 503, json: { status: 503, code: "unavailable" } };
 export const PHONE = { viewport: { width: 390, height: 760 }, deviceScaleFactor: 2 };
 
 export async function startFixture(suite) {

@@ -230,6 +230,68 @@ test("input", async (suite) => {
     assert.equal(await page.locator("article").count(), 0);
   });
 
+  await suite.test("Retry keeps the key through a second suspension", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "feed");
+    const problem = { status: 403, json: { status: 403, code: "suspended" } };
+    await loseReply(page, "**/v1/posts", () =>
+      page.route("**/v1/posts", (route) => route.fulfill(problem), { times: 2 }),
+    );
+    await submitText(page, "hello");
+    await waitUntil("the outbox is empty", async () => {
+      if (await page.getByText("Retry").count()) await clickButton(page, "Retry");
+      return !(await page.locator(".pending").count());
+    });
+    assert.equal((await amara.callApi("GET", "/accounts/me")).post_count, 1);
+  });
+
+  await suite.test("a refused message and drafts are shown after a restore", async (context) => {
+    const [amara, rafi, restored] = await Promise.all(["amara", "rafi", "amara"].map(signUp));
+    const postId = await amara.createPost("question");
+    const page = await openScreen(context, amara, `chat/${await amara.createConversation([rafi])}`);
+    await rafi.callApi("PUT", `/blocks/${amara.id}`);
+    await submitText(page, "refused text");
+    await page.getByText("Retry").waitFor();
+    await page.getByLabel("Message").fill("chat draft");
+    await page.goto(`${cluster.url}/#/post/${postId}`);
+    await page.getByLabel("Write a reply").fill("reply draft");
+    await page.goto(`${cluster.url}/healthz`);
+    // As after a restore, the session's token now belongs to an account with other ids.
+    const credentials = JSON.stringify({ ...amara.credentials, token: restored.credentials.token });
+    await page.evaluate((text) => localStorage.setItem("zimra.credentials", text), credentials);
+    await page.goto(cluster.url, { waitUntil: "commit" });
+    await page.locator(".pending").getByText("reply draft").waitFor();
+    await openTab(page, "Chats");
+    for (const hasText of ["refused text", "chat draft"]) {
+      await clickButton(page.locator(".pending", { hasText }), "Discard");
+    }
+    await page.locator("#unread-count:empty").waitFor({ state: "attached" });
+  });
+
+  await suite.test("a full storage is reported, and the outbox is still sent", async (context) => {
+    const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    const chatId = await amara.createConversation([rafi]);
+    const page = await queueMessages(context, amara, chatId, ["queued"]);
+    await amara.sendMessage(chatId, "from another device");
+    await openTab(page, "Feed");
+    await page.evaluate(() => {
+      for (let length = 2 ** 23; length >= 1; length /= 2) {
+        try {
+          localStorage.padding = (localStorage.padding ?? "") + "x".repeat(length);
+        } catch {
+          // A shorter text may fit.
+        }
+      }
+    });
+    await submitText(page, "kept");
+    await page.locator("#toast").getByText("storage is full").waitFor({ state: "attached" });
+    assert.equal(await page.locator("textarea").inputValue(), "kept");
+    await page.context().setOffline(false);
+    await waitUntil("it is sent", async () =>
+      (await amara.listMessageTexts(chatId)).includes("queued"),
+    );
+  });
+
   assert.deepEqual(violations, []);
 });
 

@@ -6,14 +6,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { clickAndAnswer, clickButton, setName, submitText } from "./actions.js";
 import { PASSWORD } from "./api-user.js";
-import { startFixture } from "./fixture.js";
+import { UNAVAILABLE, startFixture } from "./fixture.js";
 import { waitUntil } from "./harness.js";
 
 const FEED_ENTRY_COUNT = 200;
 
 const findText = (page, text) => page.getByText(text, { exact: true });
-
-const UNAVAILABLE = { status: 503, json: { status: 503, code: "unavailable" } };
 
 test("lists", async (suite) => {
   const { violations, signUp, openScreen } = await startFixture(suite);
@@ -152,7 +150,7 @@ test("lists", async (suite) => {
     const amara = await signUp("amara");
     const postId = await amara.createPost("question");
     const page = await openScreen(context, amara, "people");
-    await page.route("**/replies", (route) => route.fulfill(UNAVAILABLE));
+    await page.route("**/replies*", (route) => route.fulfill(UNAVAILABLE));
     await page.evaluate(`location.hash = "#/post/${postId}"`);
     await page.locator("article").getByText("question").waitFor();
   });
@@ -181,6 +179,60 @@ test("lists", async (suite) => {
     assert.equal(maxActiveCount, 1);
     await page.unrouteAll({ behavior: "wait" });
     await page.getByRole("link", { name: "Market" }).nth(7).waitFor();
+  });
+
+  /** Submits `text`, and returns a function that delivers the held replies about that post. */
+  const submitWithLateReplies = async (page, user, text) => {
+    const heldRoutes = [];
+    await page.route("**/v1/posts", async (route) => heldRoutes.push([route, await route.fetch()]));
+    await submitText(page, text);
+    await page.locator("article:not(.pending)").getByText(text).waitFor();
+    const [json] = (await user.callApi("GET", "/feed")).items;
+    await page.route("**/v1/posts/*", (route) => route.fulfill({ json }));
+    await waitUntil("the reply is held", () => heldRoutes.length);
+    return () =>
+      waitUntil("the post is acknowledged", async () => {
+        for (const [route, response] of heldRoutes.splice(0)) await route.fulfill({ response });
+        return !(await page.locator(".pending").count());
+      });
+  };
+
+  await suite.test("no late reply returns a post that the feed has removed", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "feed");
+    const deliverReplies = await submitWithLateReplies(page, amara, "regretted");
+    const [{ post_id }] = (await amara.callApi("GET", "/feed")).items;
+    const reload = page.waitForResponse(/feed\?limit/);
+    await amara.callApi("DELETE", `/posts/${post_id}`);
+    await (await reload).finished();
+    await page.locator(".list:empty").waitFor();
+    await deliverReplies();
+    assert.equal(await page.locator("article").count(), 0);
+  });
+
+  await suite.test("a late acknowledgement keeps the feed's order", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "feed");
+    const deliverReplies = await submitWithLateReplies(page, amara, "older");
+    await amara.createPost("newer");
+    await findText(page, "newer").waitFor();
+    await deliverReplies();
+    assert.deepEqual(await page.locator("article .text").allTextContents(), ["newer", "older"]);
+  });
+
+  await suite.test("a late page does not show a reply that the user deleted", async (context) => {
+    const amara = await signUp("amara");
+    const postId = await amara.createPost("question");
+    await amara.createPost("regretted", postId);
+    const page = await openScreen(context, amara, `post/${postId}`);
+    await findText(page, "regretted").waitFor();
+    const json = await amara.callApi("GET", `/posts/${postId}/replies`);
+    await clickAndAnswer(page, page.locator("section"), "Delete", "accept");
+    await findText(page, "regretted").waitFor({ state: "hidden" });
+    json.items.push({ ...json.items[0], post_id: "other", text: "other reply" });
+    await page.route("**/replies*", (route) => route.fulfill({ json }));
+    await findText(page, "other reply").waitFor();
+    assert.ok(await findText(page, "regretted").isHidden());
   });
 
   assert.deepEqual(violations, []);

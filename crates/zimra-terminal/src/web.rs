@@ -35,6 +35,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "/main.js",
     "/names.js",
     "/outbox.js",
+    "/request-queue.js",
     "/scroll.js",
     "/session.js",
     "/shared-stream.js",

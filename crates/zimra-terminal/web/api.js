@@ -2,12 +2,16 @@
 
 import {Emitter} from "./dom.js";
 import {describeProblem} from "./errors.js";
+import {enqueueCall} from "./request-queue.js";
 import {credentials, sessionSignal} from "./session.js";
 
-const REQUEST_TIMEOUT_MS = 30_000;
+/** The event stream has a keep-alive every 10 s. */
+const IDLE_TIMEOUT_MS = 25_000;
 const MIN_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 8000;
 const REFRESH_INTERVAL_MS = 3000;
+export const MAX_PAGE_ITEMS = 200;
+export const MAX_RANK = 3;
 
 /** @type {Emitter<Connectivity>} */
 export const connectivityChanged = new Emitter();
@@ -22,6 +26,7 @@ export class ApiError extends Error {
 		super(describeProblem(problem));
 		this.code = problem.code;
 		this.isAccountDeleted = problem.detail === "the account is deleted";
+		this.isUnreachable = ["unavailable", "outcome_unknown"].includes(problem.code);
 		// With a field, it is the remembered refusal of a key.
 		this.isSuspension = problem.code === "suspended" && !problem.field;
 		// A suspension can end, so screens wait for that. What the user writes meanwhile is refused.
@@ -31,82 +36,73 @@ export class ApiError extends Error {
 	}
 }
 
-/** @type {(cause?: Error) => never} */
-export function throwNetworkError(cause) {
-	if (cause?.name !== "AbortError") connectivityChanged.emit("offline");
-	throw new ApiError({status: 503, code: "network"});
-}
-
-/**
- * Returns the response if it is successful, and otherwise throws an `ApiError`.
- * @param {string} method
- * @param {string} path
- * @param {RequestOptions} options
- */
-export async function sendRequest(method, path, options) {
-	const {body, key, token = credentials?.token, signal, keepalive} = options;
-	const headers = new Headers();
-	if (token) headers.set("Authorization", `Bearer ${token}`);
-	if (body) headers.set("Content-Type", "application/json");
-	if (method !== "GET") headers.set("Idempotency-Key", key ?? generateKey());
-	const response = await fetch(`/v1${path}`, {
-		method,
-		headers,
-		keepalive,
-		body: JSON.stringify(body),
-		signal: signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-	}).catch(throwNetworkError);
-	if (!response.ok) {
-		const error = new ApiError(await response.json().catch(throwNetworkError), method);
-		if (error.isSuspension) connectivityChanged.emit("suspended");
-		throw error;
-	}
-	connectivityChanged.emit("online");
-	return response;
-}
-
 /**
  * Returns the JSON result of one attempt.
  * @param {string} method
  * @param {string} path
  * @param {object} [body]
- * @param {string} [key]
+ * @param {RequestOptions} options
  */
-export async function callApi(method, path, body, key) {
-	const response = await sendRequest(method, path, {body, key});
-	return response.status === 204 ? null : response.json().catch(throwNetworkError);
+export async function callApi(method, path, body, options = {}) {
+	const {key, token = credentials?.token, keepalive, handleText = text => (json += text)} = options;
+	options.signal?.throwIfAborted();
+	let json = "";
+	const headers = new Headers();
+	if (token) headers.set("Authorization", `Bearer ${token}`);
+	if (body) headers.set("Content-Type", "application/json");
+	if (method !== "GET") headers.set("Idempotency-Key", key ?? generateKey());
+	const controller = new AbortController();
+	const {signal} = controller;
+	const abortRequest = () => controller.abort();
+	addEventListener("offline", abortRequest, {signal});
+	options.signal?.addEventListener("abort", abortRequest, {signal});
+	let idleTimer = setTimeout(abortRequest, IDLE_TIMEOUT_MS);
+	try {
+		const request = {method, headers, keepalive, signal, body: JSON.stringify(body)};
+		const response = await fetch(`/v1${path}`, request);
+		if (!response.ok) throw new ApiError(await response.json(), method);
+		connectivityChanged.emit("online");
+		const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+		for (let text; (text = (await reader?.read())?.value);) {
+			clearTimeout(idleTimer);
+			idleTimer = setTimeout(abortRequest, IDLE_TIMEOUT_MS);
+			handleText(text);
+		}
+		signal.throwIfAborted();
+		return json && JSON.parse(json);
+	} catch (error) {
+		options.signal?.throwIfAborted();
+		if (!(error instanceof ApiError)) {
+			connectivityChanged.emit("offline");
+			throw new ApiError({status: 503, code: "network"});
+		}
+		if (error.isSuspension) connectivityChanged.emit("suspended");
+		throw error;
+	} finally {
+		clearTimeout(idleTimer);
+		abortRequest();
+	}
+}
+
+/**
+ * Reads `path` once.
+ * @param {string} path
+ */
+export function getResource(path, signal = sessionSignal) {
+	return callApi("GET", path, undefined, {signal});
 }
 
 /**
  * Reads `path`, with retries until `signal` aborts.
  * @param {string} path
- * @param {AbortSignal} [signal]
  */
-export function loadResource(path, signal) {
-	return retryCall(() => callApi("GET", path), signal);
-}
-
-/**
- * Like `loadResource`, but returns undefined if `path` does not exist.
- * @param {string} path
- * @param {AbortSignal} [signal]
- */
-export function findResource(path, signal) {
-	return loadResource(path, signal).catch(ignoreNotFound);
+export function loadResource(path, signal = sessionSignal, rank = 0) {
+	return retryCall(() => getResource(path, signal), signal, rank);
 }
 
 /** @param {ApiError} error */
 export function ignoreNotFound(error) {
 	if (error.code !== "not_found") throw error;
-}
-
-/**
- * Like `loadResource`, but retries take turns, so that they never occupy all connections.
- * @param {string} path
- */
-export function loadInBackground(path, isQueued = false) {
-	const call = () => callApi("GET", path).finally(() => (isQueued = true));
-	return retryCall(() => (isQueued ? navigator.locks.request("zimra.retry", call) : call()));
 }
 
 /**
@@ -122,20 +118,29 @@ export function lookUpHandle(handle) {
  * Repeats `call` until it succeeds, fails permanently, or `signal` aborts.
  * @template T
  * @param {() => Promise<T>} call
- * @param {AbortSignal} [signal]
+ * @param {number} rank Rises each time that a cell is unreachable. Above 0, attempts are queued.
  */
-export async function retryCall(call, signal = sessionSignal) {
+export async function retryCall(call, signal = sessionSignal, rank = 0) {
 	for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
 		signal.throwIfAborted();
 		try {
-			const result = await call();
-			signal.throwIfAborted();
-			return result;
+			return await (rank ? enqueueCall(call, rank) : call());
 		} catch (error) {
 			if (!(error instanceof ApiError && error.isRetryable)) throw error;
+			if (error.isUnreachable && rank < MAX_RANK) rank += 1;
 			await waitForRetry(error.retryAfterMs + backoffMs * (0.5 + Math.random() / 2));
 		}
 	}
+}
+
+/**
+ * Returns a function that retries `call`. One attempt runs at a time, so no reply overtakes another.
+ * @param {() => Promise<void>} call
+ * @param {AbortSignal} signal
+ */
+export function serializeCall(call, signal) {
+	let lastAttempt = Promise.resolve();
+	return () => retryCall(() => (lastAttempt = lastAttempt.then(call, call)), signal);
 }
 
 /**
@@ -150,14 +155,15 @@ export function waitForRetry(delayMs) {
 }
 
 /**
- * Waits until an open screen is due for a refresh, which a hidden page never is.
- * @param {AbortSignal} signal
+ * Refreshes an open screen now, and periodically while the page is visible.
+ * @param {() => Promise<void>} refresh Throws once the screen is closed.
  */
-export async function waitForRefresh(signal) {
-	do {
+export async function keepRefreshing(refresh) {
+	await refresh();
+	for (;;) {
 		await waitForRetry(REFRESH_INTERVAL_MS);
-		signal.throwIfAborted();
-	} while (document.hidden);
+		if (!document.hidden) await refresh();
+	}
 }
 
 /** Returns a UUIDv7. */

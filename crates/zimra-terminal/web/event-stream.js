@@ -1,45 +1,25 @@
 // Reads the terminal's server-sent events. `EventSource` would put the token in the URL, and does not
 // notice a connection that has gone silent.
 
-import {ApiError, sendRequest, throwNetworkError} from "./api.js";
-
-/** The terminal sends a keep-alive every 10 s. */
-const IDLE_TIMEOUT_MS = 25_000;
+import {ApiError, callApi} from "./api.js";
 
 /**
- * Yields the events after `since`, and throws when the stream ends.
+ * Passes each event after `since` to `handleEvent`, until the stream ends.
  * @param {string} since
- * @param {AbortSignal} cancelSignal
+ * @param {AbortSignal} signal
+ * @param {(event: StreamEvent) => void} handleEvent
  */
-export async function* readEvents(since, cancelSignal) {
-	const controller = new AbortController();
-	const {signal} = controller;
-	const abortStream = () => controller.abort();
-	addEventListener("offline", abortStream, {signal});
-	cancelSignal.addEventListener("abort", abortStream, {signal});
-	let idleTimer = setTimeout(abortStream, IDLE_TIMEOUT_MS);
-	try {
-		const response = await sendRequest("GET", `/events?since=${since}`, {signal});
-		const reader = (response.body ?? throwNetworkError())
-			.pipeThrough(new TextDecoderStream())
-			.getReader();
-		let remainder = "";
-		for (;;) {
-			const {done, value} = await reader.read().catch(throwNetworkError);
-			if (done) throwNetworkError();
-			clearTimeout(idleTimer);
-			idleTimer = setTimeout(abortStream, IDLE_TIMEOUT_MS);
-			const blocks = (remainder + value).replace(/^(:.*\n)+/, "").split("\n\n");
-			remainder = blocks.pop() ?? "";
-			for (const {id, event, data} of blocks.map(parseFields)) {
-				if (event === "error") throw new ApiError(JSON.parse(data));
-				if (data) yield {id, name: event, data: JSON.parse(data)};
-			}
+export function readEvents(since, signal, handleEvent) {
+	let remainder = "";
+	const handleText = (text = "") => {
+		const blocks = (remainder + text).replace(/^(:.*\n)+/, "").split("\n\n");
+		remainder = blocks.pop() ?? "";
+		for (const {id, event, data} of blocks.map(parseFields)) {
+			if (event === "error") throw new ApiError(JSON.parse(data));
+			if (data && !signal.aborted) handleEvent({id, name: event, data: JSON.parse(data)});
 		}
-	} finally {
-		clearTimeout(idleTimer);
-		abortStream();
-	}
+	};
+	return callApi("GET", `/events?since=${since}`, undefined, {signal, handleText});
 }
 
 /**

@@ -1,12 +1,11 @@
 // The user's conversations, kept current by the event stream.
 
-import {loadInBackground, loadResource, waitForRetry} from "./api.js";
+import {MAX_PAGE_ITEMS, MAX_RANK, loadResource} from "./api.js";
 import {Emitter} from "./dom.js";
-import {isOwnAccount} from "./session.js";
+import {isOwnAccount, sessionSignal} from "./session.js";
 import {eventReceived, joinStream} from "./shared-stream.js";
 
 const RELOAD_DELAY_MS = 1000;
-const MAX_PAGE_ITEMS = 200;
 
 export const inboxChanged = new Emitter();
 /** @type {Emitter<Message>} */
@@ -64,7 +63,8 @@ async function loadPage(query) {
 			Object.assign(conversation, {kind: "unavailable"}, numbers);
 		}
 		conversations.set(id, conversation);
-		if (conversation.kind === "unavailable") loadConversation(id);
+		if (conversation.kind !== "unavailable") continue;
+		loadResource(`/conversations/${id}`, sessionSignal, MAX_RANK).then(() => loadConversation(id));
 	}
 	inboxChanged.emit();
 	return page;
@@ -81,10 +81,13 @@ export async function loadConversation(conversationId) {
 	try {
 		while (pendingLoads.get(conversationId)) {
 			pendingLoads.set(conversationId, false);
-			const isQueued = conversations.get(conversationId)?.kind === "unavailable";
-			mergeConversation(await loadInBackground(`/conversations/${conversationId}`, isQueued));
+			const previous = {...conversations.get(conversationId)};
+			mergeConversation(await loadResource(`/conversations/${conversationId}`), previous);
 			inboxChanged.emit();
 		}
+	} catch (/** @type {any} */ error) {
+		if (error.code === "not_found" && conversations.delete(conversationId)) inboxChanged.emit();
+		throw error;
 	} finally {
 		pendingLoads.delete(conversationId);
 	}
@@ -140,12 +143,14 @@ function applyMessage(conversation, message) {
 /**
  * Stores `update`. If an event has overtaken it, keeps the known numbers and loads it again.
  * @param {Conversation} update
+ * @param {Partial<Conversation>} previous From before the request. A recovery can lower its numbers.
  */
-function mergeConversation(update) {
+function mergeConversation(update, previous) {
 	const {conversation_id, kind, title, peer, members} = update;
 	const known = conversations.get(conversation_id) ?? update;
 	const isOvertaken =
-		known.last_sequence > update.last_sequence || known.read_sequence > update.read_sequence;
+		known.last_sequence > Math.max(update.last_sequence, previous.last_sequence ?? 0) ||
+		known.read_sequence > Math.max(update.read_sequence, previous.read_sequence ?? 0);
 	conversations.set(conversation_id, isOvertaken ? {...known, kind, title, peer, members} : update);
-	if (isOvertaken) waitForRetry(RELOAD_DELAY_MS).then(() => loadConversation(conversation_id));
+	if (isOvertaken) setTimeout(loadConversation, RELOAD_DELAY_MS, conversation_id);
 }

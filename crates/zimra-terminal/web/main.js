@@ -3,7 +3,13 @@
 import {ApiError, connectivityChanged, loadResource} from "./api.js";
 import {getElement, getScreenUrl, showToast} from "./dom.js";
 import {conversations, followEvents, inboxChanged, loadOlderConversations} from "./inbox.js";
-import {listRefusedConversationIds, migrateOutbox, outboxChanged, resumeOutbox} from "./outbox.js";
+import {
+	getConversationId,
+	listRefusedMessages,
+	migrateOutbox,
+	outboxChanged,
+	resumeOutbox,
+} from "./outbox.js";
 import {keepScrollPosition} from "./scroll.js";
 import {credentials, replaceCredentials, sessionSignal} from "./session.js";
 import {handleRevocation, sendRevocations} from "./sign-out.js";
@@ -78,7 +84,7 @@ function showConnectivity(connectivity) {
 function showUnreadCount() {
 	const unread = [...conversations.values()].filter(countUnreadMessages);
 	const unreadIds = unread.map(({conversation_id}) => conversation_id);
-	const count = new Set([...unreadIds, ...listRefusedConversationIds()]).size;
+	const count = new Set([...unreadIds, ...listRefusedMessages().map(getConversationId)]).size;
 	getElement("unread-count").textContent = count ? String(count) : "";
 	document.title = count ? `(${count}) Zimra` : "Zimra";
 }
@@ -95,11 +101,13 @@ async function refreshAccountId(stored) {
 
 // Every failed action ends here, so no screen needs its own error display.
 addEventListener("unhandledrejection", event => {
-	const {name, code, message, isAccountDeleted} = event.reason;
-	if (code === "unauthenticated") handleRevocation(isAccountDeleted);
-	else if (name !== "AbortError") showToast(message);
+	const {reason} = event;
+	const isFull = reason.name === "QuotaExceededError";
+	if (reason.code === "unauthenticated") handleRevocation(reason.isAccountDeleted);
+	else if (isFull) showToast("This browser's storage is full.");
+	else if (reason.name !== "AbortError") showToast(reason.message);
 	// Any other error is a defect, which the console must show.
-	if (name === "AbortError" || event.reason instanceof ApiError) event.preventDefault();
+	if (isFull || reason.name === "AbortError" || reason instanceof ApiError) event.preventDefault();
 });
 
 registerServiceWorker();
@@ -111,10 +119,10 @@ if (credentials) {
 	outboxChanged.addListener(showUnreadCount, sessionSignal);
 	connectivityChanged.addListener(showConnectivity, sessionSignal);
 	showScreen();
-	resumeOutbox();
 	followEvents();
 	loadOlderConversations();
 	refreshAccountId(credentials);
+	resumeOutbox();
 } else {
 	showSignIn();
 }

@@ -1,9 +1,9 @@
 // The names of the accounts that a conversation mentions, including its former members.
 
-import {ignoreNotFound, loadInBackground} from "./api.js";
+import {MAX_RANK, ignoreNotFound, loadResource} from "./api.js";
 import {Emitter} from "./dom.js";
 import {conversations} from "./inbox.js";
-import {isOwnAccount} from "./session.js";
+import {isOwnAccount, sessionSignal} from "./session.js";
 
 const LOADING_NAME = "…";
 
@@ -34,7 +34,7 @@ export function getMemberName(conversationId, accountId) {
 /** @param {string} accountId */
 async function loadName(accountId) {
 	namesByAccountId.set(accountId, LOADING_NAME);
-	const account = await loadInBackground(`/accounts/${accountId}`).catch(ignoreNotFound);
-	namesByAccountId.set(accountId, getDisplayName(account));
+	const request = loadResource(`/accounts/${accountId}`, sessionSignal, MAX_RANK - 1);
+	namesByAccountId.set(accountId, getDisplayName(await request.catch(ignoreNotFound)));
 	nameLoaded.emit();
 }

@@ -1,23 +1,24 @@
 // Posts and messages that wait for an acknowledgement.
 //
 // An entry is stored with its idempotency key before it is sent, and removed only after it is
-// acknowledged. So a reload, a lost reply or a second tab neither loses nor duplicates it. The
-// entries of one target are sent one at a time, by whichever tab has the target's lock.
+// acknowledged. So a reload, a lost reply or a second tab neither loses nor duplicates it. Any tab
+// sends the oldest entry of a target. That needs no lock, which a frozen tab would keep.
 
-import {ApiError, callApi, findResource, generateKey, retryCall} from "./api.js";
+import {ApiError, callApi, generateKey, retryCall} from "./api.js";
 import {Emitter, showToast} from "./dom.js";
-import {credentials, sessionSignal} from "./session.js";
+import {DRAFT_PREFIX, credentials, sessionSignal} from "./session.js";
 import {loadReadSequence, recordSkippedMessages} from "./skipped-messages.js";
 import {StoredMap} from "./storage.js";
 
-const STORAGE_NAME = `outbox.${credentials?.account_id}`;
+/** The tab that stored an entry has normally sent it by then. */
+const TAKEOVER_DELAY_MS = 3000;
 
 export const outboxChanged = new Emitter();
-/** @type {Emitter<Post | Message>} */
+/** @type {Emitter<Post | Message>} The result may have been deleted since. */
 export const entryAcknowledged = new Emitter();
 
 /** @type {StoredMap<OutboxEntry>} */
-const entries = new StoredMap(STORAGE_NAME);
+const entries = new StoredMap(`outbox.${credentials?.account_id}`);
 /** @type {StoredMap<{account_id: string, handle: string}>} */
 const owners = new StoredMap("outbox-owner");
 /** @type {Set<string>} */
@@ -34,18 +35,14 @@ export function listEntries(path) {
 		.sort((first, second) => (first.position ?? 0) - (second.position ?? 0));
 }
 
-/** Returns the ids of the conversations that have a refused message. */
-export function listRefusedConversationIds() {
-	return listEntries().flatMap(entry => (entry.refusal && getConversationId(entry)) ?? []);
+export function listRefusedMessages() {
+	return listEntries().filter(entry => entry.refusal && getConversationId(entry));
 }
 
-/**
- * @param {string} path
- * @param {OutboxEntry["body"]} body
- * @param {number[]} [readSequences]
- */
-export function enqueueWrite(path, body, readSequences) {
-	enqueueEntry({key: generateKey(), path, body, readSequences});
+/** @param {Write} write */
+export function enqueueWrite(write) {
+	storeEntry({key: generateKey(), ...write, position: (listEntries().at(-1)?.position ?? 0) + 1});
+	flushTarget(write);
 }
 
 /**
@@ -53,7 +50,7 @@ export function enqueueWrite(path, body, readSequences) {
  * @param {OutboxEntry} entry
  */
 export function retryEntry({key, path, body}) {
-	enqueueEntry({key, path, body, isRetry: true});
+	enqueueWrite({key, path, body, nextKey: generateKey()});
 }
 
 /** @param {string} key */
@@ -85,10 +82,14 @@ export function migrateOutbox(account_id, handle) {
 	flushTargets();
 }
 
-/** Sends the entries that an earlier page left, and those that another tab leaves when it closes. */
+/** Sends the entries that an earlier page or another tab has left. */
 export function resumeOutbox() {
-	addEventListener("storage", flushTargets, {signal: sessionSignal});
+	addEventListener("storage", () => {
+		outboxChanged.emit();
+		setTimeout(flushTargets, TAKEOVER_DELAY_MS);
+	});
 	flushTargets();
+	migrateDrafts();
 }
 
 function flushTargets() {
@@ -96,10 +97,18 @@ function flushTargets() {
 	listEntries().forEach(flushTarget);
 }
 
-/** @param {OutboxEntry} entry */
-function enqueueEntry(entry) {
-	storeEntry({...entry, position: (listEntries().at(-1)?.position ?? 0) + 1});
-	flushTarget(entry);
+/** A restore changes the id of every chat and thread, so their drafts become refused entries. */
+function migrateDrafts() {
+	const [ownerKey, ownerId] = [`${DRAFT_PREFIX}owner`, `${credentials?.account_id}`];
+	const isRestored = (sessionStorage[ownerKey] ?? ownerId) !== ownerId;
+	for (const [name, text] of Object.entries(sessionStorage)) {
+		const [, screen, id] = name.split("/");
+		if (!isRestored || !id || !text) continue;
+		const [path, reply_to] = screen === "chat" ? [`/conversations/${id}/messages`] : ["/posts", id];
+		enqueueWrite({path, body: {text, reply_to}, refusal: "It was a draft."});
+		sessionStorage.removeItem(name);
+	}
+	sessionStorage[ownerKey] = ownerId;
 }
 
 /** @param {OutboxEntry} entry */
@@ -109,24 +118,16 @@ function storeEntry(entry) {
 }
 
 /**
- * Does nothing if the entry was discarded during its request.
- * @param {OutboxEntry} entry
- */
-function updateEntry(entry) {
-	if (entries.get(entry.key)) storeEntry(entry);
-}
-
-/**
  * A target is a conversation, a thread or the user's posts. Each can be in another cell.
- * @param {OutboxEntry} entry
+ * @param {Write} write
  */
 function getTarget({path, body}) {
 	return body.reply_to ? `${path}/${body.reply_to}` : path;
 }
 
-/** @param {OutboxEntry} entry */
-function getConversationId({path}) {
-	return path.match(/^\/conversations\/(.+)\/messages$/)?.[1];
+/** @param {OutboxEntry} entry A post has none. */
+export function getConversationId({path}) {
+	return path.split("/")[2];
 }
 
 /** @param {string} target */
@@ -134,15 +135,13 @@ function findUnsentEntry(target) {
 	return listEntries().find(entry => !entry.refusal && getTarget(entry) === target);
 }
 
-/** @param {OutboxEntry} entry */
-async function flushTarget(entry) {
-	const target = getTarget(entry);
+/** @param {Write} write */
+async function flushTarget(write) {
+	const target = getTarget(write);
 	if (flushingTargets.has(target)) return;
 	flushingTargets.add(target);
 	try {
-		while (findUnsentEntry(target)) {
-			await navigator.locks.request(`zimra.${STORAGE_NAME}.${target}`, () => sendNextEntry(target));
-		}
+		while (findUnsentEntry(target)) await retryCall(() => sendNextEntry(target));
 	} finally {
 		flushingTargets.delete(target);
 	}
@@ -152,37 +151,38 @@ async function flushTarget(entry) {
 async function sendNextEntry(target) {
 	const entry = findUnsentEntry(target);
 	if (!entry) return;
+	const {key, path, body, nextKey, readSequences = []} = entry;
+	const conversationId = getConversationId(entry);
+	const readSequence = conversationId && (await loadReadSequence(conversationId));
+	sessionSignal.throwIfAborted();
+	// Another tab may have settled the entry during a request.
+	if (!entries.get(key)) return;
+	if (readSequence !== undefined && !readSequences.includes(readSequence)) {
+		readSequences.push(readSequence);
+		try {
+			entries.set(key, {...entry, readSequences});
+		} catch {
+			// The storage is full, and sending frees it.
+		}
+	}
 	try {
-		// This waits for the end of a suspension, which refuses even the repeat of a stored write.
-		if (entry.isRetry) await findResource("/accounts/me");
-		let result = await retryCall(() => attemptEntry(entry));
-		if ("sequence" in result) recordSkippedMessages(result, entry.readSequences ?? []);
-		// A repeat is acknowledged even if its post has been deleted since.
-		else result = await findResource(`/posts/${result.post_id}`);
-		removeEntry(entry.key);
-		if (result) entryAcknowledged.emit(result);
+		const result = await callApi("POST", path, body, {key});
+		if (!entries.get(key)) return;
+		removeEntry(key);
+		if (conversationId) recordSkippedMessages(result, readSequences);
+		entryAcknowledged.emit(result);
 	} catch (error) {
 		// With a revoked token, the entry waits for the next sign-in.
-		if (!(error instanceof ApiError) || error.code === "unauthenticated") throw error;
-		if (entry.isRetry && entries.get(entry.key)) {
-			// The refusal is remembered for this key.
-			storeEntry({...entry, key: generateKey(), isRetry: false});
-			return removeEntry(entry.key);
+		if (!(error instanceof ApiError) || error.isRetryable || error.code === "unauthenticated")
+			throw error;
+		if (!entries.get(key)) return;
+		// A suspension refuses even the repeat of a stored write. Other refusals are final for the key.
+		if (nextKey && !error.isSuspension) {
+			storeEntry({...entry, key: nextKey, nextKey: undefined});
+			return removeEntry(key);
 		}
-		updateEntry({...entry, refusal: error.message, isOrphan: error.code === "not_found"});
+		storeEntry({...entry, refusal: error.message});
 		// The entry itself may be on another screen.
-		showToast(`A ${getConversationId(entry) ? "message" : "post"} could not be sent.`);
+		showToast(`A ${conversationId ? "message" : "post"} could not be sent.`);
 	}
-}
-
-/** @param {OutboxEntry} entry */
-async function attemptEntry(entry) {
-	const conversationId = getConversationId(entry);
-	const readSequence = conversationId ? await loadReadSequence(conversationId) : undefined;
-	sessionSignal.throwIfAborted();
-	if (readSequence !== undefined && !entry.readSequences?.includes(readSequence)) {
-		(entry.readSequences ??= []).push(readSequence);
-		updateEntry(entry);
-	}
-	return callApi("POST", entry.path, entry.body, entry.key);
 }

@@ -66,11 +66,10 @@ async function leadStream() {
 	sendAnnouncement();
 	while (!signal.aborted) {
 		try {
-			for await (const event of readEvents(cursor, signal)) {
-				if (signal.aborted) return;
+			await readEvents(cursor, signal, event => {
 				sendAnnouncement(event);
 				eventReceived.emit(event);
-			}
+			});
 		} catch (error) {
 			if (signal.aborted) return;
 			if (error instanceof ApiError && error.code === "cursor_expired") return location.reload();

@@ -1,6 +1,6 @@
 // The end of a session: what becomes of its token and of its unsent entries.
 
-import {retryCall, sendRequest} from "./api.js";
+import {callApi, retryCall} from "./api.js";
 import {clearOutbox, listEntries} from "./outbox.js";
 import {credentials, replaceCredentials} from "./session.js";
 import {StoredMap} from "./storage.js";
@@ -27,7 +27,7 @@ export async function signOut() {
 export function sendRevocations() {
 	pendingRevocations.values().forEach(async ({session_id, token}) => {
 		const path = `/sessions/${session_id}`;
-		const sendRevocation = () => sendRequest("DELETE", path, {token, keepalive: true});
+		const sendRevocation = () => callApi("DELETE", path, undefined, {token, keepalive: true});
 		await retryCall(sendRevocation).catch(error => {
 			if (error.code !== "unauthenticated") throw error;
 		});

@@ -3,10 +3,12 @@
 // A send raises the read position to its own number. If it is stored after the user has left the
 // conversation, this browser counts the messages that it passed as unread until they are shown.
 
-import {callApi, findResource} from "./api.js";
-import {inboxChanged, messageDeleted} from "./inbox.js";
+import {getResource, ignoreNotFound, loadResource} from "./api.js";
+import {conversations, inboxChanged, messageDeleted} from "./inbox.js";
 import {credentials, isOwnAccount} from "./session.js";
 import {StoredMap} from "./storage.js";
+
+const READ_TIMEOUT_MS = 1500;
 
 /** @type {StoredMap<Skip>} */
 const skipsByConversationId = new StoredMap(`skipped.${credentials?.account_id}`);
@@ -18,15 +20,18 @@ export function countUnreadMessages({conversation_id, read_sequence, unread_coun
 
 /**
  * Returns the read position that a send would raise, unless the conversation is on the screen.
- * @param {string} conversationId
+ * @param {string} id
  */
-export async function loadReadSequence(conversationId) {
-	if (isDisplayed(conversationId)) return undefined;
-	// The send may succeed although this fails, if only the peer's cell is unreachable.
-	const conversation = await callApi("GET", `/conversations/${conversationId}`).catch(error => {
+export async function loadReadSequence(id) {
+	if (isDisplayed(id)) return undefined;
+	const skip = skipsByConversationId.get(id);
+	if (skip) return Math.max(skip.sentSequence, conversations.get(id)?.read_sequence ?? 0);
+	// Unlike the send, this needs the peer's cell.
+	const request = getResource(`/conversations/${id}`, AbortSignal.timeout(READ_TIMEOUT_MS));
+	const conversation = await request.catch(error => {
 		if (error.code === "network") throw error;
 	});
-	return conversation?.read_sequence;
+	return (conversation ?? conversations.get(id))?.read_sequence;
 }
 
 /**
@@ -41,7 +46,9 @@ export async function recordSkippedMessages({conversation_id: id, sequence}, rea
 	skipsByConversationId.set(id, {sentSequence: sequence, sequences});
 	while (after + 1 < sequence) {
 		/** @type {List<Message> | undefined} */
-		const page = await findResource(`/conversations/${id}/messages?after=${after}`);
+		const page = await loadResource(`/conversations/${id}/messages?after=${after}`).catch(
+			ignoreNotFound,
+		);
 		const skip = skipsByConversationId.get(id);
 		if (!skip || !page?.items.length) break;
 		for (const message of page.items) {

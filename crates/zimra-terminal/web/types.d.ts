@@ -89,13 +89,14 @@ interface OutboxEntry {
 	body: {text: string; reply_to?: string};
 	/** For a message, the read positions that were known before each attempt. */
 	readSequences?: number[];
-	/** Whether the user retries it after a refusal of this key. */
-	isRetry?: boolean;
-	/** Whether its conversation or thread does not exist. */
-	isOrphan?: boolean;
+	/** The key that replaces `key` if the user's retry proves that `key` stored nothing. */
+	nextKey?: string;
 	/** Why the write was refused permanently. */
 	refusal?: string;
 }
+
+/** An entry that may lack its key. */
+type Write = Omit<OutboxEntry, "key"> & {key?: string};
 
 interface StreamEvent {
 	/** The cursor after the event. */
@@ -121,7 +122,8 @@ interface Skip {
 }
 
 interface RequestOptions {
-	body?: object;
+	/** Receives the response as it arrives. The call then has no result. */
+	handleText?: (text: string) => void;
 	key?: string;
 	/** Replaces the session's token. */
 	token?: string;

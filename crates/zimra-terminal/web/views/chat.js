@@ -42,7 +42,7 @@ export function renderChat(signal, conversationId) {
 		const readSequence = conversations.get(conversationId)?.read_sequence;
 		const readSequences =
 			readSequence === undefined ? [] : [readSequence, transcript.getLastSequence()];
-		enqueueWrite(transcript.path, {text}, readSequences);
+		enqueueWrite({path: transcript.path, body: {text}, readSequences});
 		transcript.element.scrollTop = 0;
 	});
 	const updateConversation = () => {

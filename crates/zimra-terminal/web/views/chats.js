@@ -1,39 +1,40 @@
 // The list of conversations.
 
 import {createElement} from "../dom.js";
-import {inboxChanged, listConversations, loadInbox} from "../inbox.js";
+import {conversations, inboxChanged, listConversations, loadInbox} from "../inbox.js";
 import {getDisplayName, getMemberName, nameLoaded} from "../names.js";
-import {listRefusedConversationIds, outboxChanged} from "../outbox.js";
+import {getConversationId, listRefusedMessages, outboxChanged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
 import {countUnreadMessages} from "../skipped-messages.js";
 import {
 	renderAvatar,
 	renderButton,
+	renderEntry,
 	renderHeader,
 	renderList,
 	renderScrollArea,
 	renderTime,
 } from "./components.js";
-import {POSTS_PATH, renderPendingEntries} from "./posts.js";
 
 const PAGE_ROW_COUNT = 20;
 
 /** @type {View} */
 export function renderChats(signal) {
 	const list = renderList("No chats yet.");
-	list.ariaBusy = "true";
 	let rowCount = PAGE_ROW_COUNT;
 	const moreButton = renderButton("Show more", "link more", () => {
 		rowCount += PAGE_ROW_COUNT;
 		updateRows();
 	});
 	const updateRows = () => {
-		const [sorted, refusedIds] = [listConversations(), listRefusedConversationIds()];
+		const [sorted, refused] = [listConversations(), listRefusedMessages()];
+		const refusedIds = refused.map(getConversationId);
 		const rows = sorted
 			.slice(0, rowCount)
 			.map(item => renderConversationRow(item, refusedIds.includes(item.conversation_id)));
+		const orphans = refused.filter(entry => !conversations.has(getConversationId(entry)));
 		list.ariaBusy = null;
-		list.replaceChildren(...rows);
+		list.replaceChildren(...orphans.map(entry => renderEntry(entry, "article")), ...rows);
 		if (sorted.length > rowCount) list.append(moreButton);
 	};
 	inboxChanged.addListener(updateRows, signal);
@@ -41,8 +42,7 @@ export function renderChats(signal) {
 	nameLoaded.addListener(updateRows, signal);
 	loadInbox().then(updateRows);
 	const action = createElement("a", {className: "link", href: "#/new-chat"}, "New chat");
-	const orphans = renderPendingEntries(signal, it => it.isOrphan && it.path !== POSTS_PATH);
-	return [renderHeader("Chats", {action}), renderScrollArea(orphans, list)];
+	return [renderHeader("Chats", {action}), renderScrollArea(list)];
 }
 
 /** @param {Conversation} conversation */

@@ -23,11 +23,11 @@ export function renderScrollArea(...children) {
 }
 
 /**
- * Returns a list that shows `emptyText` while it has no items.
+ * Returns a list that shows `emptyText` if it has no items and is no longer busy.
  * @param {string} emptyText
  */
 export function renderList(emptyText) {
-	const list = createElement("div", {className: "list"});
+	const list = createElement("div", {className: "list", ariaBusy: "true"});
 	list.dataset.emptyText = emptyText;
 	return list;
 }
@@ -221,10 +221,9 @@ export function renderComposer(placeholder, buttonLabel, handleText) {
  * @param {AbortSignal} signal
  */
 export async function appendPage(list, path, renderItem, signal) {
-	list.ariaBusy = "true";
-	/** @type {List<T> & {since_cursor?: string}} */
+	/** @type {List<T>} */
 	const page = await loadResource(path, signal).finally(() => (list.ariaBusy = null));
-	list.append(...page.items.map(item => renderItem(item)));
+	list.append(...page.items.map(renderItem));
 	if (page.next_cursor) {
 		const nextPath = `${path.split("?")[0]}?cursor=${page.next_cursor}`;
 		const button = renderButton("Show more", "link more", async () => {
@@ -233,7 +232,6 @@ export async function appendPage(list, path, renderItem, signal) {
 		});
 		list.append(button);
 	}
-	return page;
 }
 
 /**

@@ -24,7 +24,10 @@ import {
  */
 export async function openConversation(body, signal) {
 	const key = generateKey();
-	const conversation = await retryCall(() => callApi("POST", "/conversations", body, key), signal);
+	const conversation = await retryCall(
+		() => callApi("POST", "/conversations", body, {key, signal}),
+		signal,
+	);
 	location.assign(`#/chat/${conversation.conversation_id}`);
 }
 
@@ -53,7 +56,6 @@ export function renderNewChat(signal) {
 export function renderMembers(signal, conversationId) {
 	const path = `/conversations/${conversationId}`;
 	const list = renderList("You are no longer a member.");
-	list.ariaBusy = "true";
 	const titleForm = renderForm(
 		"inline",
 		fields => callApi("PATCH", path, fields).then(() => showToast("The group is renamed.")),

@@ -1,6 +1,6 @@
 // The elements of posts, which the feed, a thread and a profile share.
 
-import {callApi} from "../api.js";
+import {MAX_PAGE_ITEMS, callApi, getResource} from "../api.js";
 import {Emitter, createElement} from "../dom.js";
 import {listEntries, outboxChanged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
@@ -13,12 +13,38 @@ import {
 } from "./components.js";
 
 export const POSTS_PATH = "/posts";
+export const PAGE_POST_COUNT = 20;
 
 /** The user deleted a post on this page. */
 export const postDeleted = new Emitter();
+/** A deletion can overtake a page that has the post. */
+const deletedIds = new Set();
+
+/**
+ * Joins the pages at `path` until they have `minCount` posts, or one is unavailable.
+ * @param {string} path
+ * @param {number} minCount
+ * @param {AbortSignal} signal
+ */
+export async function loadPosts(path, minCount, signal) {
+	path += `?limit=${Math.min(Math.max(minCount, PAGE_POST_COUNT), MAX_PAGE_ITEMS)}`;
+	/** @type {Feed | undefined} */
+	let list;
+	try {
+		list = await getResource(path, signal);
+		while (list?.next_cursor && list.items.length < minCount) {
+			const page = await getResource(`${path}&cursor=${list.next_cursor}`, signal);
+			list.items.push(...page.items);
+			list.next_cursor = page.next_cursor;
+		}
+	} catch (/** @type {any} */ error) {
+		if (!error.isUnreachable && error.code !== "not_found") throw error;
+	}
+	return list;
+}
 
 /** @param {string} postId */
-export function findPostElement(postId) {
+function findPostElement(postId) {
 	return document.getElementById(`post-${postId}`);
 }
 
@@ -34,8 +60,7 @@ export function updateAuthor(element, author) {
 }
 
 /**
- * Returns the element of `post`. One that is already on the screen is reused, so that a post that
- * arrives both as an acknowledgement and in a page appears once.
+ * Returns the element of `post`. One that is already on the screen is reused.
  * @param {Post} post
  */
 export function renderPost(post) {
@@ -44,6 +69,7 @@ export function renderPost(post) {
 	const deletePost = async () => {
 		await callApi("DELETE", `/posts/${post.post_id}`);
 		findPostElement(post.post_id)?.remove();
+		deletedIds.add(post.post_id);
 		postDeleted.emit();
 	};
 	const footer = createElement(
@@ -57,7 +83,7 @@ export function renderPost(post) {
 	);
 	return createElement(
 		"article",
-		{id: `post-${post.post_id}`},
+		{id: `post-${post.post_id}`, hidden: deletedIds.has(post.post_id)},
 		renderAccountRow(post.author, renderTime(post.created_at)),
 		renderText(post.text),
 		footer,

@@ -1,6 +1,6 @@
 // An account's profile and posts.
 
-import {callApi, findResource, ignoreNotFound} from "../api.js";
+import {callApi, getResource, ignoreNotFound, loadResource, serializeCall} from "../api.js";
 import {createElement} from "../dom.js";
 import {entryAcknowledged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
@@ -25,24 +25,24 @@ export function renderProfile(signal, accountId) {
 	const isOwn = accountId === "me" || isOwnAccount(accountId);
 	const summary = createElement("div", {className: "stack"});
 	const card = createElement("section", {className: "stack profile"});
-	let loadCount = 0;
-	const loadSummary = async () => {
-		const loadNumber = (loadCount += 1);
-		/** @type {Profile | undefined} */
-		const profile = await findResource(`/accounts/${accountId}`, signal);
-		if (profile && loadNumber === loadCount) {
-			summary.replaceChildren(
-				renderAccountRow(profile),
-				renderText(profile.bio),
-				renderCounts(profile),
-			);
-			posts.querySelectorAll("article").forEach(element => updateAuthor(element, profile));
-		}
-		return profile;
-	};
+	/** @type {Profile | undefined} */
+	let profile;
+	const loadSummary = serializeCall(async () => {
+		profile = await getResource(`/accounts/${accountId}`, signal).catch(ignoreNotFound);
+		if (!profile) return;
+		summary.replaceChildren(
+			renderAccountRow(profile),
+			renderText(profile.bio),
+			renderCounts(profile),
+		);
+		for (const element of posts.querySelectorAll("article")) updateAuthor(element, profile);
+	}, signal);
 	const loadCard = async () => {
-		const profile = await loadSummary();
-		if (!profile) return area.replaceChildren(renderList("This account is not available."));
+		await loadSummary();
+		if (!profile)
+			return area.replaceChildren(
+				Object.assign(renderList("This account is not available."), {ariaBusy: null}),
+			);
 		const renderActions = isOwnAccount(profile.account_id) ? renderEditor : renderRelations;
 		card.replaceChildren(summary, renderActions(profile, changeProfile, signal));
 	};
@@ -52,9 +52,10 @@ export function renderProfile(signal, accountId) {
 	const area = renderScrollArea(card, createElement("h2", {}, "Posts"), posts);
 	// Unlike `loadCard`, this leaves what the user has typed.
 	postDeleted.addListener(loadSummary, signal);
-	entryAcknowledged.addListener(result => {
+	entryAcknowledged.addListener(async result => {
 		if (!isOwn || !("post_id" in result)) return;
-		posts.prepend(renderPost(result));
+		const post = await loadResource(`/posts/${result.post_id}`, signal).catch(ignoreNotFound);
+		if (post) posts.prepend(renderPost(post));
 		loadSummary();
 	}, signal);
 	loadCard();

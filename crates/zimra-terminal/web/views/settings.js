@@ -44,7 +44,7 @@ export function renderSettings(signal) {
 async function changePassword(fields) {
 	const json = JSON.stringify(fields);
 	if (unresolvedChange?.json !== json) unresolvedChange = {json, key: generateKey()};
-	await callApi("PUT", "/accounts/me/password", fields, unresolvedChange.key).catch(error => {
+	await callApi("PUT", "/accounts/me/password", fields, unresolvedChange).catch(error => {
 		if (!error.isRetryable || error.code === "suspended") unresolvedChange = undefined;
 		throw error;
 	});
