@@ -6,7 +6,10 @@ import { openPage, startBrowser, startCluster } from "./harness.js";
 export const UNAVAILABLE = { status: 503, json: { status: 503, code: "unavailable" } };
 export const PHONE = { viewport: { width: 390, height: 760 }, deviceScaleFactor: 2 };
 
-export async function startFixture(suite) {
+/** Playwright can miss the requests of a page that reloads while its service worker starts. */
+export const NO_SERVICE_WORKER = { serviceWorkers: "block" };
+
+export async function startFixture(suite, contextOptions) {
   const browser = await startBrowser(suite);
   const cluster = await startCluster(suite);
   const violations = [];
@@ -16,7 +19,7 @@ export async function startFixture(suite) {
   const openScreen = async (context, user, screen, url = cluster.url, pageBrowser = browser) => {
     const localStorage = [{ name: "zimra.credentials", value: JSON.stringify(user.credentials) }];
     const storageState = { cookies: [], origins: [{ origin: url, localStorage }] };
-    const options = { ...PHONE, storageState, ignoreHTTPSErrors: true };
+    const options = { ...PHONE, storageState, ignoreHTTPSErrors: true, ...contextOptions };
     const page = await openPage(pageBrowser, `${url}/#/${screen}`, violations, options);
     context.after(() => page.context().close());
     return page;

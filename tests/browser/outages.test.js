@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { clickButton, clickLink, submitText } from "./actions.js";
-import { UNAVAILABLE, startFixture } from "./fixture.js";
+import { NO_SERVICE_WORKER, UNAVAILABLE, startFixture } from "./fixture.js";
 import { waitUntil } from "./harness.js";
 
 /** Longer than any backoff, and shorter than the timeout of the request queue's lock. */
@@ -29,7 +29,7 @@ function flushRequests(page) {
 }
 
 test("outages", async (suite) => {
-  const { cluster, violations, signUp, openScreen } = await startFixture(suite);
+  const { cluster, violations, signUp, openScreen } = await startFixture(suite, NO_SERVICE_WORKER);
 
   for (const [failure, failRequest] of [
     ["a lost reply", (route) => route.abort()],
