@@ -204,7 +204,7 @@ test("lists", async (suite) => {
     const [{ post_id }] = (await amara.callApi("GET", "/feed")).items;
     const reload = page.waitForResponse(/feed\?limit/);
     await amara.callApi("DELETE", `/posts/${post_id}`);
-    await (await reload).finished();
+    await reload;
     await page.locator(".list:empty").waitFor();
     await deliverReplies();
     assert.equal(await page.locator("article").count(), 0);
