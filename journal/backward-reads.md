@@ -20,7 +20,7 @@ A send to another cell confirms its lease again after the message is stored, so 
 
 **Cost.** Each read, each reading call between cells and each send to another cell takes a round trip to a voter longer, and up to 5 ms more.
 Of seeds 0-7 of `satellite-overload`, `host-overload` and `owner-power-loss`, 7 of 24 miss a check of their scenario, against 3 before. Five of those have 81-85% goodput,
-one has a needless election, and one has 23 failed writes. All keep P1-P5. [Performance](../docs/performance.md) has the cost on real processes.
+one has a needless election, and one has 23 failed writes. All keep P1-P5. The cost on real processes was not measured. A lightly loaded worker shares few round trips, so it should be highest there.
 
 **What remains.** Only the answer waits. A resumed holder can still accept a token that was revoked during the freeze, and pass its write to another cell, for the rest of its lease.
 To confirm before executing would add a round trip to every write.
