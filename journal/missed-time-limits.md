@@ -23,14 +23,56 @@ throughout (K34), and 16 cold starts at full capacity (K38). The simulator there
 
 ## Real clusters
 
-These need a whole machine and do not fail in every run. They were not run again, and have no diagnosis. Each command follows `zimra-bench run`.
+Every run is listed here or in the linked entries. The machine had 32 cores, and always ran other builds or clusters. P1-P4 held in each run that was checked.
+"Late" counts writes that no satellite answered for 2 s, and then late feed entries and events. Most builds also traced each write's attempts.
 
-| Id | Symptom | Command |
+| Scenario | Load average; cores of steal | Late | Notes |
+|---|---|--:|---|
+| `all_faults` (K33) | 65-170; 0.4 | 0; 0 | Passed every criterion, with 440 faults |
+| `host_faults` on five local hosts, scale 0.001 (K32) | 100-150; 0.5 | 0; 0 | Three hosts stopped and then killed, and two paused. Longest stall 1.3 s |
+| The same through gateways, scale 0.004 | 135-170; 1.7 | 0; 0 | Longest stall 1.4 s; 27 refusals failed a criterion |
+| `busy_failover` (K43) | 35-115; 0 | **15,876; 5,517** | Builds had priority, by my mistake; see below |
+| `busy_failover` | 40-77; 0 | 0; 0 | No error, a stall of 1.1 s; three latency criteria failed |
+| `far_fanout` | 110-256; 0 | **137**; 0 | I ran it beside the next row, which left 1-3 idle cores for most of the run |
+| `handoff_sweep` (K38) | 116-271; 0 | **About 10,000** | Interrupted and not checked; counted in the trace |
+| `handoff_sweep` | 140-293; **8.7** | **22,254; 65,532** | Its sessions started without an error. It collapsed before the first fault, and did not recover under load. For 3 more feed entries, no read decided between late and lost (`MissingFeedEntry`); I did not keep the history |
+| `saturation` on `dev`, two shared cores (K34) | 90; 0 | **6,086; 106** | |
+| The same | 65-100; 1.5 | **61,542; 269** | |
+| The same at scale 0.002, three runs | 80-195; 5.6-6.6 | **969, 56, 42**; 0, **68**, 0 | |
+| 15,000 sessions start within 5 s on `dev`, then a pause and a power loss; two runs | 115-165; 0.3 or less | **2,040, 2,793; 931, 514** | The satellites got 1.5 cores |
+| The same, without the fixes below | About 60-80; under 0.3 | **25, 4**, 0, 0, **68**, 0, 0, **548** | Violations of both kinds together |
+| Beside each of those, with the fix of hedges | The same | **89, 9**, 0, **2, 35, 2, 8**, 0 | No difference that exceeds the noise. The first two had both fixes |
+| `saturation` on `dev`, one core | About 60-80 | **14,573; 3** | The test below |
+
+`stale_owner`, `overload`, the `busy_failover_*` scenarios, the preload at scale 0.05 (K38) and `whole_peak` (K44) were not run. `saturation`, `handoff_sweep` and
+`largest_cell` have their first, heavier settings again.
+
+I started the runs with `setsid`, which gave each its own scheduler autogroup. All of a run's threads then shared one weight, and `nice` in other groups had no effect. Workers
+waited 200-500 ms for a core, although some were idle. The `full` runs after the first had an autogroup niceness of -15. That may also explain the idle cores of K43.
+
+### Where the late writes waited
+
+| Trace | Cause | Result |
 |---|---|---|
-| K33 | Late writes and stalls of 5.5 s under faults | `scenarios/all_faults.toml --history FILE` |
-| K34 | Late writes on a machine that is short of CPU time | `scenarios/saturation.toml --scale 0.004`, with the satellites on two cores |
-| K38, K43 | Late writes while sessions start, and when a busy satellite fails | `scenarios/handoff_sweep.toml --set warmup_s=60`; `scenarios/busy_failover.toml` |
-| K32 | Late writes when a host loses power | `scenarios/host_faults.toml --join DIR --host-faults FILE` |
-| K44 | The design peak was never served | `scenarios/whole_peak.toml`, on many machines |
+| No first attempt for up to 8 s, or no hedge | The client suspected every satellite. | [Fixed](every-satellite-suspected.md) after the `full` runs |
+| On a silent satellite, until a ping timed out | Four other requests had all hedges. | [Fixed](write-waited-for-a-hedge.md). One run of K32 had this symptom |
+| `outcome_unknown` after 2.0-2.5 s; the most common | The write waited until its deadline. Its time in the socket, and that of its answer, exceeded the worker's estimate. | Open |
+| A refusal after 2-7 s | Probably a starved satellite reads more slowly than its clients send. | Open |
+| A hedge after 2 s | The satellite answered probes while it held the write, and then failed. | No satellite can answer that in time |
 
-No test shows the restart of a whole cluster (K41).
+Commit 8ea8d7f changes only where a call waits within its deadline, and ten host faults with it had no late write. So I do not think that it causes K32.
+I ran no build without it, and no real hosts.
+
+The last three rows need a caller that has raised its timeout, as the load generator does. By default the client and the terminal answer after 1.8 s by their own timers.
+The checker stays as it is, because that answer could never be late (K36). Late feeds reach every user: a cell cannot refuse the posts that other cells accept.
+I did not trace those, and attempted no fix for them.
+
+| Not built | Why |
+|---|---|
+| Answer earlier, by the longest recent turn instead of the mean | The next stall can always be longer, and an earlier `outcome_unknown` adds a retry. |
+| Clients refuse requests locally, in proportion to their refusals | The most promising step. But a refusal does not say whether one account or the satellite caused it, so one account could shut out a terminal's other users. |
+
+`satellites_on_one_saturated_core_keep_the_time_limits` is expected to fail. It takes minutes: `cargo test --release --workspace saturated_core -- --ignored`.
+
+Far requests that time out with no fault (K39) did not recur: `all_faults` and the second `busy_failover` had no unexpected error in 28 million operations.
+[A restart of the whole cluster](writes-during-a-cluster-restart.md) has its own entry.
