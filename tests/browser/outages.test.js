@@ -182,6 +182,39 @@ test("outages", async (suite) => {
     assert.deepEqual(await page.locator(".list .text").allTextContents(), ["second", "first"]);
   });
 
+  await suite.test("a second tab takes over one unsent message at a time", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "chats");
+    const secondTab = await page.context().newPage();
+    await disableTimeouts(secondTab);
+    await secondTab.goto(cluster.url);
+    let heldCount = 0;
+    await secondTab.route("**/messages", () => (heldCount += 1));
+    await page.route("**/messages", (route) => route.abort());
+    for (const title of ["First", "Second"]) await amara.createConversation([], title);
+    for (const title of ["First", "Second"]) {
+      await clickLink(page, title);
+      await submitText(page, "queued");
+      await clickLink(page, "Back");
+    }
+    // This timer follows that of the takeover.
+    await secondTab.evaluate("new Promise((resolve) => setTimeout(resolve, 4000))");
+    await waitUntil("the second tab sends", () => heldCount);
+    await flushRequests(secondTab);
+    assert.equal(heldCount, 1);
+  });
+
+  await suite.test("a thread shows the reply that another tab has sent", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, `post/${await amara.createPost("question")}`);
+    // As in a long thread, no loaded page has the reply.
+    await page.route("**/replies*", (route) => route.fulfill({ json: { items: [] } }));
+    await page.route("**/v1/posts", (route) => route.abort());
+    await submitText(page, "answer");
+    await (await page.context().newPage()).goto(cluster.url);
+    await page.locator(".new-replies article:not(.pending)").getByText("answer").waitFor();
+  });
+
   await suite.test("a thread drops deleted replies before an unreachable one", async (context) => {
     const amara = await signUp("amara");
     const postId = await amara.createPost("question");

@@ -17,9 +17,15 @@ use crate::{CallOptions, CellCall, CellReply, Service};
 /// The longest time for which a failover stalls a cell.
 pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Each with the time of the last read that needed it.
 #[derive(Default)]
-pub(crate) struct UnreachableCells(RefCell<FxHashMap<CellId, MonotonicTime>>);
+pub(crate) struct UnreachableCells(RefCell<FxHashMap<CellId, Mark>>);
+
+struct Mark {
+    /// The start of the first call that timed out.
+    silent_since: MonotonicTime,
+    /// The time of the last read that needed the cell.
+    last_use: MonotonicTime,
+}
 
 /// The result of [`Service::read_page_items`].
 pub(crate) enum PageRead<T> {
@@ -36,13 +42,24 @@ impl Service {
         call: Call,
     ) -> Result<Call::Output, Error> {
         let options = CallOptions { timeout: FAILOVER_TIMEOUT, ..CallOptions::default() };
+        let start = self.host.get_time().monotonic;
         let result = self.call_cell_with(cell, call, options).await;
-        let now = self.host.get_time().monotonic;
-        if is_timeout(&result) && self.unreachable_cells.0.borrow_mut().insert(cell, now).is_none()
-        {
-            self.spawn_task(async move |service| probe_cell(&service, cell).await);
+        if is_timeout(&result) {
+            self.record_timeout(cell, start);
         }
         result
+    }
+
+    /// A request's deadline can end a call early. Then `cell` counts as unreachable only once its
+    /// probe has had no answer for the rest of `FAILOVER_TIMEOUT`.
+    fn record_timeout(&self, cell: CellId, call_start: MonotonicTime) {
+        let (mut cells, now) =
+            (self.unreachable_cells.0.borrow_mut(), self.host.get_time().monotonic);
+        let mark = cells.entry(cell).or_insert_with(|| {
+            self.spawn_task(async move |service| probe_cell(&service, cell).await);
+            Mark { silent_since: call_start, last_use: now }
+        });
+        *mark = Mark { silent_since: mark.silent_since.min(call_start), last_use: now };
     }
 
     /// Runs `read`, which calls `cell`. Returns `None` if the cell or its archive does not answer.
@@ -80,8 +97,11 @@ impl Service {
 
     /// Returns whether `cell` is unreachable, and if so prolongs its probing.
     pub(crate) fn check_unreachable(&self, cell: CellId) -> bool {
-        let mut cells = self.unreachable_cells.0.borrow_mut();
-        cells.get_mut(&cell).map(|time| *time = self.host.get_time().monotonic).is_some()
+        let now = self.host.get_time().monotonic;
+        self.unreachable_cells.0.borrow_mut().get_mut(&cell).is_some_and(|mark| {
+            mark.last_use = now;
+            now - mark.silent_since >= FAILOVER_TIMEOUT
+        })
     }
 }
 
@@ -91,11 +111,32 @@ fn is_timeout<T>(result: &Result<T, Error>) -> bool {
 
 /// Like a cache entry, the mark expires once no read needs it, so that an idle worker has no timer.
 async fn probe_cell(service: &Service, cell: CellId) {
-    let get_expiry_time = || service.unreachable_cells.0.borrow()[&cell] + EXPIRY_INTERVAL;
+    let get_expiry_time = || service.unreachable_cells.0.borrow()[&cell].last_use + EXPIRY_INTERVAL;
     while service.host.get_time().monotonic < get_expiry_time() {
         if !is_timeout(&service.call_cell(cell, GetSummaries(Vec::new(), cell)).await) {
             break;
         }
     }
     service.unreachable_cells.0.borrow_mut().remove(&cell);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestCluster;
+    use crate::testing::user::{DHAKA, TestUser};
+
+    #[test]
+    fn call_that_a_deadline_ended_early_marks_only_a_cell_that_stays_silent() {
+        for is_reachable in [true, false] {
+            let cluster = TestCluster::new();
+            let (user, service) =
+                (TestUser::sign_up(&cluster, "amara", DHAKA), cluster.get_access_service());
+            user.set_cell_reachable(is_reachable);
+            service.record_timeout(user.key.cell, cluster.get_time().monotonic);
+            assert!(!service.check_unreachable(user.key.cell));
+            cluster.advance_time(FAILOVER_TIMEOUT);
+            assert_eq!(service.check_unreachable(user.key.cell), !is_reachable);
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use zimra_protocol::{Error, PostKey};
 use zimra_social::streams::{RestoreReplyList, StreamKey, build_header_record};
 
-use crate::Service;
+use crate::{Service, archive};
 
 /// The headers that one round trip of a scan reads. Each has about 50 bytes.
 const SCAN_RECORD_COUNT: u64 = 4096;
@@ -37,6 +37,12 @@ impl Service {
             record = records.map(|(_, record)| record).rfind(|record| record.has_same_key(&probe));
             last = previous;
         }
-        Ok(RestoreReplyList { post, record, checked_sequence })
+        let mut command = RestoreReplyList { post, record, checked_sequence };
+        if self.host.read_cell(post.author.cell)?.streams.find_tail_key(headers, &probe).is_none() {
+            // An archived header can be lost with its batch, while earlier batches have its records.
+            let record_count = archive::count_replies(self, post).await?;
+            command.cover_records(record_count, self.host.get_time().wall);
+        }
+        Ok(command)
     }
 }

@@ -155,7 +155,7 @@ export function waitForRetry(delayMs) {
 }
 
 /**
- * Refreshes an open screen now, and periodically while the page is visible.
+ * Refreshes a screen now, and periodically while it is visible.
  * @param {() => Promise<void>} refresh Throws once the screen is closed.
  */
 export async function keepRefreshing(refresh) {

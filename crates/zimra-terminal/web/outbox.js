@@ -10,8 +10,9 @@ import {DRAFT_PREFIX, credentials, sessionSignal} from "./session.js";
 import {loadReadSequence, recordSkippedMessages} from "./skipped-messages.js";
 import {StoredMap} from "./storage.js";
 
-/** The tab that stored an entry has normally sent it by then. */
+/** An entry's own tab has normally sent it by then. */
 const TAKEOVER_DELAY_MS = 3000;
+const REPLY_KEY = "zimra.reply";
 
 export const outboxChanged = new Emitter();
 /** @type {Emitter<Post | Message>} The result may have been deleted since. */
@@ -21,13 +22,9 @@ export const entryAcknowledged = new Emitter();
 const entries = new StoredMap(`outbox.${credentials?.account_id}`);
 /** @type {StoredMap<{account_id: string, handle: string}>} */
 const owners = new StoredMap("outbox-owner");
-/** @type {Set<string>} */
 const flushingTargets = new Set();
 
-/**
- * Returns the entries for `path`, or all entries, oldest first.
- * @param {string} [path]
- */
+/** @param {string} [path] Filters the entries, which are oldest first. */
 export function listEntries(path) {
 	return entries
 		.values()
@@ -82,19 +79,20 @@ export function migrateOutbox(account_id, handle) {
 	flushTargets();
 }
 
-/** Sends the entries that an earlier page or another tab has left. */
+/** Sends the entries of earlier pages and other tabs. */
 export function resumeOutbox() {
-	addEventListener("storage", () => {
+	addEventListener("storage", ({key, newValue}) => {
+		if (key === REPLY_KEY && newValue) entryAcknowledged.emit(JSON.parse(newValue));
 		outboxChanged.emit();
-		setTimeout(flushTargets, TAKEOVER_DELAY_MS);
+		setTimeout(flushTargets, TAKEOVER_DELAY_MS, 1);
 	});
 	flushTargets();
 	migrateDrafts();
 }
 
-function flushTargets() {
+function flushTargets(rank = 0) {
 	outboxChanged.emit();
-	listEntries().forEach(flushTarget);
+	listEntries().forEach(entry => flushTarget(entry, rank));
 }
 
 /** A restore changes the id of every chat and thread, so their drafts become refused entries. */
@@ -136,12 +134,12 @@ function findUnsentEntry(target) {
 }
 
 /** @param {Write} write */
-async function flushTarget(write) {
+async function flushTarget(write, rank = 0) {
 	const target = getTarget(write);
 	if (flushingTargets.has(target)) return;
 	flushingTargets.add(target);
 	try {
-		while (findUnsentEntry(target)) await retryCall(() => sendNextEntry(target));
+		while (findUnsentEntry(target)) await retryCall(() => sendNextEntry(target), undefined, rank);
 	} finally {
 		flushingTargets.delete(target);
 	}
@@ -171,6 +169,8 @@ async function sendNextEntry(target) {
 		removeEntry(key);
 		if (conversationId) recordSkippedMessages(result, readSequences);
 		entryAcknowledged.emit(result);
+		if (body.reply_to) localStorage[REPLY_KEY] = JSON.stringify(result, ["post_id", "reply_to"]);
+		delete localStorage[REPLY_KEY];
 	} catch (error) {
 		// With a revoked token, the entry waits for the next sign-in.
 		if (!(error instanceof ApiError) || error.isRetryable || error.code === "unauthenticated")

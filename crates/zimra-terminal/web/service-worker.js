@@ -1,4 +1,4 @@
-// Serves the web client's files from a cache, so that a page loads while the terminal is unreachable.
+// Caches the client's files, so that a page loads without the terminal.
 //
 // The terminal prepends FILES, so a new version changes this script, and replaces all files at once.
 
@@ -10,7 +10,9 @@ worker.addEventListener("install", (/** @type {any} */ event) => event.waitUntil
 worker.addEventListener("activate", (/** @type {any} */ event) => event.waitUntil(takeOverPages()));
 worker.addEventListener("fetch", (/** @type {any} */ event) => {
 	const {pathname} = new URL(event.request.url);
-	if (FILES.paths.includes(pathname)) event.respondWith(readFile(pathname));
+	if (!FILES.paths.includes(pathname)) return;
+	const match = caches.match(pathname, {cacheName: FILES.version});
+	event.respondWith(match.then(file => file ?? fetch(pathname)));
 });
 
 async function cacheFiles() {
@@ -22,9 +24,4 @@ async function takeOverPages() {
 	const oldVersions = (await caches.keys()).filter(version => version !== FILES.version);
 	await Promise.all(oldVersions.map(version => caches.delete(version)));
 	await worker.clients.claim();
-}
-
-/** @param {string} path */
-async function readFile(path) {
-	return (await caches.match(path, {cacheName: FILES.version})) ?? fetch(path);
 }

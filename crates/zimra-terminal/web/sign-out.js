@@ -1,4 +1,4 @@
-// The end of a session: what becomes of its token and of its unsent entries.
+// Disposes of an ended session's token and unsent entries.
 
 import {callApi, retryCall} from "./api.js";
 import {clearOutbox, listEntries} from "./outbox.js";
@@ -23,7 +23,7 @@ export async function signOut() {
 	replaceCredentials(null);
 }
 
-/** Sends the revocations that this page or an earlier one stored. */
+/** Includes those of earlier pages. */
 export function sendRevocations() {
 	pendingRevocations.values().forEach(async ({session_id, token}) => {
 		const path = `/sessions/${session_id}`;
@@ -35,10 +35,7 @@ export function sendRevocations() {
 	});
 }
 
-/**
- * Ends a session whose token is no longer valid.
- * @param {boolean} isAccountDeleted
- */
+/** @param {boolean} isAccountDeleted */
 export function handleRevocation(isAccountDeleted) {
 	if (isAccountDeleted) {
 		clearOutbox();

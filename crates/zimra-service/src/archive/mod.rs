@@ -42,7 +42,9 @@ pub(crate) use lost_records::replace_lost_records;
 pub use memory_store::MemoryStore;
 pub use placement::select_first_archive_shard;
 pub(crate) use prefetch::prefetch_ranges;
-pub(crate) use reader::{ArchiveRead, CellCall, CellReply, find_key, handle_cell_call};
+pub(crate) use reader::{
+    ArchiveRead, CellCall, CellReply, count_replies, find_key, handle_cell_call,
+};
 pub use reconciliation::is_archive_monitor;
 pub(crate) use reconciliation::start_monitor;
 

@@ -8,12 +8,12 @@ use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, Error, ErrorCode, WorkerAddress};
-use zimra_social::streams::{Record, RecordId, StreamId, StreamKey};
+use zimra_protocol::{CellId, Error, ErrorCode, PostKey, WorkerAddress};
+use zimra_social::streams::{Record, RecordId, RecordRange, StreamId, StreamKey};
 use zimra_social::{CellState, TypedRequest, define_requests};
 
 use super::PartitionId;
-use super::calls::{FindKey, IndexMatch, ReadRecords};
+use super::calls::{FindKey, FindMissingRecords, IndexMatch, ReadRecords};
 use super::key_index::IndexedKey;
 use super::prefetch::wait_for_push;
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
@@ -155,6 +155,16 @@ pub(crate) fn find_key<'a>(
             }
         }
     }
+}
+
+/// Returns the number of archived records in the reply list of `post`.
+pub(crate) async fn count_replies(service: &Service, post: PostKey) -> Result<u32, Error> {
+    let stream = StreamKey::Replies(post).to_id();
+    let (partition, version) = locate_stream(&*service.host.read_cell(post.author.cell)?, stream);
+    let ranges = vec![RecordRange { stream, first: 1, last: u32::MAX.into() }];
+    let call = FindMissingRecords { partition, version, ranges };
+    let missing = query_holders(service, partition, call, 1).await?.remove(0);
+    Ok(missing.first().map_or(u32::MAX, |range| (range.first - 1) as u32))
 }
 
 /// Returns the partition of `stream` and its current version.

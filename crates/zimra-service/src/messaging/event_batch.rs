@@ -194,19 +194,26 @@ fn build_batch(
         changes.insert_from_slice(0, &pass.deferred);
     }
     let find_record = |change| find_record(&state, &cache, fetched, reader, change);
-    let (batch, missing) =
+    let (batch, mut missing) =
         build_events(service, subscription, (start, pass), &changes, find_record)?;
     if batch.position != start.0 {
         return Ok(Ok(batch));
-    }
-    if !missing.is_empty() {
-        return Ok(Err(Missing::Records(missing)));
     }
     let mut first_changes = BTreeMap::new();
     for &change in &changes {
         first_changes.entry(change.conversation.get_home_cell()).or_insert(change);
     }
     let is_deferred = |change| matches!(find_record(change), Lookup::Unreachable);
+    if !missing.is_empty() {
+        // Each fetch can take a timeout, so every unreachable cell makes the next one call more cells.
+        let deferred_count = first_changes.values().filter(|&&it| is_deferred(it)).count();
+        let others =
+            first_changes.values().filter(|&&it| matches!(find_record(it), Lookup::Missing));
+        for change in others.take(deferred_count * subscription.batch_length) {
+            missing.entry(change.conversation).or_insert_with(|| vec![change.sequence]);
+        }
+        return Ok(Err(Missing::Records(missing)));
+    }
     let may_have_later_changes = end == Some(start.get_last() + MAX_DISTANCE);
     if !may_have_later_changes && first_changes.values().copied().all(is_deferred) {
         return Ok(Ok(batch));

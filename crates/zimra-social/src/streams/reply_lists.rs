@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, IdempotencyKey, PostKey, Timestamp, codec};
 
 use super::tail::{EvictedHeader, Tail};
+use super::watermarks::Watermarks;
 use super::{Body, Record, RecordId, StreamId, StreamKey, Streams};
 
 /// The lists of an author's newest posts with replies, which are never evicted.
@@ -33,6 +34,23 @@ pub struct RestoreReplyList {
     pub record: Option<Record>,
     /// The last sequence number of the author's [`StreamKey::ReplyHeaders`] when the search began.
     pub checked_sequence: u64,
+}
+
+impl RestoreReplyList {
+    /// Replaces a header that counts fewer than `record_count` records, which are all older than `now`.
+    pub fn cover_records(&mut self, record_count: u32, now: Timestamp) {
+        if self.decode_header().record_count < record_count {
+            let header =
+                EvictedHeader { record_count, watermarks: Watermarks::from_reply_time(now) };
+            let body = Body::Payload(codec::encode(&header));
+            self.record = Some(Record { body, ..build_header_record(self.post) });
+        }
+    }
+
+    fn decode_header(&self) -> EvictedHeader {
+        let payload = self.record.as_ref().and_then(Record::get_payload);
+        payload.and_then(|payload| codec::decode(payload).ok()).unwrap_or_default()
+    }
 }
 
 /// Returns a record without content that has the key of the evicted header of `post`.
@@ -111,9 +129,7 @@ impl Streams {
         let stream = StreamKey::Replies(command.post);
         let last_sequence = self.get_last_sequence(StreamKey::ReplyHeaders(command.post.author));
         if self.may_be_evicted(stream) && last_sequence == command.checked_sequence {
-            let payload = command.record.as_ref().and_then(Record::get_payload);
-            let header = payload.and_then(|payload| codec::decode(payload).ok());
-            self.tails.insert_header(stream.to_id(), header.unwrap_or_default());
+            self.tails.insert_header(stream.to_id(), command.decode_header());
         }
     }
 }

@@ -33,7 +33,7 @@ impl Header {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct EvictedHeader {
     pub(super) record_count: u32,
-    watermarks: Watermarks,
+    pub(super) watermarks: Watermarks,
 }
 
 #[derive(Default)]

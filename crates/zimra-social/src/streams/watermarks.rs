@@ -23,6 +23,11 @@ const REPLY_BUCKET: u64 = 1;
 pub(super) struct Watermarks(SmallVec<[u64; 2]>);
 
 impl Watermarks {
+    /// Returns the watermarks of a reply list whose replies are no newer than `time`.
+    pub(super) fn from_reply_time(time: zimra_protocol::Timestamp) -> Self {
+        Self(SmallVec::from_slice(&[(time.0 / 1000) << BUCKET_BITS | REPLY_BUCKET]))
+    }
+
     /// Returns `false` only if no archived record has the sender and key of `record`.
     pub(super) fn may_contain_key(&self, stream: StreamId, record: &Record) -> bool {
         compute_watermark(stream, record).is_some_and(|watermark| {

@@ -1,4 +1,4 @@
-// One conversation. Messages are shown in sequence order, whichever way and however often they arrive.
+// One conversation. Messages are shown once, in sequence order, however they arrive.
 
 import {callApi, loadResource, retryCall} from "../api.js";
 import {createElement} from "../dom.js";

@@ -55,7 +55,7 @@ export function renderProfile(signal, accountId) {
 	entryAcknowledged.addListener(async result => {
 		if (!isOwn || !("post_id" in result)) return;
 		const post = await loadResource(`/posts/${result.post_id}`, signal).catch(ignoreNotFound);
-		if (post) posts.prepend(renderPost(post));
+		if (post && !posts.children.namedItem(`post-${post.post_id}`)) posts.prepend(renderPost(post));
 		loadSummary();
 	}, signal);
 	loadCard();

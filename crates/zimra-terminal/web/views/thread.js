@@ -39,7 +39,7 @@ export function renderThread(signal, postId) {
 	const isUnlisted = (id = "") => !replies.children.namedItem(`post-${id}`);
 	const refreshPost = serializeCall(async () => {
 		const [post, ...ownReplies] = await Promise.all(
-			postIds
+			[...new Set(postIds)]
 				.filter(isUnlisted)
 				.map(id => getResource(`/posts/${id}`, signal).catch(ignoreNotFound)),
 		);

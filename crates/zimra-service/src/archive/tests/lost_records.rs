@@ -178,6 +178,27 @@ fn evicted_reply_list_is_readable_after_its_records_are_lost() {
 }
 
 #[test]
+fn reply_list_keeps_its_records_after_its_header_is_lost() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let post_ids = Vec::from_iter((0..17).map(|_| chat.create_post(None)));
+    post_ids[..16].iter().chain(&post_ids[..1]).for_each(|&id| _ = chat.create_post(Some(id)));
+    chat.archive_texts(&["first"]);
+    chat.lose_batches(|| {
+        chat.create_post(Some(post_ids[16]));
+        let headers = StreamKey::ReplyHeaders(chat.user.key);
+        while cluster.get_state(chat.user.key.cell).streams.get_last_sequence(headers) == 0 {
+            cluster.advance_time(Duration::from_secs(1));
+        }
+    });
+    chat.recover_archive().unwrap();
+    chat.create_post(Some(post_ids[0]));
+    cluster.advance_time(3 * AUDIT_TIME);
+    assert_eq!(chat.read_history(), Ok("first".into()));
+    assert_eq!(chat.count_replies(post_ids[0]), 3);
+}
+
+#[test]
 fn text_of_batches_that_a_recovery_lost_leaves_the_holders() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);

@@ -296,6 +296,20 @@ fn stream_continues_despite_four_unreachable_cells() {
 }
 
 #[test]
+fn stream_finds_many_unreachable_cells_within_a_few_timeouts() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 89);
+    for (index, (creator, _)) in (0..).zip(&fixture.groups) {
+        cluster.move_lease_to(creator.key.cell, zimra_protocol::SatelliteId(index / 88));
+    }
+    fixture.send_messages(0..89);
+    fixture.set_reachable(0, false);
+    let stream = fixture.reader.subscribe(Some(fixture.cursor));
+    cluster.advance_time(3 * crate::reachability::FAILOVER_TIMEOUT);
+    assert_eq!(fixture.identify_messages(&stream.take_events()), [(88, 1)]);
+}
+
+#[test]
 fn stream_without_a_cursor_starts_despite_an_unresolved_send() {
     let cluster = create_cluster();
     let fixture = Fixture::new(&cluster, 3);
