@@ -8,4 +8,6 @@ clients8-1. Found by a model tester of the HTTP API, on real processes.
 
 **Fix.** For each cell that is known to be unreachable, a fetch also calls as many further cells as a batch has events.
 
+**Open.** On real processes, 40 cells now delay events by 3 s instead of 8, but 128 still by 18 s. That is not diagnosed, and no test shows it.
+
 **Test.** `stream_finds_many_unreachable_cells_within_a_few_timeouts` failed without the fix.

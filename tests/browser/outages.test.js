@@ -215,6 +215,32 @@ test("outages", async (suite) => {
     await page.locator(".new-replies article:not(.pending)").getByText("answer").waitFor();
   });
 
+  await suite.test("a thread keeps refreshing after a cursor has expired", async (context) => {
+    const amara = await signUp("amara");
+    const postId = await amara.createPost("question");
+    await amara.createPost("first", postId);
+    const { items } = await amara.callApi("GET", `/posts/${postId}/replies`);
+    const page = await openScreen(context, amara, `post/${postId}`);
+    let expiryCount = 0;
+    await page.route("**/replies*", (route) => {
+      if (!route.request().url().includes("cursor="))
+        return route.fulfill({ json: { items, next_cursor: "A" } });
+      expiryCount += 1;
+      return route.fulfill({ status: 410, json: { code: "cursor_expired", detail: "expired" } });
+    });
+    await clickButton(page, "Show more");
+    await waitUntil("later refreshes follow", () => expiryCount > 2);
+  });
+
+  await suite.test("expected failure: a sent post stays until the feed has it", async (context) => {
+    const page = await openScreen(context, await signUp("amara"), "feed");
+    await page.route("**/v1/feed*", (route) => route.abort());
+    await page.waitForEvent("requestfailed", (request) => request.url().includes("/v1/feed"));
+    await Promise.all([page.waitForResponse("**/v1/posts"), submitText(page, "stored")]);
+    // A fix makes this time out.
+    await page.locator("article").waitFor({ state: "detached" });
+  });
+
   await suite.test("a thread drops deleted replies before an unreachable one", async (context) => {
     const amara = await signUp("amara");
     const postId = await amara.createPost("question");

@@ -112,12 +112,14 @@ pub(super) fn create_post(
 }
 
 pub(super) fn delete_post(state: &mut CellState, DeletePost(post): DeletePost) {
-    if !state.publishing.get_head(post.author.index).is_deleted(post.sequence)
+    // The archive can lose an erasure together with its batch, while the head keeps it.
+    let is_repeat = state.publishing.get_head(post.author.index).is_deleted(post.sequence);
+    if (!is_repeat || state.clock.get_rules() >= crate::Rules::V0_5)
         && state.streams.delete_record(StreamKey::Posts(post.author), post.sequence.into())
     {
         update_author(state, post.author.index, |author| {
             author.head.record_deletion(post.sequence);
-            author.post_count = author.post_count.saturating_sub(1);
+            author.post_count = author.post_count.saturating_sub((!is_repeat).into());
         });
         crate::messaging::publish_revision(state, post.author.index);
     }

@@ -38,7 +38,7 @@ export async function loadPosts(path, minCount, signal) {
 			list.next_cursor = page.next_cursor;
 		}
 	} catch (/** @type {any} */ error) {
-		if (!error.isUnreachable && error.code !== "not_found") throw error;
+		if (!error.isUnreachable && !/not_found|cursor_expired/.test(error.code)) throw error;
 	}
 	return list;
 }

@@ -199,6 +199,62 @@ fn reply_list_keeps_its_records_after_its_header_is_lost() {
 }
 
 #[test]
+fn deletion_that_a_lost_batch_had_can_be_repeated() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let post_id = chat.create_post(None);
+    chat.archive_texts(&[]);
+    chat.lose_batches(|| chat.user.execute(PostRequest::DeletePost { post_id }).unwrap());
+    chat.recover_archive().unwrap();
+    chat.user.execute(PostRequest::DeletePost { post_id }).unwrap();
+    let result = chat.user.execute(PostRequest::GetPost { post_id });
+    assert_eq!(result, Err(ErrorCode::NotFound), "the repeated deletion changed nothing");
+}
+
+#[test]
+#[should_panic(expected = "the deleted account's text has returned")]
+fn erasure_of_an_account_that_a_lost_batch_had_is_repeated() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let sender = TestUser::sign_up(&cluster, "sender", crate::testing::user::LAGOS);
+    let conversation_id = chat.user.create_conversation(&[sender], None).unwrap();
+    sender.send_text(conversation_id, "secret").unwrap();
+    chat.archive_texts(&[]);
+    chat.lose_batches(|| sender.delete_account(crate::testing::user::PASSWORD).unwrap());
+    chat.recover_archive().unwrap();
+    cluster.advance_time(AUDIT_TIME);
+    let (messages, _) = chat.user.list_page(conversation_id, MessageRange::After(0), 1).unwrap();
+    assert_eq!(
+        messages[0].content,
+        MessageContent::Deleted,
+        "the deleted account's text has returned"
+    );
+}
+
+#[test]
+fn cached_post_of_a_lost_batch_can_be_deleted() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let count_feed_posts = || match chat
+        .user
+        .execute(PostRequest::GetFeed { position: SyncPosition::Newest, limit: 10 })
+    {
+        Ok(Response::Feed(page)) => page.items.decode().unwrap().len(),
+        result => panic!("expected a feed, got {result:?}"),
+    };
+    chat.archive_texts(&["first"]);
+    let old_entries = chat.edit_store(0, |entries| entries.clone());
+    let post_id = chat.create_post(None);
+    chat.user.execute(PostRequest::DeletePost { post_id: chat.create_post(None) }).unwrap();
+    chat.archive_texts(&[]);
+    assert_eq!(count_feed_posts(), 1);
+    chat.keep_one_store(old_entries);
+    chat.recover_archive().unwrap();
+    chat.user.execute(PostRequest::DeletePost { post_id }).unwrap();
+    assert_eq!(count_feed_posts(), 0, "the feed keeps the deleted post");
+}
+
+#[test]
 fn text_of_batches_that_a_recovery_lost_leaves_the_holders() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
