@@ -1,14 +1,15 @@
 //! The main job: conversations and feeds while cells hand off, and across a restart.
 
 use std::collections::BTreeSet;
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use zimra_config::DataDirectory;
 use zimra_orbit::{Heading, Location};
 
-use crate::harness::{DHAKA, Environment, wait_until};
+use crate::harness::{DHAKA, Environment, Server, wait_until};
 use crate::http::{Conversation, User, get_text, list_texts, resume_cluster};
 
 const MAX_FEED_LAG: Duration = Duration::from_secs(10);
@@ -153,4 +154,64 @@ fn cells_move_to_southbound_owners_and_other_workers_with_their_data() {
     conversation.send_message_with_retries(&meera);
     conversation.check_history(&ada);
     assert_eq!(list_texts(&meera.get("/v1/feed")), ["northbound"]);
+}
+
+/// Returns an account of `home` that uses the terminal `far`, and the path of a group in the cell
+/// of `far` that it administers.
+fn create_far_group_admin(home: &Server, far: &Server, index: usize) -> (User, String) {
+    let mut admin = User::sign_up_with_retries(home, &format!("near{index}"));
+    let creator = User::sign_up_with_retries(far, &format!("far{index}"));
+    let send_with_retries = |method, path: &str, key, body: Value| {
+        let (mut status, mut reply) = (0, Value::Null);
+        wait_until("a setup request is acknowledged", || {
+            (status, reply) = creator.send_request(method, path, key, body.clone());
+            status != 503
+        });
+        assert!((200..300).contains(&status), "{method} {path} returned {status}: {reply}");
+        reply
+    };
+    let body = json!({"member_ids": [admin.account_id], "title": "test"});
+    let group = send_with_retries("POST", "/v1/conversations", "group", body);
+    let path = format!("/v1/conversations/{}", get_text(&group, "conversation_id"));
+    let member_path = format!("{path}/members/{}", admin.account_id);
+    send_with_retries("PUT", &member_path, "role", json!({"role": "admin"}));
+    admin.set_terminal(far);
+    (admin, path)
+}
+
+/// journal/far-rename-times-out.md describes the open bug.
+#[test]
+#[ignore = "takes a minute and depends on timing: cargo test -p zimra --test cluster far_rename -- --ignored"]
+#[should_panic(expected = "far renames got outcome_unknown")]
+fn far_rename_succeeds_across_handoffs() {
+    const RENAME_DURATION: Duration = Duration::from_secs(42);
+    let environment = Environment::new();
+    environment.extend_profile("emulation.hop_delay_ms = 33");
+    let start = Instant::now();
+    let lagos = environment.start_cluster("");
+    let suva = environment.start_server("terminal --latitude=-18.14 --longitude=178.44");
+    let run_renames = &|index| {
+        let (admin, path) = create_far_group_admin(&lagos, &suva, index);
+        let (deadline, mut replies) = (Instant::now() + RENAME_DURATION, Vec::new());
+        while Instant::now() < deadline {
+            let title = format!("title-{}", replies.len());
+            let (status, reply) =
+                admin.send_request("PATCH", &path, &title, json!({"title": title}));
+            assert!(status == 200 || reply["code"] == "outcome_unknown", "{status}: {reply}");
+            replies.push((status, start.elapsed()));
+        }
+        replies
+    };
+    let replies: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> =
+            (0..15).map(|index| scope.spawn(move || run_renames(index))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let errors: Vec<_> = replies.iter().filter(|(status, _)| *status != 200).collect();
+    assert!(
+        errors.is_empty(),
+        "{} of {} far renames got outcome_unknown: {errors:.1?}",
+        errors.len(),
+        replies.len()
+    );
 }
