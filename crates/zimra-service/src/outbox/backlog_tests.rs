@@ -436,3 +436,27 @@ fn message_overtakes_the_deletions_of_its_group() {
     assert_eq!(get_row(members[0], conversation_id).0, 401);
     assert!(get_age(admin) > Duration::ZERO);
 }
+
+#[test]
+#[should_panic(expected = "a notice took over 10 s after 62 changes per group")]
+fn bursts_of_many_cells_follow_the_rate_of_a_slow_member_cell() {
+    let cluster = create_cluster();
+    let members = create_members(&cluster, 1);
+    let sign_up = |it| TestUser::sign_up(&cluster, &format!("admin{it}"), locate_cell(it));
+    let admins = (1..=32).map(sign_up);
+    let groups = Vec::from_iter(admins.map(|admin| (admin, create_group(admin, &members))));
+    cluster.set_commit_rate(members[0].key.cell, 400_000);
+    // The first count is the control.
+    for change_count in [2, 62] {
+        let result = rename_groups(&groups, change_count);
+        assert!(matches!(result, Ok(()) | Err(ErrorCode::Overloaded)), "{result:?}");
+        cluster.advance_time(Duration::from_secs(10));
+        for &(admin, group) in &groups {
+            let [actual, expected] = [members[0], admin].map(|user| get_row(user, group).0);
+            assert_eq!(
+                actual, expected,
+                "a notice took over 10 s after {change_count} changes per group"
+            );
+        }
+    }
+}

@@ -1,8 +1,8 @@
 //! Lists and event streams while the home cells of some conversations do not answer.
 
-use zimra_protocol::Cursor;
 use zimra_protocol::api::{ConversationKind, MessageContent};
 use zimra_protocol::hash::hash_integer;
+use zimra_protocol::{Cursor, SatelliteId};
 use zimra_social::streams::StreamKey;
 
 use super::*;
@@ -300,7 +300,7 @@ fn stream_finds_many_unreachable_cells_within_a_few_timeouts() {
     let cluster = create_cluster();
     let fixture = Fixture::new(&cluster, 89);
     for (index, (creator, _)) in (0..).zip(&fixture.groups) {
-        cluster.move_lease_to(creator.key.cell, zimra_protocol::SatelliteId(index / 88));
+        cluster.move_lease_to(creator.key.cell, SatelliteId(index / 88));
     }
     fixture.send_messages(0..89);
     fixture.set_reachable(0, false);
@@ -331,4 +331,61 @@ fn group_lists_a_member_of_an_unreachable_cell_without_its_names() {
     let members = reader.get_conversation(conversation_id).unwrap().members.unwrap();
     let actual = members.iter().map(|it| (it.account.account_id, it.account.handle.as_str()));
     assert_eq!(Vec::from_iter(actual), [(member.id, ""), (reader.id, "reader")]);
+}
+
+#[test]
+#[should_panic(expected = "the recount of 64 rows failed the whole list")]
+fn list_that_allows_unresolved_rows_is_answered_despite_many_recounts_in_unreachable_cells() {
+    // The first count is the control.
+    for group_count in [11, 64] {
+        let cluster = create_cluster();
+        cluster.set_old_rules(true);
+        let fixture = Fixture::new(&cluster, group_count);
+        fixture.send_messages(0..fixture.groups.len());
+        cluster.set_old_rules(false);
+        for (creator, _) in &fixture.groups {
+            cluster.move_lease_to(creator.key.cell, SatelliteId(20));
+        }
+        cluster.move_lease_to(fixture.reader.key.cell, SatelliteId(21));
+        cluster.advance_time(DELIVERY_TIME);
+        cluster.set_reachable(SatelliteId(20), false);
+        let (position, limit) = (SyncPosition::Newest, 200);
+        let request =
+            ConversationRequest::ListConversations { position, limit, allow_unresolved: true };
+        match fixture.reader.execute(request) {
+            Ok(Response::Conversations(page)) => {
+                let kinds = Vec::from_iter(page.items.into_iter().map(|row| row.kind));
+                assert_eq!(kinds, vec![ConversationKind::Unresolved; fixture.groups.len()]);
+            }
+            Err(ErrorCode::Unavailable) => {
+                panic!("the recount of {group_count} rows failed the whole list")
+            }
+            result => panic!("expected conversations, got {result:?}"),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the returning holder omits the handle of a reachable cell")]
+fn holder_that_returns_from_a_cutoff_lists_the_names_of_reachable_cells() {
+    let cluster = create_cluster();
+    let (reader, member, conversation_id) = create_far_group(&cluster);
+    let get_handle = || {
+        let members = reader.get_conversation(conversation_id).unwrap().members.unwrap();
+        members.into_iter().find(|it| it.account.account_id == member.id).unwrap().account.handle
+    };
+    let [owner, successor] = [20, 21].map(SatelliteId);
+    cluster.move_lease_to(reader.key.cell, owner);
+    cluster.set_reachable(owner, false);
+    assert_eq!(get_handle().as_str(), "");
+    cluster.move_lease_to(reader.key.cell, successor);
+    assert_eq!(get_handle().as_str(), "bashir");
+    cluster.set_reachable(owner, true);
+    cluster.move_lease_to(reader.key.cell, owner);
+    let handle = get_handle();
+    assert_eq!(
+        handle.as_str(),
+        "bashir",
+        "the returning holder omits the handle of a reachable cell"
+    );
 }
