@@ -76,3 +76,6 @@ I did not trace those, and attempted no fix for them.
 
 Far requests that time out with no fault (K39) did not recur: `all_faults` and the second `busy_failover` had no unexpected error in 28 million operations.
 [A restart of the whole cluster](writes-during-a-cluster-restart.md) has its own entry.
+
+A later run of the unmodified `handoff_sweep.toml`, beside two builds and with 0.9 cores of steal, kept P1-P5 with no error in 16.3 million operations.
+It missed seven latency criteria: the p99 was 83 ms for local sends and 49 ms for feed loads.
