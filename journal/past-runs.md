@@ -502,3 +502,9 @@ has 20 posts: 7.7 KB of JSON, or 2.7 KB compressed.
 |---|--:|--:|--:|
 | Empty refresh | 110,000-140,000 | 20,400-21,300 | not compressed |
 | Feed page | 56,000-59,000 | 11,600-12,000 | 6,400-7,000 |
+
+## Development builds of 0.5.0
+
+In three alternating runs of `peak.toml --scale 0.028 --duration 24` on 32 cores, with up to 0.37 of steal, 0.4.0 served 4,058, 3,808 and 3,778 operations per
+core-second, and e1afc13 3,810, 3,667 and 3,630. That build neither confirmed reads nor logged every preview. All six kept every promise with no error; two of each
+missed a latency target. In three more runs each, on another machine, both 0.4.0 and a later build failed in the preload.

@@ -13,6 +13,7 @@
 | The upgrade audit skipped two sign-ups after any failure. | They succeed on 0.3.0, and get 400 on 0.4.0. |
 | The fixtures' feed cursors were replaced unchecked. | Each delivers exactly the next post, and removes no live one. |
 | Schemathesis excused any refusal of a name, and gave every post a new key. | Two named rules, and only the key of a deleted post |
+| The simulator only counted the copies of an archive entry. | They are on exactly the holders of a shard, and on the spare that the cell uses. |
 | `backlog_of_long_posts_*` permitted 24 MiB. | 8 MiB, with its first workload too |
 | `messages_become_tombstones_*` had 11 s. | 10 s |
 | The outbox's age behind a slow destination had lost its test. | `age_behind_a_slow_destination_survives_a_failover`. It no longer requires an empty backlog, because 981 of its entries are now in it. |

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use zimra_core::NodeCore;
+use zimra_orbit::Schedule;
 use zimra_protocol::{GroupId, SatelliteId, StateMachine, WorkerAddress};
 use zimra_replication::{GroupStatus, Role};
 use zimra_social::outbox::DeliveryClass;
@@ -66,20 +67,23 @@ pub(crate) fn check_redundancy(
     })
 }
 
-/// Checks that three stores have every archive entry, with equal values unless a bit was flipped.
+/// Checks that a shard's holders have every archive entry, with equal values unless a bit was flipped.
 /// A spare that the cell uses must have all entries of its partition too.
 pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     let archives = || cluster.satellites.values().map(|satellite| &satellite.archive);
     let stores: Vec<_> = archives().map(|archive| archive.store.lock_entries()).collect();
-    let mut copies = BTreeMap::<_, Vec<_>>::new();
-    for (key, value) in stores.iter().flat_map(|entries| entries.iter()) {
-        copies.entry(key).or_default().push(value);
+    let mut copies = BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new();
+    for (&satellite, entries) in cluster.satellites.keys().zip(&stores) {
+        for (key, value) in entries.iter() {
+            copies.entry(key).or_default().extend([(satellite, value)]);
+        }
     }
     let spared_partitions = list_spared_partitions(cluster);
-    for (key, values) in copies {
+    for (key, (satellites, values)) in copies {
         let key_text = key.escape_ascii();
-        if values.len() != 3 + usize::from(spared_partitions.contains(&key[PARTITION_BYTES])) {
-            return Err(format!("archive key {key_text} has {} copies", values.len()));
+        let spared_holder = spared_partitions.get(&key[PARTITION_BYTES]).copied();
+        if !is_archive_shard(&cluster.schedule, &satellites, spared_holder) {
+            return Err(format!("archive key {key_text} has copies on {satellites:?}"));
         }
         if values.iter().any(|value| *value != values[0])
             && !archives().any(|archive| archive.corrupted_keys.contains(key))
@@ -90,14 +94,27 @@ pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns the [`PARTITION_BYTES`] of the partitions whose cells use a spare.
-fn list_spared_partitions(cluster: &Cluster) -> BTreeSet<Vec<u8>> {
-    let mut partitions = BTreeSet::new();
+/// Returns whether `satellites` are exactly a shard's holders and the spare of `spared_holder`.
+fn is_archive_shard(
+    schedule: &Schedule,
+    satellites: &BTreeSet<SatelliteId>,
+    spared_holder: Option<u8>,
+) -> bool {
+    (0..schedule.get_archive_shard_count()).any(|shard| {
+        let spare = spared_holder.map(|index| schedule.get_archive_spare(shard, index));
+        let members = schedule.get_archive_satellites(shard).into_iter().chain(spare);
+        BTreeSet::from_iter(members) == *satellites
+    })
+}
+
+/// Maps the [`PARTITION_BYTES`] of each partition that uses a spare to its `spared_holder`.
+fn list_spared_partitions(cluster: &Cluster) -> BTreeMap<Vec<u8>, u8> {
+    let mut partitions = BTreeMap::new();
     for (_, core) in cluster.list_cores() {
         for state in core.list_groups().into_iter().filter_map(|it| core.get_cell_state(it)) {
             for (number, _) in state.streams.list_partitions() {
-                if state.streams.get_last_audit(number).spared_holder.is_some() {
-                    partitions.insert([state.cell.0, number].map(u32::to_be_bytes).concat());
+                if let Some(index) = state.streams.get_last_audit(number).spared_holder {
+                    partitions.insert([state.cell.0, number].map(u32::to_be_bytes).concat(), index);
                 }
             }
         }
