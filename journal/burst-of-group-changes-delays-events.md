@@ -1,11 +1,28 @@
-# A burst of changes to large groups delays events by over 10 s
+# A burst of changes to large groups delayed events by over 10 s
 
-**Open.** Found by a model tester of the HTTP API (clients8-2). No fix was tried.
+clients8-2. Found by a model tester of the HTTP API.
 
-**Symptom.** 128 groups of 1,022 members have 128 home cells, and their members share one cell. Each admin makes 62 role changes at once. Without any fault, events of those groups took up to 12.5, 15.1 and 26.4 s in three runs (RD3). Of unrelated sends, 24 of 870 got a retry signal. Nothing was lost or repeated.
+**Symptom.** 128 groups of 1,022 members have 128 home cells, and their members share one cell. Each admin makes 62 role changes at once. Without any fault, events of those groups took 12 to 26 s (RD3), and some unrelated sends got a retry signal.
 
-**Cause, by reading.** Only erasures follow the rate of their member cells. A change is refused from 4,096 backlog entries of one source cell, and each source has only 62. So 8 million inbox updates are admitted at once.
+**Cause.** Each change had its own notice for all members, also in the backlog. So the member cell had to commit 8 million inbox updates, and new messages waited behind them.
 
-**Suggested fix.** Refuse a change with `overloaded` while a member cell that answers has a backlog older than about 2 s.
+**Fix.** A group's deferred changes [share one backlog entry](erasure-has-no-time-limit.md). Its retry is the notice of the last change, which names the earlier ones, and one small notice for each member who has left.
+While a cell fails, further changes join that entry without a first attempt.
 
-**Test.** `bursts_of_many_cells_follow_the_rate_of_a_slow_member_cell` is expected to fail. It renames 32 groups whose member cell commits 400 kB/s. It covers the delay of the inbox rows, not the unrelated sends.
+The same script showed the same delay for deletions, which cannot merge. A conversation's deletions by users now have a window of 4,096 undelivered inbox updates for each cell.
+
+**Measured** with the tester's script, one run each, on 32 shared cores:
+
+| Build | Burst | Load average | Longest event delay | Failed sends |
+|---|---|---|---|---|
+| Before | 8,000 changes | 30 | 25.5 s | 36 of 399 |
+| Only merged retries | The same | 140 | 9.4 s | 21 of 183 |
+| The fix | The same | 270 | 6.9 s | 0 of 183 |
+| Without the window | 8,000 deletions | 120 | 25.6 s | 3 of 774 |
+| The fix | 8,064 deletions | 150 | 16.9 s | 31 of 498 |
+
+**Rejected.** Deferring every change and deletion at once while the cell has an entry: a new deletion would wait behind a whole erasure.
+
+**Cost.** In a group with 1,000 members in one other cell, a sixth concurrent deletion gets a retry signal. While that cell is unreachable, such a group accepts five deletions in 10 s.
+
+**Tests.** `bursts_of_many_cells_follow_the_rate_of_a_slow_member_cell` and `deletions_of_many_cells_follow_the_rate_of_a_slow_member_cell` fail without the fixes.

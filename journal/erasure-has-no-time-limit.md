@@ -1,12 +1,18 @@
-# An erasure has no time limit, and unreachable member cells can stop it
+# Unreachable member cells stopped an erasure, and all departures
 
-**Open.** K28, found by a model by reading; clients7-7, found by a model tester of clients. There was no time to build a fix.
+K28, found by a model by reading; clients7-7, found by a model tester of clients.
 
 **Symptom.** While the cells of 1,000 members were down, a deleted account's last texts stayed readable in the group's healthy cell, and nobody could leave the group.
 
-**Cause.** Each deletion or change adds a backlog entry for each unreachable cell. From 131,072 entries the cell refuses them, which bounds its memory.
+**Cause.** Each deletion or change added a backlog entry for each unreachable cell. From 131,072 entries the cell refused them, which bounded its memory. So 131 messages were enough.
 
-**A fix** would store each topic once, with a position for each destination. That changes the stored backlog, its retries and the watermark of deletions.
-Admitting these writes without that would remove the bound. No fixed time limit can exist even then, because an account can have any number of messages.
+**Fix.** A conversation's deferred deletions are stored once, and so are its changes. Each destination has one backlog entry with a range of them, and a retry carries as many as its window allows.
+A departure or removal is admitted with any backlog, because the group's members bound them.
 
-**Test.** `erasure_finishes_despite_unreachable_member_cells` is expected to fail.
+**Cost.** Two checkpoint sections and a kind of notice. Other changes keep their bound, because every notice names the changes that its cell lacks.
+
+**Open.** An erasure still waits once a cell holds 131,072 deleted messages for unreachable cells. Each deletion is one event, so the cell must remember it, and its memory needs some bound.
+Only moving the backlog to the archive would remove that; it was not built. No fixed time limit can exist even then, because an account can have any number of messages.
+
+**Tests.** `erasure_finishes_despite_unreachable_member_cells` and `erasure_and_departures_take_little_memory_and_reach_cells_that_return` fail without the fix.
+`erasure_of_a_long_history_finishes_despite_an_unreachable_member_cell` is expected to fail.

@@ -17,6 +17,7 @@ pub mod defects;
 mod keyed_write;
 pub mod messaging;
 pub mod outbox;
+mod outbox_series;
 pub mod publishing;
 mod recorded_write;
 pub mod recovery;

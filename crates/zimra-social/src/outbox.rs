@@ -10,14 +10,17 @@
 //! across any change of holder, and an unreachable cell holds back no other. Notices may be
 //! duplicated and reordered: applying them must be idempotent and commutative.
 
+use std::collections::BTreeSet;
 use std::ops::{Bound, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, Timestamp};
 
 use crate::checkpoint::checkpoint_fields;
+use crate::messaging::Series;
+pub use crate::outbox_series::DeferredSeries;
 use crate::table::FlatTable;
-use crate::{CellState, Effects, Table, define_requests, messaging, publishing, recovery};
+use crate::{CellState, Effects, Rules, Table, define_requests, messaging, publishing, recovery};
 
 /// A piece of state whose changes other cells must learn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +66,8 @@ pub enum Notice {
     Overtaking(Box<messaging::OvertakingNotice>),
     PeerNames(Box<messaging::NamesNotice>),
     Recovery(recovery::RecoveryNotice),
+    /// The retry of several topics of a [`Series`].
+    Series(Vec<messaging::OvertakingNotice>),
 }
 
 impl Notice {
@@ -74,6 +79,7 @@ impl Notice {
             Self::Conversation(it) => it.notice.count_recipients(),
             Self::Overtaking(it) => it.notice.count_recipients(),
             Self::PeerNames(it) => it.recipients.len(),
+            Self::Series(notices) => notices.iter().map(|it| it.notice.count_recipients()).sum(),
             Self::Publishing(_) | Self::Recovery(_) | Self::Names(..) => 0,
         }
     }
@@ -114,7 +120,7 @@ impl Versions {
 pub struct BacklogEntry {
     /// The undelivered versions.
     pub versions: Versions,
-    /// Changes whenever more is deferred, so that an earlier delivery cannot remove the entry.
+    /// Changes whenever a deferral adds what an earlier delivery must not remove.
     pub position: u64,
     /// The time of the first deferral, or of the queue's oldest dated entry then, on the cell's clock.
     pub deferred_at: Timestamp,
@@ -133,7 +139,8 @@ pub struct Settle {
     pub end_position: u64,
     /// Failed deliveries, which move to the backlog.
     pub deferred: Vec<(CellId, Topic, Versions)>,
-    /// Backlog entries that were delivered, each with its [`BacklogEntry::position`].
+    /// Backlog entries that were delivered, each with its [`BacklogEntry::position`]. For a range of
+    /// a [`Series`], the topic is the last one that was delivered.
     pub redelivered: Vec<(CellId, Topic, u64)>,
     /// The holder's time.
     pub now: Timestamp,
@@ -229,7 +236,11 @@ impl Outbox {
         }
     }
 
-    fn settle_entries(&mut self, mut command: Settle) {
+    fn settle_entries(
+        &mut self,
+        mut command: Settle,
+        find_series: impl Fn(Topic) -> Option<(Series, u64)>,
+    ) {
         let class = command.class;
         // A deferral must not make a late entry look new.
         command.now = self.find_entry_time(class, 0).unwrap_or(command.now);
@@ -237,7 +248,7 @@ impl Outbox {
         for key in Vec::from_iter(settled_times.map(|(&key, _)| key)) {
             self.entry_times.remove(&key);
         }
-        self.get_queue_mut(class).settle_entries(command);
+        self.get_queue_mut(class).settle_entries(command, find_series);
     }
 
     pub(crate) fn reset_times(&mut self) {
@@ -258,10 +269,12 @@ impl Outbox {
 /// The unsettled entries and the backlog of one [`DeliveryClass`].
 #[derive(Default)]
 pub struct Queue {
-    end_position: u64,
-    entries: FlatTable<u64, (Topic, u64)>,
+    pub(crate) end_position: u64,
+    pub(crate) entries: FlatTable<u64, (Topic, u64)>,
     /// The topic is always `Some`. `None` sorts first, and is the start of a destination's range.
-    backlog: Table<(CellId, Option<Topic>), BacklogEntry>,
+    pub(crate) backlog: Table<(CellId, Option<Topic>), BacklogEntry>,
+    /// The topics that share backlog entries. Only the interactive queue has any.
+    pub series: DeferredSeries,
 }
 
 checkpoint_fields!(Queue { end_position, entries, backlog });
@@ -337,21 +350,69 @@ impl Queue {
         self.end_position - 1
     }
 
-    fn settle_entries(&mut self, command: Settle) {
+    /// `find_series` returns the series and number of a topic that may share a backlog entry.
+    fn settle_entries(
+        &mut self,
+        command: Settle,
+        find_series: impl Fn(Topic) -> Option<(Series, u64)>,
+    ) {
         self.entries.remove_before(&command.end_position);
+        let mut trimmed_series = BTreeSet::new();
         for (cell, topic, position) in command.redelivered {
             let key = (cell, Some(topic));
-            if self.backlog.get(&key).is_some_and(|entry| entry.position == position) {
+            if let Some((series, number)) = Series::from_topic(topic)
+                && let Some(key) = self.find_range_key(series, cell)
+                && self.backlog.get(&key).is_some_and(|entry| entry.position == position)
+            {
+                self.update_range(series, cell, |it| it.trim_range((series, number), cell));
+                trimmed_series.insert(series);
+            } else if self.backlog.get(&key).is_some_and(|entry| entry.position == position) {
                 self.backlog.remove(&key);
             }
         }
+        trimmed_series.into_iter().for_each(|series| self.series.remove_delivered_topics(series));
         for (cell, topic, versions) in command.deferred {
+            if let Some(key @ (series, number)) = find_series(topic) {
+                let insert_topic = |it: &mut DeferredSeries| {
+                    it.insert_topic(key, cell, versions.last, command.now)
+                };
+                if self.series.get_range(series, cell).is_some_and(|it| *it.end() < number) {
+                    // No retry in flight covers it, so the entry keeps its position.
+                    insert_topic(&mut self.series);
+                } else {
+                    self.update_range(series, cell, insert_topic);
+                }
+                continue;
+            }
             let position = self.allocate_position();
             let create_entry = || BacklogEntry { versions, position, deferred_at: command.now };
             let entry = self.backlog.get_or_insert_with((cell, Some(topic)), create_entry);
             entry.versions.merge(versions);
             entry.position = position;
         }
+    }
+
+    /// Returns the key of the backlog entry for the range of `cell` in `series`.
+    fn find_range_key(&self, series: Series, cell: CellId) -> Option<(CellId, Option<Topic>)> {
+        let number = *self.series.get_range(series, cell)?.start();
+        Some((cell, Some(Topic::Messaging(series.get_topic(number)))))
+    }
+
+    /// Applies `update` to the range of `cell` in `series`, and replaces its backlog entry.
+    fn update_range(
+        &mut self,
+        series: Series,
+        cell: CellId,
+        update: impl FnOnce(&mut DeferredSeries),
+    ) {
+        self.find_range_key(series, cell).map(|key| self.backlog.remove(&key));
+        update(&mut self.series);
+        let Some((number, last, deferred_at)) = self.series.list_topics(series, cell).next() else {
+            return;
+        };
+        let (versions, position) = (Versions { first: last, last }, self.allocate_position());
+        let key = (cell, Some(Topic::Messaging(series.get_topic(number))));
+        self.backlog.insert(key, BacklogEntry { versions, position, deferred_at });
     }
 }
 
@@ -376,6 +437,9 @@ pub(crate) fn apply_command(
                         messaging::apply_conversation_notice(state, it, effects)
                     }
                     Notice::Overtaking(it) => messaging::apply_overtaking(state, *it, effects),
+                    Notice::Series(notices) => notices
+                        .into_iter()
+                        .for_each(|it| messaging::apply_overtaking(state, it, effects)),
                     Notice::Names(account, names) => messaging::merge_names(state, account, names),
                     Notice::PeerNames(it) => messaging::apply_names_notice(state, *it, effects),
                     Notice::Records(it) => messaging::apply_notice(state, &it, &[], effects),
@@ -391,9 +455,17 @@ pub(crate) fn apply_command(
         Command::Settle(mut command) => {
             command.now = state.clock.resolve_time(command.now);
             let entries = state.outbox.get_queue(command.class).list_entries(0);
-            let entries = entries.take_while(|entry| entry.0 < command.end_position);
-            messaging::settle_records(&mut state.messaging.unsettled_records, entries);
-            state.outbox.settle_entries(command);
+            let entries = Vec::from_iter(entries.take_while(|it| it.0 < command.end_position));
+            let (records, rules) =
+                (&mut state.messaging.unsettled_records, state.clock.get_rules());
+            state.outbox.settle_entries(command, |topic| {
+                Series::from_topic(topic).filter(|&(series, number)| match series {
+                    // A row may have passed a change of earlier rules without knowing of it.
+                    Series::Changes(group) => records.contains_key(&(group, number)),
+                    Series::Deletions(..) => rules >= Rules::V0_5,
+                })
+            });
+            messaging::settle_records(records, entries.into_iter());
             Outcome::Settle(())
         }
         Command::DateEntries(command) => {
@@ -422,7 +494,10 @@ mod tests {
         let mut queue = Queue::default();
         let mut settle_entries = |deferred, redelivered| {
             let (class, now) = (DeliveryClass::Bulk, Timestamp(0));
-            queue.settle_entries(Settle { class, end_position: 0, deferred, redelivered, now });
+            queue.settle_entries(
+                Settle { class, end_position: 0, deferred, redelivered, now },
+                Series::from_topic,
+            );
             queue.list_backlog(cell).next().map(|(_, entry)| entry)
         };
         let [sent, merged] = [1, 2].map(|version| {

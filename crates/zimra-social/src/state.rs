@@ -64,7 +64,9 @@ checkpoint_fields!(CellState {
     streams.erasures,
     streams.partitions,
     streams.refusals,
-    outbox.interactive,
+    outbox.interactive.end_position,
+    outbox.interactive.entries,
+    outbox.interactive.backlog,
     outbox.bulk,
     send_intents,
     messaging.applied_deletions_v2,
@@ -93,6 +95,7 @@ checkpoint_fields!(CellState {
     messaging.inboxes.exclusions.deferred_recounts,
     messaging.inboxes.evictions.order,
     messaging.inboxes.evictions.rows,
+    outbox.interactive.series,
 });
 
 impl CellState {

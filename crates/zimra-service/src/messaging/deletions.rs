@@ -10,7 +10,7 @@ use zimra_social::streams::StreamKey;
 
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
-use crate::outbox::check_capacity;
+use crate::outbox::admit_deletion;
 use crate::results::WriteRequest;
 
 /// Asks a conversation's home cell to delete a message of `caller`.
@@ -55,7 +55,7 @@ pub(super) async fn erase_message(
     match decode_content(&record)? {
         Content::Deleted => {}
         Content::Text(_) => {
-            check_capacity(service, conversation)?;
+            admit_deletion(service, conversation, sequence)?;
             let now = service.host.get_time().wall;
             let command = EraseMessage { conversation, sequence, now };
             service.propose_write(request, command).await?;

@@ -11,7 +11,7 @@ use super::conversations::get_conversation;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
 use crate::names::normalize_name;
-use crate::outbox::check_capacity;
+use crate::outbox::check_change_capacity;
 use crate::results::{KeyScope, WriteRequest};
 
 /// Asks a group's home cell to apply a change.
@@ -87,7 +87,7 @@ pub(super) async fn commit_change(
 ) -> Result<ReportedView, Error> {
     let ChangeGroup { conversation, actor, write, .. } = *command;
     let (cell, now) = (conversation.get_home_cell(), service.host.get_time().wall);
-    check_capacity(service, conversation)?;
+    check_change_capacity(service, conversation, &command.change)?;
     let identity = key.as_ref().zip(write.map(|write| (write, conversation)));
     let owner = StreamKey::from(conversation).get_owner();
     let request = WriteRequest { owner, sender: actor, identity };

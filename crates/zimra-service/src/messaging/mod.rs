@@ -42,7 +42,9 @@ use zimra_social::publishing::CloseDirect;
 pub use events::StreamRequest;
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
-pub(crate) use notices::{Attachment, accept_attachment, build_envelopes, complete_notice};
+pub(crate) use notices::{
+    Attachment, accept_attachment, build_envelopes, build_series_envelope, complete_notice,
+};
 pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender};
 pub(crate) use used_keys::is_key_used;
 

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use zimra_protocol::{CellId, ConversationKey};
 use zimra_social::CellState;
-use zimra_social::messaging::{self, Preview, Topic, build_names_notices, build_notices};
+use zimra_social::messaging::{
+    self, Preview, SeriesRetry, Topic, build_names_notices, build_notices, build_series_retry,
+};
 use zimra_social::outbox::{Notice, Versions};
 use zimra_social::streams::Record;
 
@@ -56,6 +58,25 @@ pub(crate) fn build_envelopes(
         let attachment = attachment.replace(outbox::Attachment::Shared);
         outbox::Envelope { notice, attachment, destinations: smallvec![cell] }
     }));
+}
+
+/// Returns the envelope of a [`SeriesRetry`] and its last topic, if `topic` starts a range of `cell`.
+pub(crate) fn build_series_envelope(
+    state: &CellState,
+    (topic, versions): (Topic, Versions),
+    cell: CellId,
+    max_bytes: usize,
+) -> Option<(Option<outbox::Envelope>, Topic)> {
+    let conversation = topic.get_conversation()?;
+    let preview = Preview::from_state(state, conversation);
+    let SeriesRetry { notice, last_topic, versions } =
+        build_series_retry(state, (topic, versions), cell, &preview, max_bytes)?;
+    let envelope = notice.map(|notice| {
+        let attachment = build_attachment(state, conversation, preview, versions);
+        let attachment = Some(outbox::Attachment::Messaging(attachment));
+        outbox::Envelope { notice, attachment, destinations: smallvec![cell] }
+    });
+    Some((envelope, last_topic))
 }
 
 fn build_attachment(

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use zimra_protocol::api::{ConversationRequest, PostRequest, Response};
 use zimra_protocol::limits::{MAX_GROUP_MEMBERS, MAX_TEXT_BYTES};
 use zimra_protocol::{ConversationId, ConversationKey, ErrorCode, SatelliteId};
-use zimra_social::messaging::PendingRecords;
+use zimra_social::messaging::{PendingRecords, Series};
 use zimra_social::outbox::DeliveryClass;
 
 use crate::testing::TestCluster;
@@ -15,7 +15,7 @@ use crate::testing::user::{Coordinates, DHAKA, LAGOS, LIMA, PASSWORD, TestUser};
 const MIB: usize = 1024 * 1024;
 const TICK: Duration = Duration::from_millis(50);
 
-fn create_cluster() -> TestCluster {
+pub(super) fn create_cluster() -> TestCluster {
     let cluster = TestCluster::with_config(|config| {
         config.limits.account_writes.burst = u32::MAX;
         config.limits.account_new_conversations.burst = u32::MAX;
@@ -25,18 +25,18 @@ fn create_cluster() -> TestCluster {
     cluster
 }
 
-fn locate_cell(index: usize) -> Coordinates {
+pub(super) fn locate_cell(index: usize) -> Coordinates {
     (LIMA.0 + (index / 32) as f64 * 0.2, LIMA.1 + (index % 32) as f64 * 0.2)
 }
 
 /// Returns the other members of a full group, who live in `cell_count` cells.
-fn create_members(cluster: &TestCluster, cell_count: usize) -> Vec<TestUser<'_>> {
+pub(super) fn create_members(cluster: &TestCluster, cell_count: usize) -> Vec<TestUser<'_>> {
     let sign_up =
         |it| TestUser::sign_up(cluster, &format!("member{it}"), locate_cell(it % cell_count));
     (1..MAX_GROUP_MEMBERS).map(sign_up).collect()
 }
 
-fn create_group(admin: TestUser, members: &[TestUser]) -> ConversationId {
+pub(super) fn create_group(admin: TestUser, members: &[TestUser]) -> ConversationId {
     let (member_ids, title) = (members.iter().map(|it| it.id).collect(), Some("Group".into()));
     let result = admin.execute(ConversationRequest::CreateConversation { member_ids, title });
     let Ok(Response::Conversation(group)) = result else { panic!("got {result:?}") };
@@ -45,7 +45,7 @@ fn create_group(admin: TestUser, members: &[TestUser]) -> ConversationId {
 }
 
 /// Renames a group `count` times at once, and returns the first refusal.
-fn rename_group(
+pub(super) fn rename_group(
     admin: TestUser,
     conversation_id: ConversationId,
     count: usize,
@@ -66,7 +66,7 @@ fn rename_groups(groups: &[(TestUser, ConversationId)], count: usize) -> Result<
 }
 
 /// Returns the last sequence number and the unread count in the inbox of `member`.
-fn get_row(member: TestUser, conversation_id: ConversationId) -> (u64, usize) {
+pub(super) fn get_row(member: TestUser, conversation_id: ConversationId) -> (u64, usize) {
     let key = decrypt_conversation(member, conversation_id);
     let inboxes = &member.cluster.get_state(member.key.cell).messaging.inboxes;
     let row = inboxes.get_row(member.key, key).unwrap();
@@ -79,11 +79,16 @@ fn decrypt_conversation(user: TestUser, conversation_id: ConversationId) -> Conv
     service.shared.cipher.decrypt_conversation(conversation_id).unwrap()
 }
 
-fn count_backlog(user: TestUser) -> usize {
+/// Counts the pairs of a deferred topic and a destination.
+pub(super) fn count_backlog(user: TestUser) -> usize {
     let state = user.cluster.get_state(user.key.cell);
     let queues = DeliveryClass::ALL.map(|class| state.outbox.get_queue(class));
     let count_entries = |queue: &zimra_social::outbox::Queue| {
-        queue.list_backlog_destinations().flat_map(|cell| queue.list_backlog(cell)).count()
+        let count_topics = |cell, topic| {
+            Series::from_topic(topic).map_or(1, |it| queue.series.list_topics(it.0, cell).count())
+        };
+        let list_counts = |cell| queue.list_backlog(cell).map(move |it| count_topics(cell, it.0));
+        queue.list_backlog_destinations().flat_map(list_counts).sum::<usize>()
     };
     queues.into_iter().map(count_entries).sum()
 }
@@ -199,7 +204,7 @@ fn unreachable_cells_bound_the_backlog_by_refusing_only_writes_that_concern_them
     assert!(members.iter().all(|&member| get_row(member, group) == (accepted_count, 0)));
 }
 
-fn send_messages(sender: TestUser, conversation_id: ConversationId, count: usize) {
+pub(super) fn send_messages(sender: TestUser, conversation_id: ConversationId, count: usize) {
     for _ in 0..count {
         sender
             .execute(ConversationRequest::SendMessage { conversation_id, text: "text".into() })
@@ -208,7 +213,6 @@ fn send_messages(sender: TestUser, conversation_id: ConversationId, count: usize
 }
 
 #[test]
-#[should_panic(expected = "the erasure waits for the unreachable cells")]
 fn erasure_finishes_despite_unreachable_member_cells() {
     let cluster = create_cluster();
     let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
@@ -438,7 +442,6 @@ fn message_overtakes_the_deletions_of_its_group() {
 }
 
 #[test]
-#[should_panic(expected = "a notice took over 10 s after 62 changes per group")]
 fn bursts_of_many_cells_follow_the_rate_of_a_slow_member_cell() {
     let cluster = create_cluster();
     let members = create_members(&cluster, 1);

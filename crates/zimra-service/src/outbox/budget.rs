@@ -10,7 +10,7 @@ use super::{Attachment, Envelope};
 
 /// The cost of a notice to one cell, without its recipients and bytes.
 pub(super) const NOTICE_COST: usize = 8;
-const BYTES_PER_COST_UNIT: usize = 16;
+pub(super) const BYTES_PER_COST_UNIT: usize = 16;
 /// The steps' worth of first attempts, and again of retries, that a cell leaves unanswered.
 const WINDOW_STEP_COUNT: usize = 4;
 

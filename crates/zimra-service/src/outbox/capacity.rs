@@ -2,13 +2,15 @@
 //!
 //! Entries of one topic merge, so most of a backlog is bounded by the cell's conversations and
 //! follows. Only a write with a topic of its own needs a check: a new group, a change to one, a
-//! deletion or a reply.
+//! deletion or a reply. The changes and deletions of a conversation share its backlog entries, so
+//! each of them takes the same memory for any number of unreachable cells.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
-use zimra_social::outbox::DeliveryClass;
+use zimra_social::messaging::{GroupChange, Series};
+use zimra_social::outbox::{DeferredSeries, DeliveryClass};
 
 use super::budget::NOTICE_COST;
 use super::fair_queue::Flow;
@@ -28,35 +30,88 @@ const FLOW_ENTRY_COUNT: usize = 1024;
 /// The backlog from which a queue takes no more for any destination that has a part of it.
 const MAX_BACKLOG_ENTRY_COUNT: usize = 1024 * 1024;
 
-/// Returns `Overloaded` while the outbox is too far behind to take a new topic of `conversation`.
-/// It runs on the holder of the conversation's home cell.
-pub(crate) fn check_capacity(
+/// Returns `Overloaded` while the outbox is too far behind to take `change`. It runs on the holder
+/// of the home cell of `group`.
+pub(crate) fn check_change_capacity(
+    service: &Service,
+    group: ConversationKey,
+    change: &GroupChange,
+) -> Result<(), Error> {
+    check_capacity(service, group)?;
+    if let GroupChange::RemoveMember(_) = change {
+        // The group's members bound these, because additions are checked.
+        return Ok(());
+    }
+    let (cell, class) = (group.get_home_cell(), DeliveryClass::Interactive);
+    let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+    let (deferred, series) = (&state.outbox.get_queue(class).series, Series::Changes(group));
+    // Every notice of the group names the changes that its cell lacks.
+    if deferred.count_topics(series) * deferred.count_destinations(series)
+        >= SHARED_BACKLOG_ENTRY_COUNT
+    {
+        return Err(create_overloaded_error());
+    }
+    check_series_length(deferred, series)?;
+    let destinations = state.messaging.conversations.list_member_cells(group);
+    check_backlog(service, cell, class, Some(group), destinations)
+}
+
+/// Like [`check_change_capacity`], for a user's deletion of the message `sequence`.
+pub(crate) fn admit_deletion(
     service: &Service,
     conversation: ConversationKey,
+    sequence: u64,
 ) -> Result<(), Error> {
+    check_deletion_capacity(service, conversation)?;
+    let (cell, now) = (conversation.get_home_cell(), service.host.get_time().monotonic);
+    let source = service.outbox.get_pump(DeliveryClass::Interactive).get_source(cell);
+    let (source, state) = source.zip(service.host.peek_cell(cell)).ok_or(ErrorCode::NotHolder)?;
+    let is_admitted =
+        source.borrow_mut().deletions.admit_deletion(&state, (conversation, sequence), now);
+    is_admitted.then_some(()).ok_or_else(create_overloaded_error)
+}
+
+fn check_deletion_capacity(service: &Service, conversation: ConversationKey) -> Result<(), Error> {
+    check_capacity(service, conversation)?;
+    let state = service.host.peek_cell(conversation.get_home_cell()).ok_or(ErrorCode::NotHolder)?;
+    let series = Series::Deletions(conversation, state.streams.gaps.count_recoveries());
+    check_series_length(&state.outbox.get_queue(DeliveryClass::Interactive).series, series)
+}
+
+/// The bounds of the backlog's entries also apply to the topics that share them.
+fn check_series_length(deferred: &DeferredSeries, series: Series) -> Result<(), Error> {
+    let max_count = match deferred.count_all_topics() {
+        ..SHARED_BACKLOG_ENTRY_COUNT => return Ok(()),
+        SHARED_BACKLOG_ENTRY_COUNT..MAX_BACKLOG_ENTRY_COUNT => FLOW_ENTRY_COUNT,
+        _ => 0,
+    };
+    if deferred.count_topics(series) > max_count { Err(create_overloaded_error()) } else { Ok(()) }
+}
+
+/// Returns `Overloaded` while a new topic of `conversation` would wait too long for its first attempt.
+fn check_capacity(service: &Service, conversation: ConversationKey) -> Result<(), Error> {
     check_wait(service, conversation)?;
     let cell = conversation.get_home_cell();
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
     let conversations = &state.messaging.conversations;
-    let destinations = Vec::from_iter(conversations.list_member_cells(conversation));
-    let topic_cost =
-        NOTICE_COST * destinations.len() + conversations.count_participants(conversation);
+    let cell_count = conversations.list_member_cells(conversation).count();
+    let topic_cost = NOTICE_COST * cell_count + conversations.count_participants(conversation);
     if let Some(source) = service.outbox.get_pump(DeliveryClass::Interactive).get_source(cell)
         && source.borrow().count_waiting_topics() * topic_cost > MAX_WAITING_COST
         && !source.borrow_mut().reserve_topic(conversation, service.host.get_time().monotonic)
     {
         return Err(create_overloaded_error());
     }
-    check_backlog(service, cell, DeliveryClass::Interactive, Some(conversation), destinations)
+    Ok(())
 }
 
-/// Like [`check_capacity`], for background work, which also waits while a member's cell that answers
+/// Like [`admit_deletion`], for an erasure, which waits while a member's cell that answers
 /// has any backlog. So it advances at the rate of the slowest such cell.
 pub(crate) fn check_spare_capacity(
     service: &Service,
     conversation: ConversationKey,
 ) -> Result<(), Error> {
-    check_capacity(service, conversation)?;
+    check_deletion_capacity(service, conversation)?;
     let (cell, class) = (conversation.get_home_cell(), DeliveryClass::Interactive);
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
     let is_behind = |destination| {

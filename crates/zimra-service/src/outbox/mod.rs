@@ -11,11 +11,14 @@ mod backlog_tests;
 mod batches;
 mod budget;
 mod capacity;
+mod deletion_window;
 mod envelope;
 mod fair_queue;
 mod pump;
 mod receiver;
 mod retries;
+#[cfg(test)]
+mod series_tests;
 mod source;
 mod step;
 #[cfg(test)]
@@ -26,7 +29,9 @@ use zimra_protocol::CellId;
 use zimra_social::outbox::DeliveryClass;
 
 pub(crate) use age::get_backlog_age;
-pub(crate) use capacity::{check_backlog, check_capacity, check_spare_capacity, check_wait};
+pub(crate) use capacity::{
+    admit_deletion, check_backlog, check_change_capacity, check_spare_capacity, check_wait,
+};
 pub(crate) use envelope::{Attachment, Envelope};
 pub(crate) use pump::handle_new_entries;
 pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};

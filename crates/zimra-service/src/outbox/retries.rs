@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use zimra_protocol::{CellId, MonotonicTime, Timestamp};
 use zimra_social::outbox::{BacklogEntry, Queue, Topic};
 
+use super::budget::BYTES_PER_COST_UNIT;
 use crate::RETRY_DELAY;
+use crate::steps::STEP_BYTES;
 
 /// The window after a successful probe: about 300 small notices, or 3 for a full group.
 const MIN_WINDOW_COST: usize = 4 * 1024;
@@ -22,6 +24,10 @@ pub(super) struct Retry {
     pub(super) destination: CellId,
     pub(super) topic: Topic,
     pub(super) entry: BacklogEntry,
+    /// The size from which its notice covers no further topic of a series.
+    pub(super) max_bytes: usize,
+    /// The last topic that its notice covers.
+    pub(super) last_topic: Topic,
 }
 
 #[derive(Default)]
@@ -92,7 +98,14 @@ impl Retries {
             {
                 if let Some(entry) = queue.get_backlog_entry(cell, topic) {
                     destination.open_count += 1;
-                    return Some(Retry { destination: cell, topic, entry });
+                    let max_bytes = (destination.window_cost * BYTES_PER_COST_UNIT).min(STEP_BYTES);
+                    return Some(Retry {
+                        destination: cell,
+                        topic,
+                        entry,
+                        max_bytes,
+                        last_topic: topic,
+                    });
                 }
             }
             self.due_cells.pop_front();
@@ -113,7 +126,7 @@ impl Retries {
     }
 
     pub(super) fn record_failure(&mut self, retry: &Retry, cost: usize, now: MonotonicTime) {
-        let Retry { destination: cell, topic, entry } = *retry;
+        let Retry { destination: cell, topic, entry, .. } = *retry;
         let destination = self.release_cost(cell, cost);
         destination.open_count -= 1;
         destination.waiting_topics.insert((entry.deferred_at, entry.position), topic);

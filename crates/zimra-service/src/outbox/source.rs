@@ -10,11 +10,13 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{CellId, ConversationKey, MonotonicTime, Now};
 use zimra_social::CellState;
-use zimra_social::messaging::Topic::{GroupChange, OwnMessage};
+use zimra_social::messaging::Series;
+use zimra_social::messaging::Topic::{Deletion, GroupChange, OwnMessage};
 use zimra_social::outbox::{DeliveryClass, Queue, RemoveEntries, Settle, Topic, Versions};
 
 use super::age::AgeCommits;
 use super::budget::{NOTICE_COST, get_step_cost, get_window_cost};
+use super::deletion_window::DeletionWindow;
 use super::fair_queue::{FairQueue, FirstAttempt, Flow};
 use super::retries::{Retries, Retry};
 
@@ -75,9 +77,12 @@ pub(super) struct Source {
     is_settling: bool,
     next_removal_at: MonotonicTime,
     failures: VecDeque<Failure>,
+    /// The destinations whose last result was a failed first attempt.
+    failing_cells: FxHashSet<CellId>,
     redelivered: VecDeque<(CellId, Topic, u64)>,
     retries: Retries,
     pub(super) age_commits: AgeCommits,
+    pub(super) deletions: DeletionWindow,
 }
 
 impl Source {
@@ -94,9 +99,11 @@ impl Source {
             is_settling: false,
             next_removal_at: MonotonicTime::default(),
             failures: VecDeque::new(),
+            failing_cells: FxHashSet::default(),
             redelivered: VecDeque::new(),
             retries: Retries::default(),
             age_commits: AgeCommits::default(),
+            deletions: DeletionWindow::default(),
         }
     }
 
@@ -114,7 +121,25 @@ impl Source {
 
     /// Returns whether a first attempt to `destination` is deferred without being sent. Attempts that
     /// are bound to time out may occupy only a part of the window that all destinations share.
-    pub(super) fn is_deferred_at_once(&self, destination: CellId) -> bool {
+    ///
+    /// A cell that fails to commit a group's changes gets further ones through retries, which merge them.
+    pub(super) fn is_deferred_at_once(
+        &self,
+        state: &CellState,
+        topic: Topic,
+        destination: CellId,
+    ) -> bool {
+        if let Topic::Messaging(GroupChange(group, _)) = topic
+            && self.failing_cells.contains(&destination)
+            && state
+                .outbox
+                .get_queue(self.class)
+                .series
+                .get_range(Series::Changes(group), destination)
+                .is_some()
+        {
+            return true;
+        }
         self.unanswered_cost > get_step_cost(self.class) && self.is_unreachable(destination)
     }
 
@@ -173,6 +198,9 @@ impl Source {
             {
                 // The change may have removed the sender, whom that notice then does not reach.
                 self.add_own_message(&attempt, now);
+            }
+            if let Topic::Messaging(Deletion(_, conversation)) = topic {
+                self.deletions.record_entry((conversation, version), position, topic);
             }
             let versions = Versions { first: version, last: version };
             self.add_attempt(FirstAttempt { position, topic, versions, own_message }, now);
@@ -243,8 +271,8 @@ impl Source {
                 self.open_entries.entry(position).and_modify(|it| it.part_count += notice_count);
                 self.close_part(position, 0);
             }
-            Delivery::Retry(Retry { destination, topic, entry }) if notice_count == 0 => {
-                self.redelivered.push_back((destination, topic, entry.position));
+            Delivery::Retry(Retry { destination, last_topic, entry, .. }) if notice_count == 0 => {
+                self.redelivered.push_back((destination, last_topic, entry.position));
             }
             Delivery::Retry(retry) => self.retries.record_sending(retry.destination, cost),
         }
@@ -259,6 +287,9 @@ impl Source {
         is_committed: bool,
         now: MonotonicTime,
     ) {
+        if is_committed {
+            self.failing_cells.remove(&destination);
+        }
         match *delivery {
             Delivery::FirstAttempt(FirstAttempt { position, .. }) if is_committed => {
                 self.close_part(position, cost)
@@ -274,9 +305,9 @@ impl Source {
                     self.add_failure(&attempt, destination, 0);
                 }
             }
-            Delivery::Retry(Retry { topic, entry, .. }) if is_committed => {
+            Delivery::Retry(Retry { last_topic, entry, .. }) if is_committed => {
                 self.retries.record_success(destination, cost);
-                self.redelivered.push_back((destination, topic, entry.position));
+                self.redelivered.push_back((destination, last_topic, entry.position));
             }
             Delivery::Retry(ref retry) => self.retries.record_failure(retry, cost, now),
         }
@@ -284,6 +315,7 @@ impl Source {
 
     fn add_failure(&mut self, attempt: &FirstAttempt, destination: CellId, cost: usize) {
         let FirstAttempt { position, topic, versions, .. } = *attempt;
+        self.failing_cells.insert(destination);
         self.failures.push_back(Failure {
             deferral: (destination, topic, versions),
             position,

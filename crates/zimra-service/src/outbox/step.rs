@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, MonotonicTime, SatelliteId};
 use zimra_social::CellState;
-use zimra_social::outbox::DeliveryClass;
+use zimra_social::outbox::{DeliveryClass, Topic};
 
 use super::batches::list_destinations;
 use super::budget::{NOTICE_COST, get_step_cost, get_window_cost, measure_cost};
@@ -14,6 +14,7 @@ use super::envelope::{Envelope, build_envelopes};
 use super::retries::Retry;
 use super::source::{Delivery, Source};
 use crate::Service;
+use crate::messaging::build_series_envelope;
 
 struct SentDelivery {
     cell: CellId,
@@ -77,25 +78,34 @@ impl Step {
         service: &Service,
         state: &CellState,
         shared_source: &Rc<RefCell<Source>>,
-        delivery: Delivery,
+        mut delivery: Delivery,
         includes_bodies: bool,
     ) {
         let (topic, versions, destination) = match delivery {
             Delivery::FirstAttempt(attempt) => (attempt.topic, attempt.versions, None),
-            Delivery::Retry(Retry { destination, topic, entry }) => {
+            Delivery::Retry(Retry { destination, topic, entry, .. }) => {
                 (topic, entry.versions, Some(destination))
             }
         };
         let start = self.envelopes.len();
-        build_envelopes(
-            service,
-            state,
-            topic,
-            versions,
-            destination,
-            includes_bodies,
-            &mut self.envelopes,
-        );
+        if let (Delivery::Retry(retry), Topic::Messaging(topic)) = (&mut delivery, topic)
+            && let Some((envelope, last_topic)) =
+                build_series_envelope(state, (topic, versions), retry.destination, retry.max_bytes)
+        {
+            retry.last_topic = Topic::Messaging(last_topic);
+            self.envelopes.extend(envelope);
+        } else {
+            let envelopes = &mut self.envelopes;
+            build_envelopes(
+                service,
+                state,
+                topic,
+                versions,
+                destination,
+                includes_bodies,
+                envelopes,
+            );
+        }
         let envelopes = &mut self.envelopes[start..];
         if let Some(destination) = destination {
             // Names are built for all cells of an account's peers.
@@ -114,7 +124,8 @@ impl Step {
         source.record_sending(&delivery, notice_count, cost);
         for Envelope { destinations, .. } in envelopes {
             destinations.retain(|&mut cell| {
-                let is_sent = destination.is_some() || !source.is_deferred_at_once(cell);
+                let is_sent =
+                    destination.is_some() || !source.is_deferred_at_once(state, topic, cell);
                 if is_sent {
                     self.notices.push((self.deliveries.len(), cell));
                 } else {

@@ -3,6 +3,7 @@
 //! The records are in the conversation's stream. A direct conversation needs no other state, because
 //! its key names its members.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -160,8 +161,28 @@ impl Conversations {
 
     /// Counts the current and former members, all of whom a deletion or a change visits.
     pub fn count_participants(&self, conversation: ConversationKey) -> usize {
-        let former_members = self.list_former_members(conversation, None);
-        self.list_members(conversation, None).chain(former_members).count()
+        self.list_participants(conversation, None).count()
+    }
+
+    /// Like [`Self::count_participants`], for each cell that has any.
+    pub fn count_participants_by_cell(
+        &self,
+        conversation: ConversationKey,
+    ) -> BTreeMap<CellId, usize> {
+        let mut counts = BTreeMap::new();
+        for (account, _) in self.list_participants(conversation, None) {
+            *counts.entry(account.cell).or_default() += 1;
+        }
+        counts
+    }
+
+    /// Like [`Self::list_members`], followed by those who have left.
+    pub(super) fn list_participants(
+        &self,
+        conversation: ConversationKey,
+        cell: Option<CellId>,
+    ) -> impl Iterator<Item = (AccountKey, &[Span])> {
+        self.list_members(conversation, cell).chain(self.list_former_members(conversation, cell))
     }
 
     /// Like [`Self::list_members`], for those who have left.

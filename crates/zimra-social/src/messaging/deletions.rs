@@ -20,9 +20,9 @@ use crate::{CellState, Effects, Table};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DeletionId {
     /// A forced recovery can lower the outbox's positions.
-    recovery_count: u8,
+    pub(super) recovery_count: u8,
     /// One more than the position of the outbox entry.
-    number: u64,
+    pub(super) number: u64,
 }
 
 impl DeletionId {

@@ -107,8 +107,7 @@ impl Topic {
             | Self::DeletionV2(conversation, _)
             | Self::Deletion(_, conversation)
             | Self::GroupChange(conversation, _) => conversations
-                .list_members(conversation, destination)
-                .chain(conversations.list_former_members(conversation, destination))
+                .list_participants(conversation, destination)
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
                 .for_each(visit),
             Self::Names(..) | Self::NewPeer(..) => {}
@@ -188,6 +187,21 @@ pub struct OvertakingNotice {
 }
 
 impl OvertakingNotice {
+    /// Returns `None` unless `notice` has a [`NoticeKind`] or pending records.
+    pub(super) fn from_notice(notice: outbox::Notice) -> Option<Self> {
+        match notice {
+            outbox::Notice::Overtaking(notice) => Some(*notice),
+            outbox::Notice::Conversation(ConversationNotice { notice, kind, preview }) => {
+                Some(Self {
+                    pending: PendingRecords::default(),
+                    notice,
+                    content: Some((kind, preview)),
+                })
+            }
+            _ => None,
+        }
+    }
+
     /// Replaces the notice of new records, if that is what this has, with the result of `complete`.
     pub fn complete_records(
         self,

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, ConversationKey};
 
 use super::delivery::Topic;
+use super::series::Series;
 use crate::outbox::{self, DeliveryClass};
 use crate::{CellState, Table};
 
@@ -62,9 +63,12 @@ impl PendingRecords {
         let mut pending = Self::default();
         let to_change = |sequence| Topic::GroupChange(conversation, sequence);
         let mut ranges = Vec::new();
-        for (_, entry) in list_backlog(to_change(0), to_change(last_sequence)) {
-            push_range(&mut ranges, entry.versions.last..entry.versions.last + 1);
+        let topics = queue.series.list_topics(Series::Changes(conversation), cell);
+        for (sequence, ..) in topics.take_while(|it| it.0 <= last_sequence) {
+            push_range(&mut ranges, sequence..sequence + 1);
         }
+        let entries = list_backlog(to_change(0), to_change(last_sequence));
+        ranges.extend(entries.map(|(_, entry)| entry.versions.last..entry.versions.last + 1));
         ranges.extend_from_slice(&self.changes);
         ranges.sort_unstable_by_key(|range| range.start);
         ranges.into_iter().for_each(|range| push_range(&mut pending.changes, range));
