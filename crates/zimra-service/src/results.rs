@@ -1,10 +1,10 @@
 //! Proposing writes whose results the cell stores, so that no copy of one has another result.
 
 use serde::Serialize;
-use zimra_protocol::api::Receipt;
+use zimra_protocol::api::{Receipt, Request};
 use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey, Priority};
 use zimra_social::accounts::WriteFingerprint;
-use zimra_social::streams::{ResultKind, ResultQuery};
+use zimra_social::streams::{ResultKind, ResultQuery, WriteResult};
 use zimra_social::{Command, Outcome, RecordedWrite, TypedRequest};
 
 use crate::Service;
@@ -61,6 +61,15 @@ impl<'a, I: Serialize> WriteRequest<'a, I> {
     }
 }
 
+/// Returns `request` of `sender`, identified by its key and operation. It must have no password.
+pub(crate) fn to_write_request(
+    sender: AccountKey,
+    request: &Request,
+) -> WriteRequest<'_, impl Serialize> {
+    let key = request.idempotency_key.as_ref();
+    WriteRequest::new(sender, key.map(|key| (key, (key, &request.operation))))
+}
+
 impl Service {
     /// Like [`Self::propose_command`], for a `command` whose success is safe to repeat, but which the
     /// cell's state can refuse. Every later copy of a refused `request` is refused too.
@@ -82,6 +91,28 @@ impl Service {
     ) -> Result<(), Error> {
         let query = request.to_query(self, ResultKind::Changes);
         self.propose_with_query(request.owner.cell, query, command).await.map(drop)
+    }
+
+    /// Proposes a `command` that is safe to repeat, and stores its result for [`Self::has_success`].
+    pub(crate) async fn propose_success(
+        &self,
+        request: WriteRequest<'_, impl Serialize>,
+        command: impl Into<Command>,
+    ) -> Result<(), Error> {
+        let query = request.to_query(self, ResultKind::Successes);
+        self.propose_with_query(request.owner.cell, query, command).await.map(drop)
+    }
+
+    /// Returns whether `request`, a deletion, revocation or direct conversation, was accepted.
+    pub(crate) async fn has_success(
+        &self,
+        request: WriteRequest<'_, impl Serialize>,
+    ) -> Result<bool, Error> {
+        let Some(mut query) = request.to_query(self, ResultKind::Successes) else {
+            return Ok(false);
+        };
+        self.search_result(&mut query).await?;
+        Ok(query.get_search_result() == Some(&WriteResult::Accepted))
     }
 
     pub(crate) async fn propose_with_query(

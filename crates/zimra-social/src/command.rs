@@ -28,6 +28,8 @@ pub enum Command {
     SetRules(SetRules),
     Recorded(RecordedWrite),
     Recovery(recovery::Command),
+    /// Lets a [`RecordedWrite`] store the success of a write whose effect the cell already has.
+    NoOperation,
 }
 
 impl Command {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::Error;
 use zimra_protocol::codec::Encoded;
 
-use crate::streams::{Append, ResultLookup, ResultQuery, WriteResult};
+use crate::streams::{Append, ResultKind, ResultLookup, ResultQuery, WriteResult};
 use crate::{CellState, Command, Effects, Outcome, Rules, accounts, messaging, publishing};
 
 /// The command of a request that has an idempotency key, with the name of its result.
@@ -80,13 +80,24 @@ fn apply_once(
         // `Streams::append_record` stores a refusal.
         return state.dispatch_command(command, effects);
     }
+    if query.get_kind() == ResultKind::Successes {
+        return state
+            .dispatch_command(command, effects)
+            .inspect(|_| state.streams.push_success(query));
+    }
+    let keeps_success = matches!(
+        command,
+        Command::Messaging(messaging::Command::OpenDirect(_) | messaging::Command::EraseMessage(_))
+    );
     let outcome = state.dispatch_command(command, effects);
     let result = match &outcome {
-        Ok(_) => query.covers_success().then_some(WriteResult::Accepted),
+        Ok(_) => (query.get_kind() == ResultKind::Changes).then_some(WriteResult::Accepted),
         Err(error) => WriteResult::from_error(error),
     };
     if let Some(result) = result {
         state.streams.push_result(&query, &result);
+    } else if keeps_success && outcome.is_ok() {
+        state.streams.push_success(query);
     }
     outcome
 }
@@ -96,7 +107,6 @@ mod tests {
     use zimra_protocol::{AccountKey, CellId, ErrorCode, IdempotencyKey, Timestamp};
 
     use super::*;
-    use crate::streams::ResultKind;
 
     #[test]
     fn write_whose_result_belongs_to_another_cell_is_refused() {

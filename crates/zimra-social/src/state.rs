@@ -196,6 +196,7 @@ impl CellState {
             Command::Recovery(command) => {
                 Ok(Outcome::Recovery(recovery::apply_command(self, command, effects)))
             }
+            Command::NoOperation => Ok(Outcome::Repeated),
             Command::Keyed(write) => write.apply_command(self, effects),
             Command::Recorded(write) => write.apply_command(self, effects),
             Command::AdvanceClock(command) => {

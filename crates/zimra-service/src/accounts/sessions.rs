@@ -22,7 +22,7 @@ use super::authentication::{admit_request, authenticate_revocation_token};
 use super::passwords::{create_check, hash_password, normalize_new_password, verify_password};
 use super::sign_up_limit::admit_sign_up;
 use crate::Service;
-use crate::results::WriteRequest;
+use crate::results::{WriteRequest, to_write_request};
 use crate::service::require_output;
 use crate::validation::{create_field_error, normalize_handle};
 
@@ -207,22 +207,17 @@ pub(super) async fn revoke_session(
     request: &Request,
     session_id: SessionId,
 ) -> Result<(), Error> {
-    let session = match authenticate_revocation_token(service, request, session_id)? {
-        Some(session) => session,
-        None => {
-            let caller = admit_request(service, request)?;
-            // A token keeps the id of its sign-in, which may be of an earlier restore generation.
-            let is_own = request.token.is_some_and(|token| token.session_id == session_id);
-            (is_own.then_some(caller))
-                .or_else(|| service.shared.cipher.decrypt_current_session(session_id))
-                .filter(|session| session.account == caller.account)
-                .ok_or_else(|| Error::new(ErrorCode::NotFound, "the session does not exist"))?
-        }
-    };
-    let SessionKey { account: AccountKey { cell, index }, number } = session;
-    if service.host.read_cell(cell)?.accounts.require_account(index)?.get_session(number).is_none()
-    {
-        return Ok(());
+    let build_command =
+        |it: SessionKey| RevokeSession { index: it.account.index, session_number: it.number };
+    if let Some(session) = authenticate_revocation_token(service, request, session_id)? {
+        return service.propose_command(session.account.cell, build_command(session)).await;
     }
-    service.propose_command(cell, RevokeSession { index, session_number: number }).await
+    let caller = admit_request(service, request)?;
+    // A token keeps the id of its sign-in, which may be of an earlier restore generation.
+    let is_own = request.token.is_some_and(|token| token.session_id == session_id);
+    let session = (is_own.then_some(caller))
+        .or_else(|| service.shared.cipher.decrypt_current_session(session_id))
+        .filter(|session| session.account == caller.account)
+        .ok_or_else(|| Error::new(ErrorCode::NotFound, "the session does not exist"))?;
+    service.propose_success(to_write_request(caller.account, request), build_command(session)).await
 }

@@ -4,7 +4,7 @@
 //! So the account's own cell stores the refusal. It may also be that of a repeat whose first copy was
 //! accepted before the suspension, so it holds only if the write's target does not know the key.
 
-use zimra_protocol::api::{AccountRequest, Operation, PostRequest, Request};
+use zimra_protocol::api::{AccountRequest, ConversationRequest, Operation, PostRequest, Request};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::{AccountLimit, RequireUnsuspended};
@@ -12,7 +12,7 @@ use zimra_social::streams::{ResultKind, ResultQuery, StreamKey};
 
 use super::authentication::authenticate_request;
 use super::take_account_token;
-use crate::results::KeyScope;
+use crate::results::{KeyScope, to_write_request};
 use crate::{Service, messaging};
 
 /// Returns whether a write of `account` needs [`check_suspension`].
@@ -37,7 +37,7 @@ pub(crate) async fn check_suspension(
     if find_error().is_none() {
         service.search_result(&mut query).await?;
         if let Some(result) = query.get_search_result()
-            && !is_key_used(service, account, key, &request.operation).await?
+            && !is_key_used(service, account, key, request).await?
         {
             // The field tells this refusal, which is final, from that of a suspension that lasts.
             return result.check_refusal().map_err(|error| error.with_field("Idempotency-Key"));
@@ -45,6 +45,14 @@ pub(crate) async fn check_suspension(
     }
     while find_error() == Some(ErrorCode::Suspended) {
         take_account_token(service, account, AccountLimit::Writes)?;
+        // Later read positions displace the key of an accepted one, and a stored refusal would outlast it.
+        if matches!(
+            request.operation,
+            Operation::Conversation(ConversationRequest::MarkRead { .. })
+        ) && is_key_used(service, account, key, request).await == Ok(true)
+        {
+            return Err(ErrorCode::Suspended.into());
+        }
         let command = RequireUnsuspended(account.index);
         let result = service.propose_with_query(account.cell, Some(query.clone()), command).await;
         result.map_err(|it| if it.code == ErrorCode::Suspended { it.code.into() } else { it })?;
@@ -68,19 +76,23 @@ fn build_query(
     ResultQuery::new(location, account, key, &(key, content), now)
 }
 
-/// Returns whether the target of `operation` has accepted a write with `key`. The handler then stores nothing.
+/// Returns whether the target of `request` has accepted a write with `key`. The handler then changes nothing.
 async fn is_key_used(
     service: &Service,
     caller: AccountKey,
     key: &IdempotencyKey,
-    operation: &Operation,
+    request: &Request,
 ) -> Result<bool, Error> {
-    let scope = match *operation {
+    let scope = match request.operation {
         Operation::Conversation(ref request) => {
             return messaging::is_key_used(service, caller, key, request).await;
         }
         Operation::Post(PostRequest::CreatePost { .. }) => {
             return service.has_record_key(StreamKey::Posts(caller), caller, key).await;
+        }
+        Operation::Post(PostRequest::DeletePost { .. })
+        | Operation::Account(AccountRequest::RevokeSession { .. }) => {
+            return service.has_success(to_write_request(caller, request)).await;
         }
         Operation::Post(PostRequest::SetFollowing { account_id, .. }) => {
             KeyScope::Follow(service.decrypt_account(account_id)?)

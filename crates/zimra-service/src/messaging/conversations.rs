@@ -57,9 +57,9 @@ pub(super) async fn create_conversation(
             if !was_open {
                 take_conversation_token(service, caller, is_open).await?;
             }
-            let identity = request.idempotency_key.as_ref().map(|key| (key, (key, conversation)));
+            let request = build_direct_request(caller, peer, request.idempotency_key.as_ref());
             let command = OpenDirect { index, peer, now: now.wall };
-            let write = service.propose_write(WriteRequest::new(caller, identity), command);
+            let write = service.propose_write(request, command);
             if was_open {
                 // The command only looks for a refusal, which can take a round trip to the archive.
                 let read = finish_creation(Membership { service, caller, conversation });
@@ -86,6 +86,14 @@ pub(super) async fn create_conversation(
         }
     };
     finish_creation(Membership { service, caller, conversation }).await
+}
+
+pub(super) fn build_direct_request(
+    caller: AccountKey,
+    peer: AccountKey,
+    key: Option<&IdempotencyKey>,
+) -> WriteRequest<'_, (&IdempotencyKey, ConversationKey)> {
+    WriteRequest::new(caller, key.map(|key| (key, (key, ConversationKey::from_pair(caller, peer)))))
 }
 
 /// Returns the reply for a conversation that exists.
@@ -117,7 +125,7 @@ async fn take_conversation_token(
 }
 
 /// Returns the distinct accounts other than `caller`, in the order of their ids.
-fn normalize_members(
+pub(super) fn normalize_members(
     service: &Service,
     caller: AccountKey,
     member_ids: &[AccountId],

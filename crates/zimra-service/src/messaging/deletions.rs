@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Response;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
+use zimra_social::Command;
 use zimra_social::messaging::{
     Content, EraseMessage, RequireMessage, decode_content, require_message,
 };
@@ -22,6 +23,32 @@ pub struct DeleteMessage {
     sequence: u64,
 }
 
+impl DeleteMessage {
+    fn to_write_request(&self) -> WriteRequest<'_, &Self> {
+        let owner = StreamKey::from(self.conversation).get_owner();
+        WriteRequest { owner, sender: self.caller, identity: self.key.as_ref().zip(Some(self)) }
+    }
+}
+
+/// Asks a conversation's home cell whether it has accepted this deletion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasDeletion(DeleteMessage);
+
+impl HasDeletion {
+    pub(super) fn new(
+        conversation: ConversationKey,
+        caller: AccountKey,
+        key: &IdempotencyKey,
+        sequence: u64,
+    ) -> Self {
+        Self(DeleteMessage { conversation, caller, key: Some(key.clone()), sequence })
+    }
+}
+
+pub(super) async fn has_deletion(service: &Service, call: &HasDeletion) -> Result<bool, Error> {
+    service.has_success(call.0.to_write_request()).await
+}
+
 pub(super) async fn delete_message(
     membership: Membership<'_>,
     key: Option<&IdempotencyKey>,
@@ -39,9 +66,8 @@ pub(super) async fn erase_message(
     service: &Service,
     call: &DeleteMessage,
 ) -> Result<ReportedView, Error> {
-    let DeleteMessage { conversation, caller, ref key, sequence } = *call;
-    let owner @ AccountKey { cell, .. } = StreamKey::from(conversation).get_owner();
-    let request = WriteRequest { owner, sender: caller, identity: key.as_ref().zip(Some(call)) };
+    let DeleteMessage { conversation, caller, sequence, .. } = *call;
+    let (cell, request) = (conversation.get_home_cell(), call.to_write_request());
     let requirement = RequireMessage { conversation, reader: caller, sequence };
     if require_message(&*service.host.read_cell(cell)?, &requirement).is_err() {
         // A later message can get this number, so the refusal must be stored.
@@ -53,7 +79,7 @@ pub(super) async fn erase_message(
         return Err(Error::new(ErrorCode::Forbidden, "only its sender can delete a message"));
     }
     match decode_content(&record)? {
-        Content::Deleted => {}
+        Content::Deleted => service.propose_success(request, Command::NoOperation).await?,
         Content::Text(_) => {
             admit_deletion(service, conversation, sequence)?;
             let now = service.host.get_time().wall;

@@ -52,7 +52,7 @@ use crate::Service;
 use crate::accounts::admit_request;
 use crate::validation::require_key;
 use conversations::GetReadState;
-use deletions::DeleteMessage;
+use deletions::{DeleteMessage, HasDeletion};
 use event_batch::EventBatch;
 use events::{PollEvents, PollSchedule};
 use groups::{CommitChange, FindChange};
@@ -97,6 +97,7 @@ define_requests! {
         FindChange -> Result<bool, Error>,
         HasMessageKey -> bool,
         AreAllBlocked -> bool,
+        HasDeletion -> bool,
     }
 }
 
@@ -145,6 +146,9 @@ pub(crate) async fn handle_cell_call(
             messages::are_all_blocked(service, call).map(CellReply::AreAllBlocked)
         }
         CellCall::FindChange(call) => groups::find_change(service, call).map(CellReply::FindChange),
+        CellCall::HasDeletion(call) => {
+            Box::pin(deletions::has_deletion(service, call)).await.map(CellReply::HasDeletion)
+        }
         CellCall::HasMessageKey(call) => {
             Box::pin(used_keys::has_message_key(service, call)).await.map(CellReply::HasMessageKey)
         }

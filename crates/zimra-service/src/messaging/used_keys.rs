@@ -3,9 +3,12 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::ConversationRequest;
 use zimra_protocol::{AccountKey, ConversationKey, Error, IdempotencyKey, Timestamp};
+use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{CreateGroup, locate_group};
 
 use super::Membership;
+use super::conversations::{build_direct_request, normalize_members};
+use super::deletions::HasDeletion;
 use super::groups::FindChange;
 use crate::Service;
 use crate::results::KeyScope;
@@ -48,7 +51,24 @@ pub(crate) async fn is_key_used(
             let call = FindChange(conversation, probe);
             Ok(service.call_cell(conversation.get_home_cell(), call).await? != Ok(false))
         }
-        CreateConversation { .. } => {
+        ConversationRequest::DeleteMessage { conversation_id, sequence } => {
+            let conversation = decrypt_id(conversation_id)?;
+            let call = HasDeletion::new(conversation, caller, key, sequence);
+            service.call_cell(conversation.get_home_cell(), call).await
+        }
+        ConversationRequest::MarkRead { conversation_id, sequence } => {
+            let write = WriteFingerprint::new(key, &decrypt_id(conversation_id)?, &sequence);
+            Ok(service
+                .host
+                .read_cell(caller.cell)?
+                .messaging
+                .inboxes
+                .has_recent_read(caller, write))
+        }
+        CreateConversation { ref member_ids, ref title } => {
+            if let (&[peer], None) = (&*normalize_members(service, caller, member_ids)?, title) {
+                return service.has_success(build_direct_request(caller, peer, Some(key))).await;
+            }
             let probe = CreateGroup {
                 index: caller.index,
                 members: Vec::new(),

@@ -114,7 +114,7 @@ pub(crate) async fn handle_request(
             Response::Post(posts::get_post(service, caller, decrypt_post(post_id)?).await?, None)
         }
         PostRequest::DeletePost { post_id } => {
-            posts::delete_post(service, caller, decrypt_post(post_id)?).await?;
+            posts::delete_post(service, caller, request, decrypt_post(post_id)?).await?;
             Response::Done
         }
         PostRequest::ListReplies { post_id, page } => {

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Post, Request, Response};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, Error, ErrorCode, PostId, PostKey};
+use zimra_social::Command;
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::publishing::{
     CreatePost, DeletePost, PostContent, PostVersion, ReplyLink, Topic,
@@ -16,6 +17,7 @@ use super::{cache_posts, notices, warming};
 use crate::Service;
 use crate::outbox::check_backlog;
 use crate::records::{KeyLookup, StoredRecord};
+use crate::results::to_write_request;
 use crate::validation::{check_text, require_key};
 
 fn create_not_found_error() -> Error {
@@ -131,14 +133,14 @@ pub(super) async fn get_post(
 pub(super) async fn delete_post(
     service: &Service,
     caller: AccountKey,
+    request: &Request,
     post: PostKey,
 ) -> Result<(), Error> {
     if post.author != caller {
         return Err(Error::new(ErrorCode::Forbidden, "only its author may delete a post"));
     }
     let record = service.read_record(StreamKey::Posts(caller), post.sequence.into()).await?;
-    if record.ok_or_else(create_not_found_error)?.get_payload().is_some() {
-        service.propose_command(caller.cell, DeletePost(post)).await?;
-    }
-    Ok(())
+    let is_live = record.ok_or_else(create_not_found_error)?.get_payload().is_some();
+    let command = if is_live { DeletePost(post).into() } else { Command::NoOperation };
+    service.propose_success(to_write_request(caller, request), command).await
 }

@@ -92,8 +92,13 @@ impl<'a> TestUser<'a> {
 
     /// Waits until all results that are stored under the account are only in the archive.
     pub(crate) fn archive_results(&self) {
-        let streams = [ResultKind::Changes, ResultKind::Refusals, ResultKind::Suspensions]
-            .map(|kind| StreamKey::Results(self.key, kind));
+        let streams = [
+            ResultKind::Changes,
+            ResultKind::Refusals,
+            ResultKind::Suspensions,
+            ResultKind::Successes,
+        ]
+        .map(|kind| StreamKey::Results(self.key, kind));
         let has_tail = |&stream: &StreamKey| {
             let state = self.cluster.get_state(self.key.cell);
             state.streams.list_tail_records(stream, 1..=u64::MAX).next().is_some()

@@ -22,7 +22,7 @@ use super::pending::PendingRecords;
 use super::row::{Row, RowKey, RowRange};
 use super::unread::{Exclusions, ReadState, RowId};
 use super::view::{Progress, Span, list_absences};
-use crate::accounts::RecentWrites;
+use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::{CellClock, DenseTable, Effects, PrefetchBatch, Rules, Table, prefetch_value};
 
@@ -95,6 +95,11 @@ impl Inboxes {
     pub fn is_unread(&self, owner: AccountKey, row: &Row, sequence: u64) -> bool {
         sequence > row.read_sequence
             && !self.exclusions.contains_sequence((owner.index, row.key), sequence)
+    }
+
+    /// Returns whether `write` is among the last read positions of `owner`.
+    pub fn has_recent_read(&self, owner: AccountKey, write: WriteFingerprint) -> bool {
+        self.get_inbox(owner).recent_reads.is_repeat(Some(write)) == Ok(true)
     }
 
     /// Returns whether the message `sequence` is among the last deletions that `owner` was notified of.

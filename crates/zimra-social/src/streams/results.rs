@@ -25,6 +25,9 @@ pub enum ResultKind {
     Refusals = 4,
     /// The account's requests that its suspension refused.
     Suspensions = 5,
+    /// The accepted deletions, revocations and direct conversations. Those are safe to repeat, so only
+    /// a copy that a suspension has refused searches for one.
+    Successes = 7,
 }
 
 /// The payload of a record of a [`StreamKey::Results`].
@@ -115,9 +118,8 @@ impl ResultQuery {
         StreamKey::Results(self.owner, self.kind)
     }
 
-    /// Returns whether the stream also holds successes.
-    pub(crate) fn covers_success(&self) -> bool {
-        self.kind == ResultKind::Changes
+    pub(crate) fn get_kind(&self) -> ResultKind {
+        self.kind
     }
 
     /// Gives the sender's writes in `scope` a watermark of their own, so that a key of the future makes
@@ -172,6 +174,10 @@ impl Streams {
         clock: CellClock,
     ) -> Result<ResultLookup, Error> {
         self.require_local_stream(query.get_stream())?;
+        if query.kind == ResultKind::Successes {
+            // A copy is applied again, because a forced recovery may have undone the first.
+            return Ok(ResultLookup::Complete(None));
+        }
         let probe = query.build_probe();
         let body = Body::Tombstone(query.identity_hash);
         let request = Record { sender: query.sender, idempotency_key: None, body, ..probe };
@@ -195,6 +201,14 @@ impl Streams {
         let query = ResultQuery::from_append(stream, record);
         if let Some((query, result)) = query.zip(WriteResult::from_error(error)) {
             self.push_result(&query, &result);
+        }
+    }
+
+    /// Adds the write of `query` to [`ResultKind::Successes`], unless that stream's tail has it.
+    pub(crate) fn push_success(&mut self, query: ResultQuery) {
+        let query = ResultQuery { kind: ResultKind::Successes, ..query };
+        if self.find_tail_key(query.get_stream(), &query.build_probe()).is_none() {
+            self.push_result(&query, &WriteResult::Accepted);
         }
     }
 

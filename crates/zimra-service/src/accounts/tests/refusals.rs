@@ -82,6 +82,12 @@ fn wrong_password_with_a_future_key_makes_no_write_of_the_owner_search_the_archi
     assert!(cluster.execute_request(&guess).is_err(), "the copy opened a session");
 }
 
+fn disconnect_archive(cluster: &TestCluster, user: TestUser) {
+    (0..1584).for_each(|index| cluster.set_reachable(zimra_protocol::SatelliteId(index), false));
+    cluster.set_reachable(cluster.get_access_service().address.satellite, true);
+    user.set_cell_reachable(true);
+}
+
 #[test]
 fn refused_send_with_a_future_key_makes_no_post_need_the_archive() {
     let cluster = TestCluster::new();
@@ -96,15 +102,12 @@ fn refused_send_with_a_future_key_makes_no_post_need_the_archive() {
     let send = ConversationRequest::SendMessage { conversation_id, text: "refused".into() };
     assert_eq!(execute_write(send.into(), Duration::from_secs(1 << 30)), Some(ErrorCode::Blocked));
     user.archive_results();
-    (0..1584).for_each(|index| cluster.set_reachable(zimra_protocol::SatelliteId(index), false));
-    cluster.set_reachable(cluster.get_access_service().address.satellite, true);
-    user.set_cell_reachable(true);
+    disconnect_archive(&cluster, user);
     let post = PostRequest::CreatePost { text: "text".into(), reply_to: None };
     assert_eq!(execute_write(post.into(), Duration::ZERO), None);
 }
 
 #[test]
-#[should_panic(expected = "the repeat of the applied deletion was refused")]
 fn applied_deletion_that_was_repeated_during_a_suspension_succeeds_after_it() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
@@ -125,6 +128,73 @@ fn applied_deletion_that_was_repeated_during_a_suspension_succeeds_after_it() {
     });
     assert_eq!(errors[0], Some(ErrorCode::Suspended));
     assert_eq!(errors[1], None, "the repeat of the applied deletion was refused");
+}
+
+#[test]
+fn reinstatement_distinguishes_applied_and_refused_writes_with_equal_effects() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let peer = TestUser::sign_up(&cluster, "bola", DHAKA);
+    let conversation_id = peer.create_conversation(&[user], Some("Group")).unwrap();
+    cluster.advance_time(Duration::from_secs(2));
+    let send = ConversationRequest::SendMessage { conversation_id, text: "text".into() };
+    let creation = PostRequest::CreatePost { text: "text".into(), reply_to: None };
+    let (Ok(Response::Message(message, _)), Ok(Response::Post(post, _))) =
+        (user.execute(send), user.execute(creation))
+    else {
+        panic!("the message or the post was not created")
+    };
+    let (sequence, post_id) = (message.sequence, post.decode().unwrap().post_id);
+    let session_id = sign_in(&cluster, PASSWORD).unwrap().token.session_id;
+    let read = ConversationRequest::MarkRead { conversation_id, sequence };
+    let operations: [Operation; 5] = [
+        PostRequest::DeletePost { post_id }.into(),
+        ConversationRequest::DeleteMessage { conversation_id, sequence }.into(),
+        AccountRequest::RevokeSession { session_id }.into(),
+        ConversationRequest::CreateConversation { member_ids: vec![peer.id], title: None }.into(),
+        read.clone().into(),
+    ];
+    let [applied, without_effect, refused] =
+        [(); 3].map(|()| operations.clone().map(|operation| user.build_request(operation)));
+    let list_errors = |requests: &[Request; 5]| {
+        requests.each_ref().map(|it| cluster.execute_request(it).err().map(|error| error.code))
+    };
+    let set_suspended = |is_suspended: bool| {
+        let (service, key) = (cluster.get_access_service(), [is_suspended.into(); 16]);
+        cluster.block_on(service.suspend_account(AccountSelector::Id(user.id), is_suspended, key))
+    };
+    let (successes, refusals) = ([None; 5], [Some(ErrorCode::Suspended); 5]);
+    assert_eq!([&applied, &without_effect].map(list_errors), [successes; 2]);
+    let all_requests = [&applied, &without_effect, &refused];
+    set_suspended(true).unwrap();
+    assert_eq!(all_requests.map(list_errors), [refusals; 3]);
+    set_suspended(false).unwrap();
+    for _ in 0..2 {
+        assert_eq!(all_requests.map(list_errors), [successes, successes, refusals]);
+        (0..8).for_each(|_| assert_eq!(user.execute(read.clone()), Ok(Response::Done)));
+        [user, peer].iter().for_each(TestUser::archive_results);
+    }
+}
+
+#[test]
+fn deletion_and_revocation_with_text_keys_need_no_archive() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let build_requests = |key: &str| {
+        let creation = PostRequest::CreatePost { text: "text".into(), reply_to: None };
+        let Ok(Response::Post(post, _)) = user.execute(creation) else { panic!("expected a post") };
+        let session_id = sign_in(&cluster, PASSWORD).unwrap().token.session_id;
+        [
+            user.build_request(PostRequest::DeletePost { post_id: post.decode().unwrap().post_id }),
+            user.build_request(AccountRequest::RevokeSession { session_id }),
+        ]
+        .map(|it| Request { idempotency_key: Some(IdempotencyKey::Text(key.into())), ..it })
+    };
+    assert_eq!(execute_concurrently(&cluster, &build_requests("first")), [None; 2]);
+    user.archive_results();
+    let requests = build_requests("second");
+    disconnect_archive(&cluster, user);
+    assert_eq!(execute_concurrently(&cluster, &requests), [None; 2]);
 }
 
 #[test]
