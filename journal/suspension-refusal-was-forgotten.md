@@ -10,8 +10,7 @@ history-5. Found by a model tester of request histories, on real processes.
 write that was accepted before it. To refuse that for good would make the application send a duplicate under a new key. So after the reinstatement a
 stored refusal holds only if the write's target does not know the key.
 
-Deletions, revocations, read positions and direct conversations keep no key of a success. Their repeat stays refused if the suspension refused one,
-although an earlier copy may have been applied. A new key is safe for all of them.
+Deletions, revocations, read positions and direct conversations needed [a second fix](applied-write-refused-after-a-suspension.md).
 
 **Tests.** `send_that_a_suspension_refused_is_refused_after_the_reinstatement` failed before. `reinstatement_restores_the_first_result_of_every_write`
 covers the accepted repeats.
