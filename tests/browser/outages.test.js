@@ -122,7 +122,7 @@ test("outages", async (suite) => {
     });
   });
 
-  await suite.test("expected failure: a reconnect leaves a connection free", async (context) => {
+  await suite.test("a reconnect leaves a connection free", async (context) => {
     const amara = await signUp("amara");
     const page = await openScreen(context, amara, "chats");
     await disableTimeouts(page);
@@ -136,12 +136,22 @@ test("outages", async (suite) => {
       await submitText(page, "queued");
       await clickLink(page, "Back");
     }
-    let [heldCount, isOnline] = [0, false];
-    await page.route("**/messages", (route) => (isOnline ? (heldCount += 1) : route.abort()));
+    const heldRoutes = [];
+    let isOnline = false;
+    await page.route("**/messages", (route) => (isOnline ? heldRoutes.push(route) : route.abort()));
     await page.context().setOffline(false);
     isOnline = true;
-    // With the event stream, five requests occupy all connections. A fix makes this time out.
-    await waitUntil("all are sent at once", () => heldCount === titles.length);
+    await waitUntil("the backlog is sent", () => heldRoutes.length >= 3);
+    await clickLink(page, "Feed");
+    await submitText(page, "new post");
+    await page.locator("article:not(.pending)").waitFor();
+    // A retry and the event stream need two more of the six connections.
+    assert.equal(heldRoutes.length, 3);
+    await clickLink(page, "Chats");
+    await waitUntil("all are sent", async () => {
+      await heldRoutes.pop()?.continue();
+      return (await page.getByText("queued").count()) === titles.length;
+    });
   });
 
   await suite.test("queued messages do not wait for the peer's cell", async (context) => {
@@ -232,14 +242,25 @@ test("outages", async (suite) => {
     await waitUntil("later refreshes follow", () => expiryCount > 2);
   });
 
-  await suite.test("expected failure: a sent post stays until the feed has it", async (context) => {
-    const page = await openScreen(context, await signUp("amara"), "feed");
-    await page.route("**/v1/feed*", (route) => route.abort());
-    await page.waitForEvent("requestfailed", (request) => request.url().includes("/v1/feed"));
-    await Promise.all([page.waitForResponse("**/v1/posts"), submitText(page, "stored")]);
-    // A fix makes this time out.
-    await page.locator("article").waitFor({ state: "detached" });
-  });
+  for (const screen of ["feed", "thread"]) {
+    await suite.test(`a sent post stays until the ${screen} has it`, async (context) => {
+      const amara = await signUp("amara");
+      const postId = await amara.createPost("question");
+      const page = await openScreen(context, amara, screen === "feed" ? screen : `post/${postId}`);
+      await page.getByText("question").waitFor();
+      const reads = /\/v1\/(feed|posts\/)/;
+      await page.route(reads, (route) => route.abort());
+      await page.waitForEvent("requestfailed", (request) => /feed|replies/.test(request.url()));
+      await Promise.all([page.waitForResponse("**/v1/posts"), submitText(page, "stored")]);
+      await waitUntil("the outbox is empty", () =>
+        page.evaluate("!Object.keys(localStorage).some((key) => key.startsWith('zimra.outbox.'))"),
+      );
+      assert.equal(await page.getByText("stored").count(), 1);
+      await page.unroute(reads);
+      await page.locator(".pending").waitFor({ state: "detached" });
+      assert.equal(await page.getByText("stored").count(), 1);
+    });
+  }
 
   await suite.test("a thread drops deleted replies before an unreachable one", async (context) => {
     const amara = await signUp("amara");

@@ -2,7 +2,7 @@
 
 import {Emitter} from "./dom.js";
 import {describeProblem} from "./errors.js";
-import {enqueueCall} from "./request-queue.js";
+import {enqueueRetry} from "./request-queue.js";
 import {credentials, sessionSignal} from "./session.js";
 
 /** The event stream has a keep-alive every 10 s. */
@@ -38,10 +38,7 @@ export class ApiError extends Error {
 
 /**
  * Returns the JSON result of one attempt.
- * @param {string} method
- * @param {string} path
- * @param {object} [body]
- * @param {RequestOptions} options
+ * @type {CallApi}
  */
 export async function callApi(method, path, body, options = {}) {
 	const {key, token = credentials?.token, keepalive, handleText = text => (json += text)} = options;
@@ -120,11 +117,11 @@ export function lookUpHandle(handle) {
  * @param {() => Promise<T>} call
  * @param {number} rank Rises each time that a cell is unreachable. Above 0, attempts are queued.
  */
-export async function retryCall(call, signal = sessionSignal, rank = 0) {
+export async function retryCall(call, signal = sessionSignal, rank = 0, unrankedCall = call) {
 	for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
 		signal.throwIfAborted();
 		try {
-			return await (rank ? enqueueCall(call, rank) : call());
+			return await (rank ? enqueueRetry(call, rank) : unrankedCall());
 		} catch (error) {
 			if (!(error instanceof ApiError && error.isRetryable)) throw error;
 			if (error.isUnreachable && rank < MAX_RANK) rank += 1;

@@ -4,13 +4,10 @@ const TOAST_DURATION_MS = 5000;
 
 /**
  * Children that are false, null, undefined or empty are left out.
- * @template {keyof HTMLElementTagNameMap} Tag
- * @param {Tag} tag
- * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
- * @param {...(Node | string | false | null | undefined)} children
- * @returns {HTMLElementTagNameMap[Tag]}
+ * @type {CreateElement}
  */
 export function createElement(tag, properties = {}, ...children) {
+	if (typeof properties === "string") properties = Object({className: properties});
 	const element = Object.assign(document.createElement(tag), properties);
 	for (const child of children) {
 		if (child) element.append(child);

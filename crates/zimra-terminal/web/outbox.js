@@ -6,6 +6,7 @@
 
 import {ApiError, callApi, generateKey, retryCall} from "./api.js";
 import {Emitter, showToast} from "./dom.js";
+import {enqueueSend} from "./request-queue.js";
 import {DRAFT_PREFIX, credentials, sessionSignal} from "./session.js";
 import {loadReadSequence, recordSkippedMessages} from "./skipped-messages.js";
 import {StoredMap} from "./storage.js";
@@ -39,7 +40,7 @@ export function listRefusedMessages() {
 /** @param {Write} write */
 export function enqueueWrite(write) {
 	storeEntry({key: generateKey(), ...write, position: (listEntries().at(-1)?.position ?? 0) + 1});
-	flushTarget(write);
+	flushTarget(write, 0, true);
 }
 
 /**
@@ -133,13 +134,18 @@ function findUnsentEntry(target) {
 	return listEntries().find(entry => !entry.refusal && getTarget(entry) === target);
 }
 
-/** @param {Write} write */
-async function flushTarget(write, rank = 0) {
+/**
+ * Only the first attempt of a new entry passes the backlog.
+ * @param {Write} write
+ */
+async function flushTarget(write, rank = 0, isNew = false) {
 	const target = getTarget(write);
 	if (flushingTargets.has(target)) return;
 	flushingTargets.add(target);
+	const sendEntry = () => sendNextEntry(target).finally(() => (isNew = false));
+	const sendInTurn = () => (isNew ? sendEntry() : enqueueSend(sendEntry));
 	try {
-		while (findUnsentEntry(target)) await retryCall(() => sendNextEntry(target), undefined, rank);
+		while (findUnsentEntry(target)) await retryCall(sendEntry, undefined, rank, sendInTurn);
 	} finally {
 		flushingTargets.delete(target);
 	}

@@ -6,7 +6,7 @@ import {getElement} from "./dom.js";
 
 const MAX_POSITION_COUNT = 100;
 
-/** @type {Map<string, {itemId: string, topPx: number, itemCount: number}>} */
+/** @type {Map<string, ScrollPosition>} */
 const positionsByUrl = new Map();
 
 /**

@@ -131,6 +131,56 @@ interface RequestOptions {
 	keepalive?: boolean;
 }
 
+/** `properties` that are a string are the `className`. */
+type CreateElement = <Tag extends keyof HTMLElementTagNameMap>(
+	tag: Tag,
+	properties?: Partial<HTMLElementTagNameMap[Tag]> | string,
+	...children: (Node | string | false | null | undefined)[]
+) => HTMLElementTagNameMap[Tag];
+
+type RenderButton = (
+	label: string,
+	className: string,
+	handleClick: () => unknown,
+) => HTMLButtonElement;
+
+type RenderForm = (
+	className: string,
+	handleSubmit: (fields: Record<string, string>) => unknown,
+	...children: Node[]
+) => HTMLFormElement;
+
+type RenderComposer = (
+	placeholder: string,
+	buttonLabel: string,
+	handleText: (text: string) => void,
+) => HTMLFormElement;
+
+type RenderPendingEntries = (
+	signal: AbortSignal,
+	isShown: (entry: OutboxEntry) => unknown,
+	refresh: () => Promise<void>,
+) => HTMLElement;
+
+type AppendPage = <T>(
+	list: HTMLElement,
+	path: string,
+	renderItem: (item: T) => Node,
+	signal: AbortSignal,
+) => Promise<void>;
+
+type CallApi = (
+	method: string,
+	path: string,
+	body?: object,
+	options?: RequestOptions,
+) => Promise<any>;
+
+type ScrollPosition = {itemId: string; topPx: number; itemCount: number};
+
+/** The lowest `rank` goes first. */
+type EnqueueCall = <T>(call: () => Promise<T>, rank?: number) => Promise<T>;
+
 /** Makes a write, and loads the profile again. */
 type ChangeProfile = (method: string, path: string, body?: object) => Promise<void>;
 

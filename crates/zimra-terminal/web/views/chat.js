@@ -79,7 +79,7 @@ class Transcript {
 	 */
 	#deletedSequences = new Set();
 	#log = createElement("div", {className: "messages", role: "log"});
-	#pending = createElement("div", {className: "messages"});
+	#pending = createElement("div", "messages");
 	#olderButton = renderButton("Show earlier messages", "link more", () => this.loadOlderMessages());
 	#olderQuery = "";
 	/** @type {Member[] | undefined} */
@@ -97,7 +97,7 @@ class Transcript {
 		this.#olderButton.hidden = true;
 		this.path = `/conversations/${conversationId}/messages`;
 		const content = createElement("div", {}, this.#olderButton, this.#log, this.#pending);
-		this.element = createElement("div", {className: "scroll-area transcript"}, content);
+		this.element = createElement("div", "scroll-area transcript", content);
 		messageReceived.addListener(message => this.#insertMessage(message), signal);
 		entryAcknowledged.addListener(result => {
 			if ("sequence" in result) this.#insertMessage(result);
@@ -180,8 +180,7 @@ function renderMessage(message) {
 	return createElement(
 		"div",
 		{id, className: isOwn ? "bubble own" : "bubble"},
-		needsName &&
-			createElement("bdi", {className: "name"}, getMemberName(conversation_id, sender_id)),
+		needsName && createElement("bdi", "name", getMemberName(conversation_id, sender_id)),
 		text,
 		createElement(
 			"footer",

@@ -85,8 +85,8 @@ function renderConversationRow(conversation, hasRefusedMessage) {
 		conversation.last_sequence || conversation.kind === "unavailable" ? "" : "No messages yet";
 	const summary = createElement(
 		"span",
-		{className: "row-text"},
-		createElement("bdi", {className: "name"}, title),
+		"row-text",
+		createElement("bdi", "name", title),
 		createElement("small", {}, last_message ? describeMessage(last_message) : emptyText),
 	);
 	return createElement(
@@ -95,7 +95,7 @@ function renderConversationRow(conversation, hasRefusedMessage) {
 		renderAvatar(title, peer?.handle ?? title),
 		summary,
 		last_message && renderTime(last_message.created_at),
-		hasRefusedMessage && createElement("span", {className: "badge"}, "Not sent"),
-		createElement("span", {className: "badge"}, String(countUnreadMessages(conversation) || "")),
+		hasRefusedMessage && createElement("span", "badge", "Not sent"),
+		createElement("span", "badge", String(countUnreadMessages(conversation) || "")),
 	);
 }

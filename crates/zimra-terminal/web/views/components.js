@@ -19,7 +19,7 @@ export function renderHeader(title, {backUrl, action} = {}) {
 
 /** @param {...Node} children */
 export function renderScrollArea(...children) {
-	return createElement("div", {className: "scroll-area"}, ...children);
+	return createElement("div", "scroll-area", ...children);
 }
 
 /**
@@ -52,11 +52,11 @@ export function renderAccountRow(account, ...trailing) {
 	const names = createElement(
 		"a",
 		{className: "row-text", href: `#/profile/${account.account_id}`},
-		createElement("bdi", {className: "name"}, getDisplayName(account)),
+		createElement("bdi", "name", getDisplayName(account)),
 		createElement("small", {}, account.handle && `@${account.handle}`),
 	);
 	const avatar = renderAvatar(account.display_name, account.handle);
-	return createElement("div", {className: "row"}, avatar, names, ...trailing);
+	return createElement("div", "row", avatar, names, ...trailing);
 }
 
 /**
@@ -100,7 +100,7 @@ export function renderTime(dateTime) {
  * @param {"article" | "div"} tag
  */
 export function renderEntry(entry, tag, className = "pending") {
-	return createElement(tag, {className}, renderText(entry.body.text), renderStatus(entry));
+	return createElement(tag, className, renderText(entry.body.text), renderStatus(entry));
 }
 
 /** @param {OutboxEntry} entry */
@@ -114,9 +114,7 @@ function renderStatus(entry) {
 
 /**
  * Returns a button that is disabled while `handleClick` runs.
- * @param {string} label
- * @param {string} className
- * @param {() => unknown} handleClick
+ * @type {RenderButton}
  */
 export function renderButton(label, className, handleClick) {
 	const button = createElement("button", {type: "button", className}, label);
@@ -139,9 +137,7 @@ export function renderConfirmedButton(label, question, handleClick) {
 
 /**
  * Returns a form whose submit button is disabled while `handleSubmit` runs.
- * @param {string} className
- * @param {(fields: Record<string, string>) => unknown} handleSubmit
- * @param {...Node} children
+ * @type {RenderForm}
  */
 export function renderForm(className, handleSubmit, ...children) {
 	// Otherwise Back fills the fields with what was typed there, perhaps by the previous user.
@@ -174,15 +170,13 @@ export function renderPasswordField(label, name, autocomplete) {
 
 /** @param {string} label */
 export function renderSubmitButton(label) {
-	return createElement("button", {className: "primary"}, label);
+	return createElement("button", "primary", label);
 }
 
 /**
  * Returns a text box with a button. Enter submits, and Shift+Enter starts a new line. The tab
  * keeps the screen's draft.
- * @param {string} placeholder
- * @param {string} buttonLabel
- * @param {(text: string) => void} handleText
+ * @type {RenderComposer}
  */
 export function renderComposer(placeholder, buttonLabel, handleText) {
 	const draftKey = DRAFT_PREFIX + getScreenUrl();
@@ -214,14 +208,9 @@ export function renderComposer(placeholder, buttonLabel, handleText) {
 
 /**
  * Appends the page at `path` to `list`, followed by a button that appends the next page.
- * @template T
- * @param {HTMLElement} list
- * @param {string} path
- * @param {(item: T) => Node} renderItem
- * @param {AbortSignal} signal
+ * @type {AppendPage}
  */
 export async function appendPage(list, path, renderItem, signal) {
-	/** @type {List<T>} */
 	const page = await loadResource(path, signal).finally(() => (list.ariaBusy = null));
 	list.append(...page.items.map(renderItem));
 	if (page.next_cursor) {

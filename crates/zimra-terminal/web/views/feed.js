@@ -2,7 +2,7 @@
 
 import {getResource, keepRefreshing, serializeCall} from "../api.js";
 import {updateChildren} from "../dom.js";
-import {enqueueWrite, entryAcknowledged} from "../outbox.js";
+import {enqueueWrite} from "../outbox.js";
 import {
 	renderButton,
 	renderComposer,
@@ -20,18 +20,6 @@ export function renderFeed(signal) {
 	const composer = renderComposer("What is happening?", "Post", text =>
 		enqueueWrite({path: POSTS_PATH, body: {text}}),
 	);
-	return [
-		renderHeader("Feed"),
-		renderScrollArea(
-			composer,
-			renderPendingEntries(signal, ({path}) => path === POSTS_PATH),
-			renderStoredPosts(signal),
-		),
-	];
-}
-
-/** @param {AbortSignal} signal */
-function renderStoredPosts(signal) {
 	const list = renderList("No posts yet. Write one, or find people to follow.");
 	/** @type {Post[]} */
 	let posts = [];
@@ -75,7 +63,7 @@ function renderStoredPosts(signal) {
 		minCount = Math.min(posts.length + PAGE_POST_COUNT, FEED_ENTRY_COUNT);
 		return refreshPosts();
 	});
-	entryAcknowledged.addListener(refreshPosts, signal);
 	keepRefreshing(refreshPosts);
-	return list;
+	const pending = renderPendingEntries(signal, ({path}) => path === POSTS_PATH, refreshPosts);
+	return [renderHeader("Feed"), renderScrollArea(composer, pending, list)];
 }

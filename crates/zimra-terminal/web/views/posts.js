@@ -91,15 +91,23 @@ export function renderPost(post) {
 }
 
 /**
- * Shows the entries of the outbox that `isShown` accepts.
- * @param {AbortSignal} signal
- * @param {(entry: OutboxEntry) => unknown} isShown
+ * Shows the entries of the outbox that `isShown` accepts. A sent one stays until `refresh` ends.
+ * @type {RenderPendingEntries}
  */
-export function renderPendingEntries(signal, isShown) {
+export function renderPendingEntries(signal, isShown, refresh) {
 	const container = createElement("div");
+	const sentEntries = new Set();
+	let entries = listEntries().filter(isShown);
 	const updateEntries = () => {
-		const entries = listEntries().filter(isShown);
-		container.replaceChildren(...entries.map(entry => renderEntry(entry, "article")));
+		const unsent = listEntries().filter(isShown);
+		for (const entry of entries) {
+			if (entry.refusal || unsent.some(({key}) => key === entry.key || key === entry.nextKey))
+				continue;
+			sentEntries.add(entry);
+			refresh().finally(() => sentEntries.delete(entry) && updateEntries());
+		}
+		entries = unsent;
+		container.replaceChildren(...[...sentEntries, ...unsent].map(it => renderEntry(it, "article")));
 	};
 	outboxChanged.addListener(updateEntries, signal);
 	updateEntries();

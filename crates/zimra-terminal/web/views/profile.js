@@ -23,8 +23,8 @@ import {openConversation} from "./group.js";
 /** @type {View} */
 export function renderProfile(signal, accountId) {
 	const isOwn = accountId === "me" || isOwnAccount(accountId);
-	const summary = createElement("div", {className: "stack"});
-	const card = createElement("section", {className: "stack profile"});
+	const summary = createElement("div", "stack");
+	const card = createElement("section", "stack profile");
 	/** @type {Profile | undefined} */
 	let profile;
 	const loadSummary = serializeCall(async () => {
@@ -75,7 +75,7 @@ function renderCounts(profile) {
 	const items = Object.entries(counts).map(([label, count]) =>
 		createElement("small", {}, `${label} `, createElement("strong", {}, count.toLocaleString())),
 	);
-	return createElement("div", {className: "actions"}, ...items);
+	return createElement("div", "actions", ...items);
 }
 
 /**
@@ -89,7 +89,7 @@ function renderRelations({account_id, following, blocked}, changeProfile, signal
 	const toggleBlock = () => changeProfile(blocked ? "DELETE" : "PUT", `/blocks/${account_id}`);
 	return createElement(
 		"div",
-		{className: "actions"},
+		"actions",
 		renderButton(following ? "Unfollow" : "Follow", following ? "" : "primary", toggleFollow),
 		renderButton("Message", "", () => openConversation({member_ids: [account_id]}, signal)),
 		renderButton(blocked ? "Unblock" : "Block", "link", toggleBlock),
@@ -117,7 +117,7 @@ function renderEditor(profile, changeProfile) {
 		createElement("label", {}, "Bio", bioInput),
 		createElement(
 			"div",
-			{className: "actions"},
+			"actions",
 			renderSubmitButton("Save"),
 			createElement("a", {className: "link", href: "#/settings"}, "Settings"),
 		),

@@ -24,7 +24,7 @@ export function renderThread(signal, postId) {
 	const parent = renderList("This post is no longer available.");
 	const replies = renderList("No replies yet.");
 	// The user's new replies wait here until a loaded page has them.
-	const newReplies = createElement("div", {className: "new-replies"});
+	const newReplies = createElement("div", "new-replies");
 	const heading = createElement("h2", {}, "Replies");
 	const section = createElement("section", {hidden: true}, heading, replies, newReplies);
 	const composer = renderComposer("Write a reply", "Reply", text =>
@@ -68,7 +68,7 @@ export function renderThread(signal, postId) {
 		renderScrollArea(
 			parent,
 			section,
-			renderPendingEntries(signal, ({body}) => body.reply_to === postId),
+			renderPendingEntries(signal, ({body}) => body.reply_to === postId, refreshPost),
 		),
 		composer,
 	];
