@@ -10,4 +10,4 @@ A lead of a model tester of the web client, which its fixer reproduced in Chromi
 
 **Tests.** Seen to fail without the fix, in tests/browser: "sends to an unreachable cell are repeated one at a time".
 
-**Open.** After a reconnect or a page load, the first attempts still run at once: the first two posts took 5.3 and 13.5 s. Ids do not name their cell, so queueing those attempts would put a queued message to a healthy cell behind all others, 3.5 s for each. The test "expected failure: a reconnect leaves a connection free" shows it.
+The first attempts after a reconnect needed [a second fix](web-reconnect-occupied-all-connections.md).

@@ -144,6 +144,21 @@ type RenderButton = (
 	handleClick: () => unknown,
 ) => HTMLButtonElement;
 
+type RenderConfirmedButton = (
+	label: string,
+	question: string,
+	handleClick: () => unknown,
+) => HTMLButtonElement;
+
+type RenderHeader = (
+	title: Node | string,
+	options?: {backUrl?: string; action?: Node},
+) => HTMLElement;
+
+type RenderField = (label: string, properties: Partial<HTMLInputElement>) => HTMLElement;
+
+type RenderPasswordField = (label: string, name: string, autocomplete: AutoFill) => HTMLElement;
+
 type RenderForm = (
 	className: string,
 	handleSubmit: (fields: Record<string, string>) => unknown,
@@ -168,6 +183,8 @@ type AppendPage = <T>(
 	renderItem: (item: T) => Node,
 	signal: AbortSignal,
 ) => Promise<void>;
+
+type LoadPosts = (path: string, minCount: number, signal: AbortSignal) => Promise<Feed | undefined>;
 
 type CallApi = (
 	method: string,

@@ -8,10 +8,7 @@ import {DRAFT_PREFIX} from "../session.js";
 
 const MAX_TEXT_BYTES = 16 * 1024;
 
-/**
- * @param {Node | string} title
- * @param {{backUrl?: string, action?: Node}} options
- */
+/** @type {RenderHeader} */
 export function renderHeader(title, {backUrl, action} = {}) {
 	const back = backUrl && createElement("a", {className: "back", href: backUrl, ariaLabel: "Back"});
 	return createElement("header", {}, back, createElement("h1", {}, title), action);
@@ -127,9 +124,7 @@ export function renderButton(label, className, handleClick) {
 
 /**
  * Returns a button that asks `question` before it runs `handleClick`.
- * @param {string} label
- * @param {string} question
- * @param {() => unknown} handleClick
+ * @type {RenderConfirmedButton}
  */
 export function renderConfirmedButton(label, question, handleClick) {
 	return renderButton(label, "link", () => confirm(question) && handleClick());
@@ -151,19 +146,12 @@ export function renderForm(className, handleSubmit, ...children) {
 	return form;
 }
 
-/**
- * @param {string} label
- * @param {Partial<HTMLInputElement>} properties
- */
+/** @type {RenderField} */
 export function renderField(label, properties) {
 	return createElement("label", {}, label, createElement("input", properties));
 }
 
-/**
- * @param {string} label
- * @param {string} name
- * @param {AutoFill} autocomplete
- */
+/** @type {RenderPasswordField} */
 export function renderPasswordField(label, name, autocomplete) {
 	return renderField(label, {name, autocomplete, type: "password", required: true});
 }

@@ -1,9 +1,9 @@
 // The elements of posts, which the feed, a thread and a profile share.
 
-import {MAX_PAGE_ITEMS, callApi, getResource} from "../api.js";
+import {MAX_PAGE_ITEMS, callApi, getResource, ignoreNotFound, loadResource} from "../api.js";
 import {Emitter, createElement} from "../dom.js";
-import {listEntries, outboxChanged} from "../outbox.js";
-import {isOwnAccount} from "../session.js";
+import {entryAcknowledged, listEntries, outboxChanged} from "../outbox.js";
+import {isOwnAccount, sessionSignal} from "../session.js";
 import {
 	renderAccountRow,
 	renderConfirmedButton,
@@ -22,9 +22,7 @@ const deletedIds = new Set();
 
 /**
  * Joins the pages at `path` until they have `minCount` posts, or one is unavailable.
- * @param {string} path
- * @param {number} minCount
- * @param {AbortSignal} signal
+ * @type {LoadPosts}
  */
 export async function loadPosts(path, minCount, signal) {
 	path += `?limit=${Math.min(Math.max(minCount, PAGE_POST_COUNT), MAX_PAGE_ITEMS)}`;
@@ -41,6 +39,11 @@ export async function loadPosts(path, minCount, signal) {
 		if (!error.isUnreachable && !/not_found|cursor_expired/.test(error.code)) throw error;
 	}
 	return list;
+}
+
+/** @param {Post} post It may have been deleted. */
+export function loadPost({post_id}, signal = sessionSignal) {
+	return loadResource(`/posts/${post_id}`, signal).catch(ignoreNotFound);
 }
 
 /** @param {string} postId */
@@ -110,6 +113,11 @@ export function renderPendingEntries(signal, isShown, refresh) {
 		container.replaceChildren(...[...sentEntries, ...unsent].map(it => renderEntry(it, "article")));
 	};
 	outboxChanged.addListener(updateEntries, signal);
+	entryAcknowledged.addListener(async result => {
+		if (!("post_id" in result) || (await loadPost(result, signal))) return;
+		sentEntries.forEach(it => it.body.text === result.text && sentEntries.delete(it));
+		updateEntries();
+	}, signal);
 	updateEntries();
 	return container;
 }

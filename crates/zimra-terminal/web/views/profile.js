@@ -1,6 +1,6 @@
 // An account's profile and posts.
 
-import {callApi, getResource, ignoreNotFound, loadResource, serializeCall} from "../api.js";
+import {callApi, getResource, ignoreNotFound, serializeCall} from "../api.js";
 import {createElement} from "../dom.js";
 import {entryAcknowledged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
@@ -17,7 +17,7 @@ import {
 	renderSubmitButton,
 	renderText,
 } from "./components.js";
-import {postDeleted, renderPost, updateAuthor} from "./posts.js";
+import {loadPost, postDeleted, renderPost, updateAuthor} from "./posts.js";
 import {openConversation} from "./group.js";
 
 /** @type {View} */
@@ -54,7 +54,7 @@ export function renderProfile(signal, accountId) {
 	postDeleted.addListener(loadSummary, signal);
 	entryAcknowledged.addListener(async result => {
 		if (!isOwn || !("post_id" in result)) return;
-		const post = await loadResource(`/posts/${result.post_id}`, signal).catch(ignoreNotFound);
+		const post = await loadPost(result, signal);
 		if (post && !posts.children.namedItem(`post-${post.post_id}`)) posts.prepend(renderPost(post));
 		loadSummary();
 	}, signal);
