@@ -8,7 +8,7 @@ clients-7. Found by a model tester of the clients.
 
 **Fix.** Further bytes of an incomplete frame of at least 64 KiB count as the answer to a probe, for hedges and pings.
 
-**Cost.** None measured. Small replies still wait behind a large one, so a link that needs over 1.8 s for one page still fails others' writes.
+**Cost.** None measured. [Smaller frames](slow-frame-looked-like-silence.md) and [the replies behind a page](write-waited-behind-a-page.md) needed further fixes.
 
 **Tests.** `large_reply_on_a_slow_link_causes_no_hedge_and_no_failover` fails without the fix. It asserts on a simulated clock what the cluster's isolation
 tests no longer do for large reads: no failover. `large_reads_and_requests_cause_no_retry_and_no_failover_for_another_account` covers large requests.

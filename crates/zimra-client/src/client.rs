@@ -206,7 +206,7 @@ impl Client {
 
     /// Returns the counters.
     pub fn get_statistics(&self) -> Statistics {
-        self.shared.status.lock().statistics
+        self.shared.status.get_statistics()
     }
 
     /// Returns the last 1,024 changes of satellite, oldest first.

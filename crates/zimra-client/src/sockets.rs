@@ -14,12 +14,9 @@ use zimra_transport::{TerminalConnection, TransportError};
 use crate::Cluster;
 use crate::dispatcher::Network;
 
-/// No error and no batch of events has this size.
-const MIN_PARTIAL_REPLY_BYTES: usize = 64 * 1024;
-
 pub(crate) enum SocketEvent {
     Established,
-    /// More bytes of a large, incomplete frame were read.
+    /// More bytes of an incomplete frame were read.
     PartialReply,
     Frame(ServerFrame),
 }
@@ -45,8 +42,8 @@ impl Socket {
                 let previous_bytes = connection.count_buffered_bytes();
                 let poll = connection.poll_frame(context);
                 if poll.is_pending()
-                    && connection.count_buffered_bytes() > previous_bytes
-                    && connection.count_arrived_bytes() >= MIN_PARTIAL_REPLY_BYTES
+                    && connection.count_buffered_bytes() != previous_bytes
+                    && connection.has_partial_frame()
                 {
                     return Poll::Ready(Ok(SocketEvent::PartialReply));
                 }

@@ -62,6 +62,11 @@ pub enum ChangeCause {
 pub struct SharedStatus(Arc<Mutex<Status>>);
 
 impl SharedStatus {
+    /// Returns the client's counters.
+    pub fn get_statistics(&self) -> Statistics {
+        self.lock().statistics
+    }
+
     pub(crate) fn lock(&self) -> MutexGuard<'_, Status> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

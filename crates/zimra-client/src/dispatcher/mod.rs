@@ -237,7 +237,7 @@ impl<N: Network> Dispatcher<N> {
         self.streams.handle_disconnected(satellite, stream_delays, &mut self.context);
     }
 
-    /// Handles the arrival of a further part of a large reply, behind which all other frames wait.
+    /// Handles the arrival of a further part of a frame, behind which all others wait.
     pub fn handle_partial_reply(&mut self, satellite: SatelliteId) {
         self.context.pool.record_partial_reply(satellite, self.context.now.monotonic);
     }

@@ -25,6 +25,8 @@ const MIN_PING_TIMEOUT: Duration = Duration::from_millis(750);
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A satellite that has completed no work for this long is stalled, if work waits for it.
 pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
+/// A frame that arrives within this time may be a batch of events that merely spans two reads.
+const SLOW_FRAME_THRESHOLD: Duration = Duration::from_millis(50);
 
 /// The work whose completion shows that a satellite is not stalled.
 #[derive(Clone, Copy)]
@@ -61,6 +63,8 @@ struct Connection {
     /// That of the last ping or the handshake.
     round_trip: Duration,
     is_link_slow: bool,
+    /// When the first part of the reply that is still incomplete arrived.
+    partial_reply_start: Option<MonotonicTime>,
     used_at: MonotonicTime,
     /// The last proof of service in a response.
     responded_at: Option<MonotonicTime>,
@@ -216,6 +220,7 @@ impl<N: Network> Pool<N> {
             connection.round_trip = now - sent_at;
         }
         connection.state = State::Established { received_at: now };
+        connection.partial_reply_start = None;
         let proof_end = now + get_announced_overload(frame);
         let succeeded_at = is_proof_of_service(frame).then_some(proof_end);
         connection.succeeded_at = succeeded_at.max(connection.succeeded_at);
@@ -244,9 +249,26 @@ impl<N: Network> Pool<N> {
         connection.is_link_slow
     }
 
-    /// Only a successful reply is large, so each part proves service as the answer to a probe does.
+    /// Each part of a frame counts as a pong. The answer to a probe cannot pass a slow frame, so its parts
+    /// count as that too.
     pub(super) fn record_partial_reply(&mut self, satellite: SatelliteId, now: MonotonicTime) {
-        self.record_frame(satellite, &ServerFrame::Serving, now);
+        let start = self.request_connection(satellite, now).partial_reply_start.unwrap_or(now);
+        let is_slow = now - start >= SLOW_FRAME_THRESHOLD;
+        self.record_frame(
+            satellite,
+            &if is_slow { ServerFrame::Serving } else { ServerFrame::Pong },
+            now,
+        );
+        self.request_connection(satellite, now).partial_reply_start = Some(start);
+    }
+
+    /// Returns for how long the frame that `satellite` is still sending has held back all others.
+    pub(super) fn get_blocked_time(
+        &self,
+        satellite: SatelliteId,
+        now: MonotonicTime,
+    ) -> Option<Duration> {
+        Some(now - self.connections[self.find_index(satellite)?].partial_reply_start?)
     }
 
     pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
@@ -318,6 +340,7 @@ impl<N: Network> Pool<N> {
                 request_count: 0,
                 round_trip: Duration::ZERO,
                 is_link_slow: false,
+                partial_reply_start: None,
                 used_at: now,
                 responded_at: None,
                 succeeded_at: None,

@@ -56,6 +56,7 @@ pub(super) struct PendingRequest {
     hashes_password: bool,
     /// Whether the stalled satellite has had the time to answer a probe.
     is_probed: bool,
+    is_behind_partial_reply: bool,
     started_at: MonotonicTime,
     deadline: MonotonicTime,
     next_attempt_at: MonotonicTime,
@@ -84,6 +85,7 @@ impl PendingRequest {
             is_write: operation.is_write(),
             hashes_password: operation.hashes_password(),
             is_probed: false,
+            is_behind_partial_reply: false,
             frame: ClientFrame::Request { id, request, elapsed_ms: 0 },
             reply,
             started_at: now,
@@ -125,6 +127,21 @@ impl PendingRequest {
             context.pool.get_idle_time(satellite, Work::Requests, context.now.monotonic)
         };
         self.list_active_satellites().all(|satellite| get_idle_time(satellite) >= threshold)
+    }
+
+    /// Returns whether the request has spent half of its time, and its answer is behind a slow frame.
+    /// That frame can be a read's own answer, unless one was already arriving when the read was sent.
+    pub(super) fn is_blocked<N: Network>(&self, context: &Context<N>) -> bool {
+        let now = context.now.monotonic;
+        let is_slow =
+            |satellite| context.pool.get_blocked_time(satellite, now) >= Some(STALL_THRESHOLD);
+        (self.is_write || self.is_behind_partial_reply)
+            && now - self.started_at >= self.deadline - now
+            && self.list_active_satellites().all(is_slow)
+    }
+
+    pub(super) fn is_write(&self) -> bool {
+        self.is_write
     }
 
     /// Returns whether this is a write whose first answer would be late if its hedge waited longer.
@@ -203,6 +220,8 @@ impl PendingRequest {
         {
             self.attempts[index].state = AttemptState::Sent;
             self.transmission_count += 1;
+            self.is_behind_partial_reply =
+                context.pool.get_blocked_time(satellite, context.now.monotonic).is_some();
             // A satellite that has just completed a slow handshake is alive.
             self.next_attempt_at =
                 self.next_attempt_at.max(context.now.monotonic + self.get_hedge_delay());

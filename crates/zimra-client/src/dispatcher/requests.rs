@@ -6,7 +6,8 @@
 //! would feed an overload, so a cheap probe on the same connection comes first.
 //!
 //! No hedge wins while the new holder refuses it or its far cell is down. So the limit does not apply
-//! to a write whose first answer is about to be due.
+//! to a write whose first answer is about to be due. Nor does it apply to one behind a slow frame,
+//! whose hedge moves no other request.
 
 use std::collections::hash_map::Entry;
 
@@ -112,7 +113,13 @@ impl Requests {
         let mut hedged_count = self.pending.values().filter(is_hedged).count();
         for request in self.list_in_order(|request| request.get_timeout(context) <= now) {
             let attempt_count = request.count_viable_attempts(context);
-            if attempt_count > 0 {
+            if attempt_count > 0
+                && request.is_blocked(context)
+                && (request.is_write() || hedged_count < MAX_HEDGED_REQUESTS)
+            {
+                hedged_count += usize::from(attempt_count == 1);
+                context.status.lock().statistics.hedge_count += 1;
+            } else if attempt_count > 0 {
                 let is_over_limit = attempt_count == 1
                     && hedged_count >= MAX_HEDGED_REQUESTS
                     && !request.is_hedge_urgent(now);

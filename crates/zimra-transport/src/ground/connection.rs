@@ -177,12 +177,12 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
 
     /// Returns the size of what was read from the socket, but not yet returned as a frame.
     pub fn count_buffered_bytes(&self) -> usize {
-        self.inbound.count_bytes()
+        self.inbound.count_bytes() + self.stream.count_input_bytes()
     }
 
-    /// Returns the part of [`Self::count_buffered_bytes`] whose emulated delay has passed.
-    pub fn count_arrived_bytes(&self) -> usize {
-        self.inbound.get_arrived_bytes().len()
+    /// Returns whether a pending [`Self::poll_frame`] waits for the rest of a frame or TLS record.
+    pub fn has_partial_frame(&self) -> bool {
+        !self.inbound.get_arrived_bytes().is_empty() || self.stream.count_input_bytes() > 0
     }
 
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {

@@ -68,6 +68,11 @@ impl TlsStream {
         })
     }
 
+    /// Returns the size of the record that is partly read.
+    pub(super) fn count_input_bytes(&self) -> usize {
+        self.input.len()
+    }
+
     /// Queues `plaintext` for the next [`Self::poll_flush`]. The handshake must be complete.
     pub(super) fn encrypt_bytes(&mut self, plaintext: &[u8]) -> Result<(), TransportError> {
         // After a pause, Linux would acknowledge the reply at once instead of with the next request.

@@ -21,4 +21,5 @@ mod replacement;
 mod restore;
 mod rust_client;
 mod schema_limits;
+mod slow_link;
 mod terminal;

@@ -237,7 +237,6 @@ fn slow_write_is_not_hedged_while_its_satellite_answers_probes() {
 }
 
 #[test]
-#[should_panic(expected = "the write waits for the page")]
 fn page_that_takes_seconds_on_its_link_fails_no_write() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;
@@ -250,6 +249,42 @@ fn page_that_takes_seconds_on_its_link_fails_no_write() {
         harness.receive_partial_reply(owner);
     }
     harness.wait_for_reply(receiver).0.expect("the write waits for the page");
+    assert_eq!(harness.get_statistics().failover_count, 0);
+}
+
+#[test]
+fn read_is_hedged_only_behind_a_slow_frame_that_is_not_its_own_reply() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().processing_ms = 60_000;
+    let [mut first, mut second] = [(); 2].map(|()| {
+        let receiver = harness.submit_read();
+        harness.receive_partial_reply(owner);
+        receiver
+    });
+    harness.get_network().processing_ms = 0;
+    for _ in 0..80 {
+        harness.run_for(50);
+        harness.receive_partial_reply(owner);
+    }
+    assert!(first.try_recv().is_err(), "the link carries the page twice");
+    second.try_recv().unwrap().0.unwrap();
+}
+
+#[test]
+fn events_that_span_two_reads_keep_no_write_on_a_satellite_that_is_cut_off() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(owner, Behaviour::OutboundCutOff);
+    let mut receiver = harness.submit_write();
+    for _ in 0..20 {
+        harness.run_for(50);
+        harness.receive_partial_reply(owner);
+        let (events, cursor) = (Vec::new(), zimra_protocol::Cursor([0; 16]));
+        harness
+            .receive_frame(owner, ServerFrame::Events { id: 0, events, cursor, account_id: None });
+    }
+    receiver.try_recv().unwrap().0.unwrap();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use zimra_orbit::{Location, Schedule, ScheduleParameters, Tenure};
-use zimra_protocol::api::{Operation, PostRequest, Request, ServerFrame};
+use zimra_protocol::api::{AccountRequest, Operation, PostRequest, Request, ServerFrame};
 use zimra_protocol::{MonotonicTime, Now, SatelliteId, SessionId, Token};
 
 use super::network::{Input, MockNetwork};
@@ -53,7 +53,7 @@ impl Harness {
     }
 
     pub(super) fn get_statistics(&self) -> Statistics {
-        self.status.lock().statistics
+        self.status.get_statistics()
     }
 
     pub(super) fn get_primary(&self) -> SatelliteId {
@@ -108,6 +108,18 @@ impl Harness {
     ) -> oneshot::Receiver<Reply> {
         let operation =
             Operation::Post(PostRequest::CreatePost { text: "a".into(), reply_to: None });
+        self.submit_operation(operation, timeout)
+    }
+
+    pub(super) fn submit_read(&mut self) -> oneshot::Receiver<Reply> {
+        self.submit_operation(AccountRequest::ListSessions.into(), TIMEOUT)
+    }
+
+    fn submit_operation(
+        &mut self,
+        operation: Operation,
+        timeout: Duration,
+    ) -> oneshot::Receiver<Reply> {
         let request =
             Request { token: Some(TOKEN), idempotency_key: Some(generate_key()), operation };
         let (reply, receiver) = oneshot::channel();
