@@ -14,6 +14,7 @@ use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::{ConnectInfo, Request};
 use axum::http::{HeaderValue, Version, header};
+use axum::middleware::map_request;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -30,6 +31,7 @@ use tokio::time;
 use tokio_rustls::TlsAcceptor;
 
 use crate::client_stream::{ClientStream, StreamState};
+use crate::parse_errors::{MAX_DECODED_HEADER_BYTES, check_header_size};
 
 /// How long a connection may be idle, and how long the remote end may take no data.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -95,8 +97,9 @@ impl Connections {
         let mut builder = Builder::new(TokioExecutor::new());
         builder.http1().max_buf_size(MAX_BUFFERED_BYTES).half_close(true);
         builder.http2().max_send_buf_size(MAX_BUFFERED_BYTES);
+        builder.http2().max_header_list_size(MAX_DECODED_HEADER_BYTES);
         Arc::new(Self {
-            router: TowerToHyperService::new(router),
+            router: TowerToHyperService::new(router.layer(map_request(check_header_size))),
             builder,
             tls,
             idle_timeout,
@@ -301,12 +304,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "no problem document")]
     async fn oversized_headers_over_http2_get_a_problem_document() {
+        check_header_refusal(400).await;
+        check_header_refusal(4000).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "no problem document")]
+    async fn headers_beyond_the_http2_decoder_limit_get_a_problem_document() {
+        check_header_refusal(5000).await;
+    }
+
+    async fn check_header_refusal(header_count: u16) {
         // Each byte adds `accept-encoding: gzip, deflate`, which counts as 60 bytes.
         let (preface, frame) = HTTP2_REQUEST.split_at(HTTP2_REQUEST.len() - 15);
-        let mut frame = [frame, &[0x90; 400]].concat();
-        frame[1..3].copy_from_slice(&406_u16.to_be_bytes());
+        let mut frame = [frame, &vec![0x90; header_count.into()]].concat();
+        frame[1..3].copy_from_slice(&(header_count + 6).to_be_bytes());
         let (mut client, _server) = connect_in_memory(&[preface, &frame].concat()).await;
         let mut response = Vec::new();
         client.read_to_end(&mut response).await.unwrap();

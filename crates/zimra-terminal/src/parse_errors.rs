@@ -1,14 +1,39 @@
-//! Problem documents for the HTTP/1 requests that hyper cannot parse.
+//! Problem documents for the requests that hyper would refuse itself.
 //!
-//! hyper answers those itself, with a head alone, and offers no hook. Every error of the router has a
-//! body, and no body contains a raw CRLF, so such a head identifies itself in the output.
+//! hyper answers those with a head alone, and offers no hook. Every error of the router has a
+//! body, and no body contains a raw CRLF, so such a head identifies itself in HTTP/1 output.
+//! HTTP/2 output has compression and flow control state, so there hyper gets a higher limit instead.
 
-use axum::http::StatusCode;
+use axum::extract::Request;
+use axum::http::{StatusCode, Version};
 use zimra_client::ErrorCode;
 
 use crate::problem::{CONTENT_TYPE, Problem};
 
 const EMPTY_BODY_HEADER: &str = "\r\ncontent-length: 0\r\n";
+const MAX_HEADER_LIST_BYTES: usize = 16 * 1024;
+/// hyper decodes an HTTP/2 header list up to this size.
+pub(crate) const MAX_DECODED_HEADER_BYTES: u32 = 256 * 1024;
+/// RFC 9113, 6.5.2.
+const FIELD_OVERHEAD_BYTES: usize = 32;
+
+/// Refuses an HTTP/2 `request` whose URL and headers exceed [`MAX_HEADER_LIST_BYTES`].
+pub(crate) async fn check_header_size(request: Request) -> Result<Request, Problem> {
+    let fields = request.headers().iter();
+    let sizes =
+        fields.map(|(name, value)| name.as_str().len() + value.len() + FIELD_OVERHEAD_BYTES);
+    if request.version() == Version::HTTP_2
+        && request.uri().to_string().len() + sizes.sum::<usize>() > MAX_HEADER_LIST_BYTES
+    {
+        let (status, code) = (StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, ErrorCode::TooLarge);
+        return Err(Problem::new(
+            status,
+            code.as_str(),
+            "the URL and headers exceed 16 KiB".into(),
+        ));
+    }
+    Ok(request)
+}
 
 /// Returns the response that replaces `output`, if that is hyper's own error.
 pub(crate) fn add_problem_document(output: &[u8]) -> Option<Vec<u8>> {
