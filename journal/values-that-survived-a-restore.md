@@ -17,7 +17,7 @@ which must stay valid. Only `cluster.toml` held the generation. Two stored hashe
 - The salt of a password change and the hash of a trusted sign-in source cover the id of generation 0.
 
 **Cost.** Nothing changes for a cluster that was never restored, except for longer message cursors. One that 0.4.0 restored keeps its session
-ids and message cursors (sign-out-after-a-restore.md), but forgets, once, those two hashes. In a restored cluster, one random token in 1,024 decrypts to some
+ids and message cursors (sign-out-after-a-restore.md), but forgets its trusted sign-in sources once. In a restored cluster, one random token in 1,024 decrypts to some
 account's key, and is then refused by its cell.
 
 **Tests.** `message_cursor_from_before_a_restore_has_expired`, `session_id_from_before_a_restore_revokes_no_new_session`,

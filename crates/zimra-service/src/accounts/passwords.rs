@@ -169,7 +169,8 @@ impl PasswordChange<'_> {
     /// Returns the fingerprint, which covers both passwords. `new_hash` is that of the new one.
     ///
     /// The first copy may have had the cost of `stored_hash`, or of a hash before it. Versions up to
-    /// 0.4.0 also covered only the new password, and those up to 0.3.0 hashed it as it was sent.
+    /// 0.4.0 also covered only the new password, with a salt that a restore changed, and those up to
+    /// 0.3.0 hashed it as it was sent.
     async fn compute_fingerprint(
         &self,
         service: &Service,
@@ -189,8 +190,11 @@ impl PasswordChange<'_> {
         let mut costs = BTreeSet::from([new_hash.get_cost(), stored_hash.get_cost()]);
         costs
             .extend(service.host.read_cell(account.cell)?.former_hash_costs.iter().map(|it| *it.0));
-        for (memory_kib, iteration_count) in costs {
-            let cost = PasswordHash { memory_kib, iteration_count, ..new_hash };
+        let former_salt = hash_value(&(service.shared.cipher.encrypt_account(account), key));
+        let salts = BTreeSet::from([new_hash.salt, former_salt]);
+        let parameters = costs.iter().flat_map(|cost| salts.iter().map(move |salt| (*cost, *salt)));
+        for ((memory_kib, iteration_count), salt) in parameters {
+            let cost = PasswordHash { memory_kib, iteration_count, salt, ..new_hash };
             let [normalized, as_sent, confirmation] =
                 [normalize_new_password(password)?, password.clone(), current_password.clone()]
                     .map(|password| compute_hash(service, password, cost));

@@ -19,15 +19,15 @@ fn create_passed_check(user: &TestUser) -> zimra_social::accounts::PasswordCheck
 
 /// Commits a change to `password`, hashed as it is with `iteration_count`, and then repeats its request.
 fn repeat_password_change(password: &str, iteration_count: u32) -> Result<Response, ErrorCode> {
-    repeat_password_change_after(password, iteration_count, |_| {})
+    repeat_password_change_after(TestCluster::new(), password, iteration_count, |_| {})
 }
 
 fn repeat_password_change_after(
+    cluster: TestCluster,
     password: &str,
     iteration_count: u32,
     intervene: impl FnOnce(TestUser),
 ) -> Result<Response, ErrorCode> {
-    let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
     let request = user.build_request(build_password_change(PASSWORD, password));
     let (key, holder) =
@@ -127,12 +127,24 @@ fn password_change_can_be_repeated_after_a_change_of_the_hash_cost() {
 #[test]
 fn password_change_can_be_repeated_after_another_one_at_a_new_cost() {
     let [same_cost, new_cost] = [1, 2].map(|iteration_count| {
-        repeat_password_change_after("second password", iteration_count, |user| {
-            user.execute(build_password_change("second password", "third password")).unwrap();
-        })
+        repeat_password_change_after(
+            TestCluster::new(),
+            "second password",
+            iteration_count,
+            |user| {
+                user.execute(build_password_change("second password", "third password")).unwrap();
+            },
+        )
     });
     assert_eq!(same_cost, Ok(Response::Done));
     assert_eq!(new_cost, Ok(Response::Done), "the repeat was refused");
+}
+
+#[test]
+fn password_change_that_0_4_0_stored_after_a_restore_can_be_repeated() {
+    let cluster = TestCluster::with_config(|config| config.restore_generation = 1_790_000_000);
+    let result = repeat_password_change_after(cluster, "second password", 1, |_| {});
+    assert_eq!(result, Ok(Response::Done), "the repeat was refused");
 }
 
 #[test]
