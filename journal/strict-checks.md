@@ -14,6 +14,7 @@
 | The fixtures' feed cursors were replaced unchecked. | Each delivers exactly the next post, and removes no live one. |
 | Schemathesis excused any refusal of a name, and gave every post a new key. | Two named rules, and only the key of a deleted post |
 | The simulator only counted the copies of an archive entry. | They are on exactly the holders of a shard, and on the spare that the cell uses. |
+| Two isolation tests on real processes lost their `failover_count` assertions, and retry after 503. | `large_reads_and_requests_cause_no_retry_and_no_failover_for_another_account` asserts that counter too, at 90 and at 22 MB a second, in simulated time. It lacks the HTTP layer. The two tests still retry: on a real clock, any pause of 600 ms is a correct failover. |
 | `backlog_of_long_posts_*` permitted 24 MiB. | 8 MiB, with its first workload too |
 | `messages_become_tombstones_*` had 11 s. | 10 s |
 | The outbox's age behind a slow destination had lost its test. | `age_behind_a_slow_destination_survives_a_failover`. It no longer requires an empty backlog, because 981 of its entries are now in it. |

@@ -207,8 +207,9 @@ impl Group {
                 let delay = start_duration.mul_f64(simulation.random.draw_number(0.0..1.0));
                 simulation.spawn_task(async move |simulation| {
                     simulation.sleep_for(delay).await;
-                    let terminal =
-                        terminal.get_or_init(|| start_terminal(&simulation, account.cell, ground));
+                    let terminal = terminal.get_or_init(|| {
+                        start_terminal(&simulation, account.cell, ground, Default::default())
+                    });
                     let account = (account, &population.accounts[&account]);
                     let session = Session::start(&simulation, terminal.clone(), timeline, account);
                     group.sessions.borrow_mut().push(session);

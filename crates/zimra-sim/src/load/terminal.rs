@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use futures::future::poll_fn;
 use futures::{FutureExt, StreamExt};
-use zimra_client::sans_io::{Command, Dispatcher, Network};
+use zimra_client::sans_io::{Command, Dispatcher, Network, SharedStatus};
 use zimra_core::ConnectionId;
 use zimra_orbit::Location;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
@@ -92,17 +92,22 @@ pub(super) fn start_terminal(
     simulation: &Rc<Simulation>,
     cell: CellId,
     quality: GroundQuality,
+    status: SharedStatus,
 ) -> CommandSender {
     let (sender, commands) = mpsc::unbounded();
     simulation.spawn_task(async move |simulation| {
         let sockets =
             Sockets { simulation, cell, quality, sockets: Vec::new(), has_new_socket: false };
-        run_terminal(sockets, commands).await
+        run_terminal(sockets, status, commands).await
     });
     sender
 }
 
-async fn run_terminal(sockets: Sockets, mut commands: UnboundedReceiver<Command>) {
+async fn run_terminal(
+    sockets: Sockets,
+    status: SharedStatus,
+    mut commands: UnboundedReceiver<Command>,
+) {
     let simulation = sockets.simulation.clone();
     let read_clocks = || {
         let wall = simulation.get_time();
@@ -111,8 +116,7 @@ async fn run_terminal(sockets: Sockets, mut commands: UnboundedReceiver<Command>
     let location = Location::from_cell(sockets.cell).expect("the cell is that of a location");
     let (schedule, seed) =
         (simulation.schedule.clone(), simulation.random.draw_number(0..u64::MAX));
-    let mut dispatcher =
-        Dispatcher::new(schedule, location, sockets, Default::default(), seed, read_clocks());
+    let mut dispatcher = Dispatcher::new(schedule, location, sockets, status, seed, read_clocks());
     let (mut timer, mut timer_deadline) = (simulation.sleep_for(Duration::ZERO).fuse(), None);
     poll_fn(|context| {
         let now = read_clocks();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use zimra_client::Client;
-use zimra_client::sans_io::{Command, Reply};
+use zimra_client::sans_io::{Command, Reply, SharedStatus};
 use zimra_config::ClusterConfig;
 use zimra_orbit::Location;
 use zimra_protocol::api::{
@@ -25,6 +25,14 @@ const MAX_LATENCY: Duration = Duration::from_millis(250);
 
 /// Runs `scenario` on a host whose interface sends about 90 MB a second.
 fn run_scenario(time_scale: f64, scenario: impl AsyncFnOnce(Rc<Simulation>) + 'static) {
+    run_on_interface(60_000, time_scale, scenario);
+}
+
+fn run_on_interface(
+    packets_per_s: u32,
+    time_scale: f64,
+    scenario: impl AsyncFnOnce(Rc<Simulation>) + 'static,
+) {
     let (random, mut config) = (Random::new(0), ClusterConfig::load_dev());
     let parameters = Parameters::new(&random);
     (config.time_scale, config.password_hash) = (time_scale, parameters.config.password_hash);
@@ -40,8 +48,8 @@ fn run_scenario(time_scale: f64, scenario: impl AsyncFnOnce(Rc<Simulation>) + 's
         state_comparison_interval: 1024,
         ..parameters
     };
-    let report = run_simulation(0, parameters, random, async |simulation| {
-        let size = MachineSize { core_count: 32, packets_per_s: 60_000, cost_scale: 1 };
+    let report = run_simulation(0, parameters, random, async move |simulation| {
+        let size = MachineSize { core_count: 32, packets_per_s, cost_scale: 1 };
         simulation.cluster.borrow_mut().install_machines(size);
         simulation.sleep_for(Duration::from_secs(2)).await;
         simulation.cluster.borrow_mut().start_charging();
@@ -54,6 +62,7 @@ fn run_scenario(time_scale: f64, scenario: impl AsyncFnOnce(Rc<Simulation>) + 's
 struct User {
     simulation: Rc<Simulation>,
     terminal: CommandSender,
+    status: SharedStatus,
     token: Option<Token>,
 }
 
@@ -62,10 +71,12 @@ impl User {
     async fn sign_up<const N: usize>(simulation: &Rc<Simulation>, home: Location) -> [Self; N] {
         let delay = Duration::from_millis(3);
         let ground = GroundQuality { delay, loss_probability: 0.0, has_resets: true };
-        let terminal = start_terminal(simulation, home.to_cell(), ground);
+        let status = SharedStatus::default();
+        let terminal = start_terminal(simulation, home.to_cell(), ground, status.clone());
         let mut users = [(); N].map(|()| Self {
             simulation: simulation.clone(),
             terminal: terminal.clone(),
+            status: status.clone(),
             token: None,
         });
         for user in &mut users {
@@ -117,7 +128,11 @@ impl User {
 
 #[test]
 fn large_reads_and_requests_cause_no_retry_and_no_failover_for_another_account() {
-    run_scenario(0.001, async |simulation| {
+    [60_000, 15_000].into_iter().for_each(check_large_reads_and_requests);
+}
+
+fn check_large_reads_and_requests(packets_per_s: u32) {
+    run_on_interface(packets_per_s, 0.001, async |simulation| {
         let [user, other] = User::sign_up(&simulation, Location::LAGOS).await;
         for _ in 0..MAX_PAGE_ITEMS {
             user.create_post(MAX_TEXT_BYTES).await.0.unwrap();
@@ -129,6 +144,7 @@ fn large_reads_and_requests_cause_no_retry_and_no_failover_for_another_account()
         let requests = join(join_all(reads), join_all(writes));
         let ((reads, writes), count) = join(requests, other.count_disturbed_posts(100, 3)).await;
         assert_eq!(count, 0);
+        assert_eq!(other.status.get_statistics().failover_count, 0);
         assert!(reads.iter().any(|(result, _)| result.is_ok()));
         for (replies, expected) in [(reads, ErrorCode::RateLimited), (writes, ErrorCode::TooLarge)]
         {
