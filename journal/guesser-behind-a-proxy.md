@@ -9,7 +9,13 @@ saw that nginx passes the user's own header on by default, so a guesser could ch
 
 **Test.** `only_a_trusted_proxy_names_the_source_of_a_sign_in`.
 
-**Open.** Behind any other proxy, the owner and the guesser are one source. A guesser with several sources
-still throttles those that have never signed in. In both cases the owner's request differs from a guess only in its verdict. If a correct password were
-accepted while wrong ones get 429, that reply would be the verdict, and guesses would have no limit. So a fix needs more information: a credential
-of the device, which is a new feature. `guesser_behind_the_same_proxy_does_not_lock_the_owner_out` is expected to fail.
+**Open.** Behind any other proxy, the owner and the guesser are one source. A guesser with several sources still throttles those that have never signed in.
+`guesser_behind_the_same_proxy_does_not_lock_the_owner_out` is expected to fail.
+
+**Why no fix exists.** In both cases the guesser can send the owner's very request, except that it must guess the password.
+
+1. Suppose that the owner's request succeeds after any number of wrong guesses.
+2. The cluster cannot tell that request from a correct guess, so a correct guess also succeeds after any number of wrong ones.
+3. Then every other reply, 429 included, proves a guess wrong. Guesses have no limit, although 0.4.0 promises one.
+
+A delay instead of 429 changes nothing, because guesses can wait in parallel, and a queue is a lockout. A credential of the device would break the premise, but released apps send none, and a new device has none.
