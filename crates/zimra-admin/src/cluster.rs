@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{self, Path};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -17,6 +18,8 @@ use zimra_storage::{create_directory, create_directory_with_mode};
 use zimra_transport::{Connector, Credential, Role, generate_credentials};
 
 use crate::fixed_keys::FixedKeys;
+
+const ROOT_USER_ID: u32 = 0;
 
 /// A cluster's configuration, schedule and files on this machine. Clones are cheap.
 #[derive(Clone, Debug)]
@@ -192,10 +195,38 @@ pub(crate) fn replace_file(
     let directory = path.parent().expect("the path is inside a data directory");
     let write_file = || {
         let mut file = NamedTempFile::new_in(directory)?;
+        // After a command under `sudo`, the service's user must still be able to read the file.
+        if let Ok(replaced) = path.metadata()
+            && file.as_file().metadata()?.uid() == ROOT_USER_ID
+        {
+            fchown(&file, Some(replaced.uid()), Some(replaced.gid()))?;
+        }
         write_content(file.as_file_mut())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         File::open(directory)?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::chown;
+
+    use super::*;
+
+    #[test]
+    fn replaced_file_keeps_its_owner() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cluster.toml");
+        fs::write(&path, "old").unwrap();
+        // Only root can give a file to another user.
+        let expected = match chown(&path, Some(12345), None) {
+            Ok(()) => 12345,
+            Err(_) => path.metadata().unwrap().uid(),
+        };
+        write_atomically(&path, b"new").unwrap();
+        let metadata = path.metadata().unwrap();
+        assert_eq!((metadata.uid(), metadata.mode() & 0o777), (expected, 0o600));
+    }
 }
