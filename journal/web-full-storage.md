@@ -10,4 +10,4 @@ A lead of a model tester of the web client, which its fixer reproduced in Chromi
 
 **Tests.** Seen to fail without the fix, in tests/browser: "a full storage is reported, and the outbox is still sent".
 
-By reading, if not even a refusal fits, its entry stays at "Sending…" until space is freed and the outbox is sent again.
+A refusal that does not fit needed [a second fix](web-full-storage-hid-a-refusal.md).

@@ -274,15 +274,7 @@ test("input", async (suite) => {
     const page = await queueMessages(context, amara, chatId, ["queued"]);
     await amara.sendMessage(chatId, "from another device");
     await openTab(page, "Feed");
-    await page.evaluate(() => {
-      for (let length = 2 ** 23; length >= 1; length /= 2) {
-        try {
-          localStorage.padding = (localStorage.padding ?? "") + "x".repeat(length);
-        } catch {
-          // A shorter text may fit.
-        }
-      }
-    });
+    await fillStorage(page);
     await submitText(page, "kept");
     await page.locator("#toast").getByText("storage is full").waitFor({ state: "attached" });
     assert.equal(await page.locator("textarea").inputValue(), "kept");
@@ -290,6 +282,21 @@ test("input", async (suite) => {
     await waitUntil("it is sent", async () =>
       (await amara.listMessageTexts(chatId)).includes("queued"),
     );
+  });
+
+  await suite.test("refusals are shown although the storage is full", async (context) => {
+    const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    const chatId = await amara.createConversation([rafi]);
+    const page = await queueMessages(context, amara, chatId, ["x".repeat(500), "second"]);
+    await rafi.callApi("PUT", `/blocks/${amara.id}`);
+    await page.evaluate(`location.hash = "#/chat/${chatId}"`);
+    await fillStorage(page);
+    await page.context().setOffline(false);
+    await page.getByText("Retry").nth(1).waitFor();
+    await rafi.callApi("DELETE", `/blocks/${amara.id}`);
+    await clickButton(page.locator(".pending").first(), "Discard");
+    await clickButton(page, "Retry");
+    assert.deepEqual(await readMessages(page, 2), ["stored", "second"]);
   });
 
   assert.deepEqual(violations, []);
@@ -301,4 +308,16 @@ async function doubleClick(button, waitForEffect) {
   await waitForEffect();
   await button.page().mouse.down({ clickCount: 2 });
   await button.page().mouse.up({ clickCount: 2 });
+}
+
+async function fillStorage(page) {
+  await page.evaluate(() => {
+    for (let length = 2 ** 23; length >= 1; length /= 2) {
+      try {
+        localStorage.padding = (localStorage.padding ?? "") + "x".repeat(length);
+      } catch {
+        // A shorter text may fit.
+      }
+    }
+  });
 }

@@ -237,5 +237,76 @@ test("sessions", async (suite) => {
     }
   });
 
+  await suite.test(
+    "a frozen tab closes its stream, and leaves the lead to another",
+    async (context) => {
+      const amara = await signUp("amara");
+      const chatId = await amara.createConversation([], "notes");
+      const page = await openScreen(context, amara, `chat/${chatId}`);
+      const newerTab = await page.context().newPage();
+      // Playwright prevents a real freeze, in which only timers and reads stop.
+      await newerTab.addInitScript(() => {
+        const [startInterval, { read }] = [setInterval, ReadableStreamDefaultReader.prototype];
+        globalThis.setInterval = (callback, delayMs) =>
+          startInterval(() => globalThis.freeze || callback(), delayMs);
+        const sendRequest = fetch;
+        globalThis.fetch = (url, options) => {
+          if (url.includes("/events")) globalThis.streamSignal = options.signal;
+          return sendRequest(url, options);
+        };
+        ReadableStreamDefaultReader.prototype.read = function () {
+          return read.call(this).finally(() => globalThis.freeze?.promise);
+        };
+      });
+      await Promise.all([newerTab.waitForResponse(/\/events/), newerTab.goto(page.url())]);
+      await amara.sendMessage(chatId, "first");
+      await Promise.all([readMessages(page, 1), readMessages(newerTab, 1)]);
+      await newerTab.evaluate(
+        "freeze = Promise.withResolvers(); document.dispatchEvent(new Event('freeze'))",
+      );
+      assert.ok(await newerTab.evaluate("streamSignal.aborted"), "the stream is open");
+      await amara.sendMessage(chatId, "second");
+      await readMessages(page, 2);
+      await newerTab.evaluate(
+        "freeze.resolve(); freeze = null; document.dispatchEvent(new Event('resume'))",
+      );
+      await amara.sendMessage(chatId, "third");
+      for (const tab of [page, newerTab]) {
+        assert.deepEqual(await readMessages(tab, 3), ["first", "second", "third"]);
+      }
+    },
+  );
+
+  await suite.test(
+    "the drafts of all tabs survive a revocation, but no sign-out",
+    async (context) => {
+      const amara = await signUp("amara");
+      const chatId = await amara.createConversation([], "notes");
+      const page = await openScreen(context, amara, "feed");
+      const otherTab = await page.context().newPage();
+      await otherTab.goto(`${cluster.url}/#/chat/${chatId}`);
+      await page.locator("textarea").fill("post draft");
+      await otherTab.locator("textarea").fill("chat draft");
+      await waitUntil("the profile is loaded", async () =>
+        /outbox-owner/.test(await readStorage(page)),
+      );
+      await amara.callApi("DELETE", `/sessions/${amara.credentials.session_id}`);
+      await Promise.all([page, otherTab].map(waitForSignIn));
+      await signIn(page, amara.handle, "Sign in");
+      await page.locator(".pending").getByText("post draft").waitFor();
+      await openTab(page, "Chats");
+      await page.getByRole("link", { name: "notes" }).click();
+      await page.locator(".pending").getByText("chat draft").waitFor();
+
+      await otherTab.locator("textarea").fill("another draft");
+      await page.goto(`${cluster.url}/#/profile/me`);
+      await clickAndAnswer(page, page, "Sign out", "accept");
+      for (const tab of [page, otherTab]) {
+        await waitForSignIn(tab);
+        assert.doesNotMatch(await readStorage(tab), / draft/);
+      }
+    },
+  );
+
   assert.deepEqual(violations, []);
 });

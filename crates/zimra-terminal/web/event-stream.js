@@ -5,9 +5,7 @@ import {ApiError, callApi} from "./api.js";
 
 /**
  * Passes each event after `since` to `handleEvent`, until the stream ends.
- * @param {string} since
- * @param {AbortSignal} signal
- * @param {(event: StreamEvent) => void} handleEvent
+ * @type {ReadEvents}
  */
 export function readEvents(since, signal, handleEvent) {
 	let remainder = "";

@@ -10,7 +10,7 @@ const RELOAD_DELAY_MS = 1000;
 export const inboxChanged = new Emitter();
 /** @type {Emitter<Message>} */
 export const messageReceived = new Emitter();
-/** @type {Emitter<{conversation_id: string, deleted_sequence: number}>} */
+/** @type {Emitter<Deletion>} */
 export const messageDeleted = new Emitter();
 
 /** @type {Map<string, Conversation>} */

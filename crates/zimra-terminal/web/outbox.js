@@ -19,16 +19,20 @@ export const outboxChanged = new Emitter();
 /** @type {Emitter<Post | Message>} The result may have been deleted since. */
 export const entryAcknowledged = new Emitter();
 
+const ownerId = `${credentials?.account_id}`;
 /** @type {StoredMap<OutboxEntry>} */
-const entries = new StoredMap(`outbox.${credentials?.account_id}`);
+const entries = new StoredMap(`outbox.${ownerId}`);
 /** @type {StoredMap<{account_id: string, handle: string}>} */
 const owners = new StoredMap("outbox-owner");
 const flushingTargets = new Set();
+/** By key, the changed entries for which the storage had no space. */
+const unstoredEntries = new Map();
 
 /** @param {string} [path] Filters the entries, which are oldest first. */
 export function listEntries(path) {
 	return entries
 		.values()
+		.map(entry => unstoredEntries.get(entry.key) ?? entry)
 		.filter(entry => path === undefined || entry.path === path)
 		.sort((first, second) => (first.position ?? 0) - (second.position ?? 0));
 }
@@ -59,7 +63,7 @@ export function removeEntry(key) {
 
 export function clearOutbox() {
 	entries.clear();
-	owners.delete(`${credentials?.account_id}`);
+	owners.delete(ownerId);
 }
 
 /**
@@ -69,12 +73,12 @@ export function clearOutbox() {
  */
 export function migrateOutbox(account_id, handle) {
 	const earlier = owners.values().filter(owner => owner.handle === handle);
-	for (const id of [credentials?.account_id, ...earlier.map(owner => owner.account_id)]) {
+	for (const id of [ownerId, ...earlier.map(owner => owner.account_id)]) {
 		if (id === account_id) continue;
 		const [source, destination] = [id, account_id].map(it => new StoredMap(`outbox.${it}`));
 		source.values().forEach(entry => destination.set(entry.key, entry));
 		source.clear();
-		owners.delete(`${id}`);
+		owners.delete(id);
 	}
 	owners.set(account_id, {account_id, handle});
 	flushTargets();
@@ -89,6 +93,8 @@ export function resumeOutbox() {
 	});
 	flushTargets();
 	migrateDrafts();
+	// Unlike a sign-out, a revocation keeps the owner.
+	sessionSignal.addEventListener("abort", () => owners.get(ownerId) && migrateDrafts(true));
 }
 
 function flushTargets(rank = 0) {
@@ -96,13 +102,13 @@ function flushTargets(rank = 0) {
 	listEntries().forEach(entry => flushTarget(entry, rank));
 }
 
-/** A restore changes the id of every chat and thread, so their drafts become refused entries. */
-function migrateDrafts() {
-	const [ownerKey, ownerId] = [`${DRAFT_PREFIX}owner`, `${credentials?.account_id}`];
+/** Drafts become refused entries if their session ends, or a restore changes their screen's id. */
+function migrateDrafts(isRevoked = false) {
+	const ownerKey = `${DRAFT_PREFIX}owner`;
 	const isRestored = (sessionStorage[ownerKey] ?? ownerId) !== ownerId;
 	for (const [name, text] of Object.entries(sessionStorage)) {
 		const [, screen, id] = name.split("/");
-		if (!isRestored || !id || !text) continue;
+		if (!text || !(isRevoked ? screen : isRestored && id)) continue;
 		const [path, reply_to] = screen === "chat" ? [`/conversations/${id}/messages`] : ["/posts", id];
 		enqueueWrite({path, body: {text, reply_to}, refusal: "It was a draft."});
 		sessionStorage.removeItem(name);
@@ -113,7 +119,18 @@ function migrateDrafts() {
 /** @param {OutboxEntry} entry */
 function storeEntry(entry) {
 	entries.set(entry.key, entry);
+	unstoredEntries.delete(entry.key);
 	outboxChanged.emit();
+}
+
+/** @param {OutboxEntry} entry */
+function updateEntry(entry) {
+	try {
+		storeEntry(entry);
+	} catch {
+		unstoredEntries.set(entry.key, entry);
+		outboxChanged.emit();
+	}
 }
 
 /**
@@ -163,11 +180,7 @@ async function sendNextEntry(target) {
 	if (!entries.get(key)) return;
 	if (readSequence !== undefined && !readSequences.includes(readSequence)) {
 		readSequences.push(readSequence);
-		try {
-			entries.set(key, {...entry, readSequences});
-		} catch {
-			// The storage is full, and sending frees it.
-		}
+		updateEntry({...entry, readSequences});
 	}
 	try {
 		const result = await callApi("POST", path, body, {key});
@@ -187,7 +200,7 @@ async function sendNextEntry(target) {
 			storeEntry({...entry, key: nextKey, nextKey: undefined});
 			return removeEntry(key);
 		}
-		storeEntry({...entry, refusal: error.message});
+		updateEntry({...entry, refusal: error.message});
 		// The entry itself may be on another screen.
 		showToast(`A ${conversationId ? "message" : "post"} could not be sent.`);
 	}

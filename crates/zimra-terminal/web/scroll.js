@@ -37,9 +37,7 @@ function savePosition(url, area) {
 
 /**
  * Loads further pages until the saved item is at its offset, or the user takes over.
- * @param {string} url
- * @param {Element} area
- * @param {AbortSignal} signal
+ * @type {RestorePosition}
  */
 function restorePosition(url, area, signal) {
 	const position = positionsByUrl.get(url);

@@ -4,11 +4,11 @@
 
 /* global FILES */
 
-const worker = /** @type {any} */ (self);
+const worker = /** @type {WorkerScope} */ (Object(self));
 
-worker.addEventListener("install", (/** @type {any} */ event) => event.waitUntil(cacheFiles()));
-worker.addEventListener("activate", (/** @type {any} */ event) => event.waitUntil(takeOverPages()));
-worker.addEventListener("fetch", (/** @type {any} */ event) => {
+worker.addEventListener("install", event => event.waitUntil(cacheFiles()));
+worker.addEventListener("activate", event => event.waitUntil(takeOverPages()));
+worker.addEventListener("fetch", event => {
 	const {pathname} = new URL(event.request.url);
 	if (!FILES.paths.includes(pathname)) return;
 	const match = caches.match(pathname, {cacheName: FILES.version});

@@ -11,7 +11,7 @@ import {credentials, sessionSignal} from "./session.js";
 
 const MAX_RECONNECT_DELAY_MS = 3000;
 const HEARTBEAT_INTERVAL_MS = 1000;
-/** A tab that freezes or crashes does not announce that. */
+/** A tab that hangs or crashes does not announce that. */
 const LEADER_TIMEOUT_MS = 4000;
 
 const tabId = generateKey();
@@ -30,8 +30,11 @@ export const eventReceived = new Emitter();
 /** @param {string} since */
 export function joinStream(since) {
 	cursor = since;
-	addEventListener("pageshow", ({persisted}) => persisted && openChannel());
+	addEventListener("pageshow", openChannel);
 	addEventListener("pagehide", closeChannel);
+	// A frozen page reads no stream, but would still answer broadcasts.
+	document.addEventListener("freeze", closeChannel);
+	document.addEventListener("resume", openChannel);
 	sessionSignal.addEventListener("abort", closeChannel);
 	connectivityChanged.addListener(value => (connectivity = value));
 	eventReceived.addListener(({id}) => (cursor = id));
@@ -40,7 +43,7 @@ export function joinStream(since) {
 }
 
 function openChannel() {
-	if (sessionSignal.aborted) return;
+	if (leaderId || sessionSignal.aborted) return;
 	channel = new BroadcastChannel(`zimra.events.${credentials?.session_id}`);
 	channel.onmessage = handleAnnouncement;
 	leadStream();

@@ -193,6 +193,42 @@ type CallApi = (
 	options?: RequestOptions,
 ) => Promise<any>;
 
+type RenderAccount = (account: Account, ...trailing: (Node | false)[]) => HTMLElement;
+
+type RenderRelation = (account: Account, path: "/following" | "/blocks") => HTMLElement;
+
+type RenderEntry = (entry: OutboxEntry, tag: "article" | "div", className?: string) => HTMLElement;
+
+type RenderAvatar = (name: string, colourSeed: string) => HTMLElement;
+
+type RenderActions = (
+	profile: Profile,
+	changeProfile: ChangeProfile,
+	signal: AbortSignal,
+) => HTMLElement;
+
+type TrackReadPosition = (
+	conversationId: string,
+	getLastSequence: () => number,
+	signal: AbortSignal,
+) => void;
+
+type ReadEvents = (
+	since: string,
+	signal: AbortSignal,
+	handleEvent: (event: StreamEvent) => void,
+) => Promise<void>;
+
+type RestorePosition = (url: string, area: Element, signal: AbortSignal) => void;
+
+interface WorkerScope {
+	addEventListener(type: string, listener: (event: any) => void): void;
+	skipWaiting(): Promise<void>;
+	clients: {claim(): Promise<void>};
+}
+
+type Deletion = {conversation_id: string; deleted_sequence: number};
+
 type ScrollPosition = {itemId: string; topPx: number; itemCount: number};
 
 /** The lowest `rank` goes first. */

@@ -193,9 +193,7 @@ function renderMessage(message) {
 
 /**
  * Marks the displayed messages as read, periodically and when the user leaves the screen.
- * @param {string} conversationId
- * @param {() => number} getLastSequence
- * @param {AbortSignal} signal
+ * @type {TrackReadPosition}
  */
 function trackReadPosition(conversationId, getLastSequence, signal) {
 	let sentSequence = 0;

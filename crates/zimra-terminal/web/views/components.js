@@ -29,10 +29,7 @@ export function renderList(emptyText) {
 	return list;
 }
 
-/**
- * @param {string} name
- * @param {string} colourSeed
- */
+/** @type {RenderAvatar} */
 export function renderAvatar(name, colourSeed) {
 	const [initial] = new Intl.Segmenter().segment(name.trim());
 	const avatar = createElement("span", {className: "avatar", ariaHidden: "true"}, initial?.segment);
@@ -41,10 +38,7 @@ export function renderAvatar(name, colourSeed) {
 	return avatar;
 }
 
-/**
- * @param {Account} account
- * @param {...(Node | false)} trailing
- */
+/** @type {RenderAccount} */
 export function renderAccountRow(account, ...trailing) {
 	const names = createElement(
 		"a",
@@ -58,8 +52,7 @@ export function renderAccountRow(account, ...trailing) {
 
 /**
  * Returns the row of an account in a list, with the id that restores a scroll position.
- * @param {Account} account
- * @param {...(Node | false)} trailing
+ * @type {RenderAccount}
  */
 export function renderAccountItem(account, ...trailing) {
 	const id = `account-${account.account_id}`;
@@ -68,8 +61,7 @@ export function renderAccountItem(account, ...trailing) {
 
 /**
  * Returns the row of a followed or blocked account, with a button that ends the relation.
- * @param {Account} account
- * @param {"/following" | "/blocks"} path
+ * @type {RenderRelation}
  */
 export function renderRelationItem(account, path) {
 	const button = renderButton(path === "/blocks" ? "Unblock" : "Unfollow", "link", async () => {
@@ -92,10 +84,7 @@ export function renderTime(dateTime) {
 	return createElement("time", {dateTime, title: time.toLocaleString()}, text);
 }
 
-/**
- * @param {OutboxEntry} entry
- * @param {"article" | "div"} tag
- */
+/** @type {RenderEntry} */
 export function renderEntry(entry, tag, className = "pending") {
 	return createElement(tag, className, renderText(entry.body.text), renderStatus(entry));
 }

@@ -78,11 +78,7 @@ function renderCounts(profile) {
 	return createElement("div", "actions", ...items);
 }
 
-/**
- * @param {Profile} profile
- * @param {ChangeProfile} changeProfile
- * @param {AbortSignal} signal
- */
+/** @type {RenderActions} */
 function renderRelations({account_id, following, blocked}, changeProfile, signal) {
 	const toggleFollow = () =>
 		changeProfile(following ? "DELETE" : "PUT", `/following/${account_id}`);
@@ -96,10 +92,7 @@ function renderRelations({account_id, following, blocked}, changeProfile, signal
 	);
 }
 
-/**
- * @param {Profile} profile
- * @param {ChangeProfile} changeProfile
- */
+/** @type {RenderActions} */
 function renderEditor(profile, changeProfile) {
 	const bioInput = createElement("textarea", {name: "bio", value: profile.bio, dir: "auto"});
 	/** @type {Record<string, string>} The input has normalized the bio's line breaks. */
