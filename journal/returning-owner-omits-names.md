@@ -1,11 +1,16 @@
-# An owner that returns from a cutoff omits the names of healthy cells
+# An owner that returned from a cutoff omitted the names of healthy cells
 
-**Open.** Found by a model tester of the read path (reads8-2). Version 0.4.0 has it too. No fix was tried.
+reads8-2. Found by a model tester of the read path. Version 0.4.0 has it too.
 
-**Symptom.** A cell's owner is cut off for 2.2 to 4 s, and then gets the cell back. For up to 0.85 s, `GET /following` has an empty `handle` for an account whose cell never had a fault (RD2, RD7, RD10). The tester saw it after 3 of 3 cutoffs.
+**Symptom.** A cell's owner was cut off for 2.2 to 4 s, and then got the cell back. For up to 0.85 s, `GET /following` had an empty `handle` for an account whose cell never had a fault.
 
-**Cause, by reading.** The owner's own calls time out, so it marks healthy cells in `unreachable_cells`. The marks survive the loss of its lease. It gets the cell back before `probe_cell` has an answer.
+**Cause.** The owner's own calls timed out, so it marked healthy cells as unreachable. It got the cell back before a probe had an answer.
 
-**Suggested fix.** Ignore a mark from before `handle_lease_acquired` until a later probe has timed out.
+**Fix.** A cutoff ends a lease without a handoff. So the first lease that a worker acquires after such an end discards the silence that it has counted. Any answer of a cell now does so too.
+The tester's script saw no empty handle in 916 lists.
 
-**Test.** `holder_that_returns_from_a_cutoff_lists_the_names_of_reachable_cells` is expected to fail. It reads the names of a group's members.
+**Rejected.** Doing that at every acquisition. A worker with many cells would never mark any.
+
+**Cost.** After such a loss, one more read waits 1.5 s for a cell that really is unreachable.
+
+**Test.** `holder_that_returns_from_a_cutoff_lists_the_names_of_reachable_cells` fails without the fix.

@@ -283,6 +283,9 @@ impl Leases {
             replicas.served.remove(&group.into());
             drop(replicas);
             if let GroupId::Cell { cell, .. } = group {
+                if !by_transfer {
+                    self.service.handle_lease_lost();
+                }
                 let keeps_replica = by_transfer && self.groups.is_accepting_replicas();
                 let drain_duration = keeps_replica.then(|| self.placer.get_drain_duration());
                 self.service.handle_lease_released(cell, drain_duration.unwrap_or_default());

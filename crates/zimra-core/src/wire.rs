@@ -147,6 +147,9 @@ pub(crate) struct CallTraits {
     pub(crate) creates_cell: bool,
     /// Whether no user waits for the call, so that it leaves most of the resend budget to others.
     pub(crate) is_optional: bool,
+    /// Whether the call only tests its cell. Such calls last as long as an outage, and so have a
+    /// resend budget of their own.
+    pub(crate) is_probe: bool,
     /// Whether the call is a client's read, which has no outcome that could be unknown.
     pub(crate) is_read: bool,
     /// Whether one attempt could change users' data after another was refused.
@@ -200,6 +203,7 @@ impl HolderCall {
             }
             Self::Cell(call) => CallTraits {
                 is_optional: matches!(call, CellCall::Outbox(_)),
+                is_probe: call.is_probe(),
                 may_write_after_refusal: call.may_write_after_refusal(),
                 ..CallTraits::default()
             },

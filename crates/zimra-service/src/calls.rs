@@ -73,6 +73,11 @@ impl CellCall {
         matches!(self, Self::Messaging(messaging::CellCall::CommitChange(it)) if it.key.is_none())
     }
 
+    /// Returns whether the call asks for nothing, and only tests whether its cell is reachable.
+    pub fn is_probe(&self) -> bool {
+        matches!(self, Self::Accounts(accounts::CellCall::GetSummaries(it)) if it.0.is_empty())
+    }
+
     /// Returns how long the handler usually waits for other satellites, if it has to.
     pub fn estimate_handler_time(&self) -> Duration {
         match self {

@@ -220,6 +220,7 @@ impl Service {
 
     /// Starts the background work of `cell` at the first readable moment of a lease.
     pub fn handle_lease_acquired(&self, cell: CellId) {
+        crate::reachability::handle_lease_acquired(self);
         clock::handle_lease_acquired(self, cell);
         accounts::load_buckets(self, cell);
         messaging::handle_lease_acquired(self, cell);

@@ -3,7 +3,7 @@
 //! The first read waits for as long as a failover may take. After its timeout, this worker's reads
 //! skip the cell if they can be answered without it, and one task probes it until it answers.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -16,12 +16,20 @@ use crate::{CallOptions, CellCall, CellReply, Service};
 
 /// The longest time for which a failover stalls a cell.
 pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The marks from which only a timeout adds another.
+const MAX_PROBED_CELLS: usize = 4096;
 
 #[derive(Default)]
-pub(crate) struct UnreachableCells(RefCell<FxHashMap<CellId, Mark>>);
+pub(crate) struct UnreachableCells {
+    marks: RefCell<FxHashMap<CellId, Mark>>,
+    /// Whether this worker has lost a lease without a handoff, and acquired none since.
+    may_be_cut_off: Cell<bool>,
+    /// The end of the last such period. Earlier timeouts may have been this satellite's fault.
+    connected_since: Cell<MonotonicTime>,
+}
 
 struct Mark {
-    /// The start of the first call that timed out.
+    /// The start of the first call that has had no answer.
     silent_since: MonotonicTime,
     /// The time of the last read that needed the cell.
     last_use: MonotonicTime,
@@ -34,7 +42,18 @@ pub(crate) enum PageRead<T> {
     Truncated(usize),
 }
 
+pub(crate) fn handle_lease_acquired(service: &Service) {
+    if service.unreachable_cells.may_be_cut_off.take() {
+        service.unreachable_cells.connected_since.set(service.host.get_time().monotonic);
+    }
+}
+
 impl Service {
+    /// Records that a lease has ended without a handoff, as when this satellite is cut off.
+    pub fn handle_lease_lost(&self) {
+        self.unreachable_cells.may_be_cut_off.set(true);
+    }
+
     /// Like [`Self::call_cell`], but a timeout marks `cell` as unreachable.
     pub(crate) async fn call_monitored_cell<Call: TypedRequest<CellCall, CellReply>>(
         &self,
@@ -46,15 +65,28 @@ impl Service {
         let result = self.call_cell_with(cell, call, options).await;
         if is_timeout(&result) {
             self.record_timeout(cell, start);
+        } else if result.is_ok()
+            && let Some(mark) = self.unreachable_cells.marks.borrow_mut().get_mut(&cell)
+        {
+            mark.silent_since = self.host.get_time().monotonic;
         }
         result
+    }
+
+    /// Probes all `cells` at once. A read that calls only a few at a time then waits for one timeout,
+    /// however many of them are unreachable.
+    pub(crate) fn probe_cells(&self, cells: impl IntoIterator<Item = CellId>) {
+        let has_room = |_: &CellId| self.unreachable_cells.marks.borrow().len() < MAX_PROBED_CELLS;
+        for cell in cells.into_iter().take_while(has_room) {
+            self.record_timeout(cell, self.host.get_time().monotonic);
+        }
     }
 
     /// A request's deadline can end a call early. Then `cell` counts as unreachable only once its
     /// probe has had no answer for the rest of `FAILOVER_TIMEOUT`.
     fn record_timeout(&self, cell: CellId, call_start: MonotonicTime) {
         let (mut cells, now) =
-            (self.unreachable_cells.0.borrow_mut(), self.host.get_time().monotonic);
+            (self.unreachable_cells.marks.borrow_mut(), self.host.get_time().monotonic);
         let mark = cells.entry(cell).or_insert_with(|| {
             self.spawn_task(async move |service| probe_cell(&service, cell).await);
             Mark { silent_since: call_start, last_use: now }
@@ -98,9 +130,10 @@ impl Service {
     /// Returns whether `cell` is unreachable, and if so prolongs its probing.
     pub(crate) fn check_unreachable(&self, cell: CellId) -> bool {
         let now = self.host.get_time().monotonic;
-        self.unreachable_cells.0.borrow_mut().get_mut(&cell).is_some_and(|mark| {
+        let connected_since = self.unreachable_cells.connected_since.get();
+        self.unreachable_cells.marks.borrow_mut().get_mut(&cell).is_some_and(|mark| {
             mark.last_use = now;
-            now - mark.silent_since >= FAILOVER_TIMEOUT
+            now - mark.silent_since.max(connected_since) >= FAILOVER_TIMEOUT
         })
     }
 }
@@ -111,13 +144,14 @@ fn is_timeout<T>(result: &Result<T, Error>) -> bool {
 
 /// Like a cache entry, the mark expires once no read needs it, so that an idle worker has no timer.
 async fn probe_cell(service: &Service, cell: CellId) {
-    let get_expiry_time = || service.unreachable_cells.0.borrow()[&cell].last_use + EXPIRY_INTERVAL;
+    let get_expiry_time =
+        || service.unreachable_cells.marks.borrow()[&cell].last_use + EXPIRY_INTERVAL;
     while service.host.get_time().monotonic < get_expiry_time() {
         if !is_timeout(&service.call_cell(cell, GetSummaries(Vec::new(), cell)).await) {
             break;
         }
     }
-    service.unreachable_cells.0.borrow_mut().remove(&cell);
+    service.unreachable_cells.marks.borrow_mut().remove(&cell);
 }
 
 #[cfg(test)]

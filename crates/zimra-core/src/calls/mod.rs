@@ -109,6 +109,7 @@ pub(crate) struct Calls<T> {
     schedule: Arc<Schedule>,
     pub(crate) router: Router,
     budget: ResendBudget,
+    probe_budget: ResendBudget,
     last_id: u64,
     calls: FxHashMap<u64, Box<Call<T>>>,
     timers: BTreeSet<(MonotonicTime, u64)>,
@@ -133,6 +134,7 @@ impl<T> Calls<T> {
             router: Router::new(schedule.clone()),
             schedule,
             budget: ResendBudget::new(work_scale),
+            probe_budget: ResendBudget::new(work_scale),
             last_id: first_id,
             calls: FxHashMap::default(),
             timers: BTreeSet::new(),
@@ -190,11 +192,12 @@ impl<T> Calls<T> {
     /// Reduces the budget to `work_share`. A saturated machine has one for each of its many workers.
     pub(crate) fn set_work_share(&mut self, work_share: f32) {
         self.budget.work_share = work_share;
+        self.probe_budget.work_share = work_share;
     }
 
     /// Returns whether the budget allows a hedge that is a call of its own.
     pub(crate) fn take_hedge_token(&mut self, now: MonotonicTime) -> bool {
-        self.take_token(now, true)
+        self.take_token(now, CallTraits { is_optional: true, ..CallTraits::default() })
     }
 
     pub(crate) fn handle_answer(
@@ -359,9 +362,7 @@ impl<T> Calls<T> {
             // A route outage silences the right satellite too, and the next guess may be its cause.
             let is_first_guess = call.attempt_count == 1
                 && matches!(context.resolve_target(target, 0), Resolution::Absent);
-            if (is_answering || is_first_guess)
-                && self.take_token(now, call.request.traits.is_optional)
-            {
+            if (is_answering || is_first_guess) && self.take_token(now, call.request.traits) {
                 self.send_attempt(context, id, call, target, holder);
             }
             if is_answering {
@@ -404,7 +405,7 @@ impl<T> Calls<T> {
         // A lease change is rare and makes the earlier attempts useless, so following it is free.
         let is_allowed = call.attempt_count == 0
             || holder.lease_number > call.highest_lease_number && reported.is_some()
-            || !is_holder_silent && self.take_token(now.monotonic, call.request.traits.is_optional);
+            || !is_holder_silent && self.take_token(now.monotonic, call.request.traits);
         if is_allowed {
             self.send_attempt(context, id, call, target, holder);
         } else {
@@ -453,15 +454,16 @@ impl<T> Calls<T> {
             && priority < Priority::Bulk
             && !traits.may_write_after_refusal
             && let Some(satellite) = self.router.find_backup(now, target, to.satellite)
-            && self.take_token(now, true)
+            && self.take_token(now, CallTraits { is_optional: true, ..traits })
         {
             let message = PeerMessage::BackupCall(to.satellite, caller, route, body);
             context.send_message(WorkerAddress { satellite, worker }, priority, &message);
         }
     }
 
-    fn take_token(&mut self, now: MonotonicTime, is_optional: bool) -> bool {
-        let has_token = self.budget.take_token(now, is_optional);
+    fn take_token(&mut self, now: MonotonicTime, traits: CallTraits) -> bool {
+        let budget = if traits.is_probe { &mut self.probe_budget } else { &mut self.budget };
+        let has_token = budget.take_token(now, traits.is_optional);
         self.statistics.resend_count += u64::from(has_token);
         self.statistics.postponed_resend_count += u64::from(!has_token);
         has_token

@@ -95,10 +95,14 @@ impl Fixture {
     }
 
     fn start_long_call(&mut self, is_write: bool, handler_time: Duration) -> u64 {
+        self.start_call_with(create_traits(is_write), handler_time)
+    }
+
+    fn start_call_with(&mut self, traits: CallTraits, handler_time: Duration) -> u64 {
         let request = NewCall {
             destination: Destination::Holder(self.target),
             body: Bytes::new(),
-            traits: create_traits(is_write),
+            traits,
             priority: Priority::Interactive,
             deadline: self.context.now.get().monotonic + TIMEOUT + handler_time,
             handler_time,
@@ -224,6 +228,16 @@ fn unanswered_calls_are_resent_only_within_the_budget() {
     fixture.run_to_end();
     assert!((10_000..12_200).contains(&fixture.list_destinations().len()));
     assert!(!fixture.calls.take_hedge_token(fixture.context.now.get().monotonic));
+}
+
+#[test]
+fn probes_leave_the_budget_to_other_calls() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    let traits = CallTraits { is_probe: true, ..CallTraits::default() };
+    (0..10_000).for_each(|_| _ = fixture.start_call_with(traits, Duration::ZERO));
+    fixture.run_to_end();
+    assert!((10_001..12_200).contains(&fixture.list_destinations().len()));
+    assert!(fixture.calls.take_hedge_token(fixture.context.now.get().monotonic));
 }
 
 #[test]

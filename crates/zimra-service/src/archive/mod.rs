@@ -59,6 +59,7 @@ pub(crate) struct WorkerState {
     repairing_partitions: RefCell<BTreeSet<PartitionId>>,
     replacement_lock: futures::lock::Mutex<()>,
     push_waiters: RefCell<prefetch::Waiters>,
+    silent_holders: RefCell<reader::SilentHolders>,
     batch_count: Cell<u64>,
     record_count: Cell<u64>,
     query_count: Cell<u64>,

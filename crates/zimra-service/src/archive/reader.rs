@@ -8,7 +8,9 @@ use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, Error, ErrorCode, PostKey, WorkerAddress};
+use zimra_protocol::{
+    CellId, Error, ErrorCode, MonotonicTime, PostKey, SatelliteId, WorkerAddress,
+};
 use zimra_social::streams::{Record, RecordId, RecordRange, StreamId, StreamKey};
 use zimra_social::{CellState, TypedRequest, define_requests};
 
@@ -26,6 +28,11 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 const HEDGED_READ_DURATION: Duration = Duration::from_millis(400);
 /// Even the third holder's call ends before the request does, so the user learns the cause.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
+/// A holder is asked last for this long after a timeout. An outage can use up the budget for hedges.
+const SILENCE_DURATION: Duration = Duration::from_secs(10);
+
+/// The time until which each satellite is asked last.
+pub(super) type SilentHolders = BTreeMap<SatelliteId, MonotonicTime>;
 
 /// The archived records that one read needs. As a call, it asks their cell which of them it has
 /// deleted.
@@ -208,7 +215,12 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
         service.schedule.estimate_delay(service.address.satellite, holder.satellite)
     };
     let mut holders = partition.list_holders(service);
-    holders.sort_by_key(estimate_delay);
+    let (silent_holders, now) =
+        (&service.archive.silent_holders, service.host.get_time().monotonic);
+    silent_holders.borrow_mut().retain(|_, end| now < *end);
+    holders.sort_by_key(|it| {
+        (silent_holders.borrow().contains_key(&it.satellite), estimate_delay(it))
+    });
     let [first_round_trip, second_round_trip, _] = holders.map(|it| 2 * estimate_delay(&it));
     let mut hedge_delay = (first_round_trip + HEDGE_MARGIN)
         .min(HEDGED_READ_DURATION.saturating_sub(second_round_trip))
@@ -223,6 +235,10 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
                     .sleep_for(reply_times.into_iter().fold(Duration::ZERO, Duration::max))
                     .await;
                 service.call_worker(holder, call.clone(), options).await
+            }
+            Err(error) if error.code == ErrorCode::OutcomeUnknown => {
+                silent_holders.borrow_mut().insert(holder.satellite, now + SILENCE_DURATION);
+                Err(error)
             }
             result => result,
         }

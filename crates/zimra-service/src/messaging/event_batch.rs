@@ -119,6 +119,11 @@ pub(super) async fn read_batch(
                     return Ok(EventBatch::from_position(StreamPosition(position)));
                 }
                 Box::pin(fetch_pages(service, reader, missing, &mut fetched)).await?;
+                if let Some(position) = subscription.position
+                    && fetched.pages.values().any(|it| matches!(it.0, ListedPage::Unreachable))
+                {
+                    probe_later_cells(service, reader, StreamPosition(position))?;
+                }
             }
             Err(Missing::Pass(start, pass)) => {
                 let batch = EventBatch::from_position(start);
@@ -129,6 +134,19 @@ pub(super) async fn read_batch(
             }
         }
     }
+}
+
+/// Probes the cells of all records after `position`, because an outage seldom affects only one.
+fn probe_later_cells(
+    service: &Service,
+    reader: AccountKey,
+    position: StreamPosition,
+) -> Result<(), Error> {
+    let state = service.host.read_cell(reader.cell)?;
+    let conversations =
+        state.messaging.inboxes.list_active_conversations(reader, position.get_last());
+    service.probe_cells(conversations.map(|it| it.get_home_cell()));
+    Ok(())
 }
 
 async fn fetch_pages(

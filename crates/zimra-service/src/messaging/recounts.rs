@@ -40,6 +40,9 @@ pub(super) async fn recount_rows(
     conversations: Vec<ConversationKey>,
 ) -> Result<(), Error> {
     let deadline = service.host.get_time().monotonic + MAX_DURATION;
+    if conversations.len() > MAX_CONCURRENT_STEPS {
+        service.probe_cells(conversations.iter().map(|it| it.get_home_cell()));
+    }
     let recounts = conversations.into_iter().map(|it| recount_row(service, reader, it, deadline));
     // A failure cancels no step in flight, so a slow cell's rows make progress too.
     let results: Vec<_> =
@@ -61,7 +64,7 @@ async fn recount_row(
             .messaging
             .inboxes
             .get_recount(reader, conversation);
-        let Some(sequences) = sequences else { break };
+        let Some(sequences) = sequences.filter(|_| !service.check_unreachable(cell)) else { break };
         if service.host.get_time().monotonic >= deadline {
             return Err(create_recount_error());
         }

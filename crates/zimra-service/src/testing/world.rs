@@ -278,6 +278,9 @@ impl World {
         let old_holder = std::mem::replace(&mut entry.holder, new_holder);
         entry.lease_number += 1;
         drop(cells);
+        if !self.get_satellite(old_holder.satellite).is_reachable.get() {
+            self.get_service(old_holder).handle_lease_lost();
+        }
         self.released_cell.set(Some(cell));
         self.get_service(old_holder).handle_lease_released(cell, drain_duration);
         self.released_cell.set(None);

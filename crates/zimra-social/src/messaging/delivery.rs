@@ -248,37 +248,19 @@ pub(super) fn deliver_topic(
     now: Timestamp,
     effects: &mut Effects,
 ) {
-    let Messaging { conversations, inboxes, peer_names, .. } = &mut state.messaging;
+    let conversations = &state.messaging.conversations;
     let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
     let excluded_sequence = matches!(topic, Topic::GroupChange(..)).then_some(sequence);
-    let mut has_remote_recipient = false;
+    let (mut recipients, mut has_remote_recipient) = (SmallVec::new(), false);
     topic.visit_recipients(conversations, sequence, None, |(account, spans)| {
         if account.cell != state.cell {
             has_remote_recipient = true;
-        } else if let Some(recipient) = state.accounts.get(account.index) {
+        } else {
             let spans = exclude_gaps(spans, &state.streams.gaps, update.conversation);
-            let changes = inboxes.merge_update(
-                account,
-                &spans,
-                &update,
-                excluded_sequence.as_slice(),
-                state.clock,
-                effects,
-            );
-            if changes.has_joined && recipient.is_deleted() {
-                let key = (account.index, update.conversation);
-                state.erasures.restart_erasure(key, state.clock.get_rules(), effects);
-            }
-            handle_row_changes(
-                account,
-                changes,
-                peer_names,
-                &mut state.outbox,
-                &state.publishing,
-                state.clock.get_rules(),
-            );
+            recipients.push((account.index, spans));
         }
     });
+    apply_notice(state, &Notice { update, recipients }, excluded_sequence.as_slice(), effects);
     if has_remote_recipient {
         state.outbox.publish_topic(outbox::Topic::Messaging(topic), sequence);
         let is_indexed =

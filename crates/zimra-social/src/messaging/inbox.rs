@@ -81,6 +81,17 @@ impl Inboxes {
         keys.chain(self.evictions.list_keys(owner.index)).map(move |key| key.to_conversation(owner))
     }
 
+    /// Lists the conversations of `owner` whose `activity_position` is above `position`.
+    pub fn list_active_conversations(
+        &self,
+        owner: AccountKey,
+        position: u64,
+    ) -> impl Iterator<Item = ConversationKey> {
+        let rows = self.get_inbox(owner).rows.iter();
+        let rows = rows.filter(move |row| row.activity_position > position);
+        rows.map(move |row| row.key.to_conversation(owner))
+    }
+
     /// Returns the row of a conversation, once this cell knows that `owner` joined it.
     pub fn get_row(&self, owner: AccountKey, conversation: ConversationKey) -> Option<&Row> {
         Some(&self.get_inbox(owner).rows[self.find_row(owner, conversation)?])

@@ -523,3 +523,18 @@ fn read_passes_a_silent_holder_early_only_within_the_hedge_budget() {
     cluster.empty_hedge_budget();
     assert!(measure_slowest_read() >= Duration::from_secs(1));
 }
+
+#[test]
+fn reads_without_a_hedge_wait_for_a_silent_holder_once() {
+    for indexes in [[0, 1], [0, 2], [1, 2]] {
+        let cluster = create_cluster();
+        let chat = Chat::new(&cluster);
+        chat.archive_texts(&["first"]);
+        cluster.empty_hedge_budget();
+        chat.set_reachable_holders(&indexes);
+        chat.read_history().unwrap();
+        let start = cluster.get_time().monotonic;
+        assert_eq!(chat.read_history().unwrap(), "first");
+        assert!(cluster.get_time().monotonic - start < Duration::from_millis(600));
+    }
+}

@@ -310,6 +310,24 @@ fn stream_finds_many_unreachable_cells_within_a_few_timeouts() {
 }
 
 #[test]
+fn stream_finds_the_unreachable_cells_of_many_new_groups_within_a_few_timeouts() {
+    let cluster = create_cluster();
+    let mut fixture = Fixture::new(&cluster, 89);
+    for (index, (creator, group)) in (0..).zip(&mut fixture.groups) {
+        cluster.move_lease_to(creator.key.cell, SatelliteId(index / 88));
+        *group = creator.create_conversation(&[fixture.reader], Some("New")).unwrap();
+        (0..60).for_each(|_| drop(creator.send_text(*group, "hello").unwrap()));
+    }
+    cluster.advance_time(DELIVERY_TIME);
+    cluster.move_lease_to(fixture.reader.key.cell, SatelliteId(20));
+    fixture.set_reachable(0, false);
+    let stream = fixture.reader.subscribe(Some(fixture.cursor));
+    cluster.advance_time(10 * DELIVERY_TIME);
+    let messages = fixture.identify_messages(&stream.take_events());
+    assert_eq!(messages.last(), Some(&(88, 60)));
+}
+
+#[test]
 fn stream_without_a_cursor_starts_despite_an_unresolved_send() {
     let cluster = create_cluster();
     let fixture = Fixture::new(&cluster, 3);
@@ -334,7 +352,6 @@ fn group_lists_a_member_of_an_unreachable_cell_without_its_names() {
 }
 
 #[test]
-#[should_panic(expected = "the recount of 64 rows failed the whole list")]
 fn list_that_allows_unresolved_rows_is_answered_despite_many_recounts_in_unreachable_cells() {
     // The first count is the control.
     for group_count in [11, 64] {
@@ -366,7 +383,6 @@ fn list_that_allows_unresolved_rows_is_answered_despite_many_recounts_in_unreach
 }
 
 #[test]
-#[should_panic(expected = "the returning holder omits the handle of a reachable cell")]
 fn holder_that_returns_from_a_cutoff_lists_the_names_of_reachable_cells() {
     let cluster = create_cluster();
     let (reader, member, conversation_id) = create_far_group(&cluster);
