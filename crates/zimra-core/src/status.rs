@@ -2,6 +2,7 @@
 
 use zimra_protocol::admin::{ReplicaFilter, ReplicaStatus};
 use zimra_protocol::{GroupId, WorkClass};
+use zimra_replication::Role;
 use zimra_service::Service;
 
 use crate::caller::CallSender;
@@ -62,6 +63,7 @@ impl Status<'_> {
             lease_number: status.lease_number,
             holder: status.holder,
             is_serving,
+            is_voter: matches!(status.role, Role::Holder | Role::Follower | Role::Candidate),
             last_position: status.last_position,
             voters: status.voters,
             learners: status.learners,

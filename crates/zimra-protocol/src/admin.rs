@@ -160,6 +160,8 @@ pub struct ReplicaStatus {
     pub holder: Option<SatelliteId>,
     /// Whether this replica holds the lease and answers requests.
     pub is_serving: bool,
+    /// Whether the replica's own log names it as a voter. A restarted replica is a new member.
+    pub is_voter: bool,
     /// The lease number and index of the last log entry; `None` while the replica has no state.
     pub last_position: Option<(LeaseNumber, u64)>,
     /// The voters.

@@ -40,8 +40,8 @@ pub struct ClusterStatus {
     pub unavailable: Vec<GroupStatus>,
     /// The directory shards that may lack cells, and the served cells that the directory does not name.
     pub unregistered: Vec<GroupName>,
-    /// The served groups with fewer than three reachable voters, or with those on fewer than
-    /// `required_host_count` hosts.
+    /// The served groups with an unreachable voter, with fewer than three, or with those on fewer
+    /// than `required_host_count` hosts.
     pub under_replicated: Vec<GroupStatus>,
     /// The number of hosts over which a group's voters can be spread, which is at most three.
     pub required_host_count: usize,
@@ -155,17 +155,20 @@ impl AdminClient {
         hosts.len().clamp(QUORUM_SIZE.min(self.cluster.config.hosts.len() - 1), COPY_COUNT)
     }
 
-    /// Summarizes all groups, and asks again about those without a holder.
+    /// Summarizes all groups, and asks again about those that may have been reported in mid-change.
     async fn collect_groups(&self, reports: &Reports) -> Vec<GroupStatus> {
         let schedule = &self.cluster.schedule;
         let mut groups = summarize_groups(reports, schedule);
         self.add_missing_groups(reports, &mut groups);
+        let has_answered = |satellite: &SatelliteId| matches!(reports.get(satellite), Some(Ok(_)));
+        let needs_recheck =
+            |it: &GroupStatus| !it.is_available() || it.unreachable.iter().any(has_answered);
         for _ in 0..RECHECK_COUNT {
             let mut satellites = BTreeSet::new();
-            for group in groups.values().filter(|group| !group.is_available()) {
+            for group in groups.values().filter(|group| needs_recheck(group)) {
                 satellites.extend(group.voters.iter().chain(&group.learners));
             }
-            satellites.retain(|satellite| matches!(reports.get(satellite), Some(Ok(_))));
+            satellites.retain(has_answered);
             if satellites.is_empty() {
                 break;
             }
@@ -174,8 +177,10 @@ impl AdminClient {
                 self.fetch_reports(Vec::from_iter(satellites), ReplicaFilter::All).await;
             let failures = reports.iter().filter(|(_, report)| report.is_err());
             rechecked.extend(failures.map(|(id, report)| (*id, report.clone())));
-            let rechecked = summarize_groups(&rechecked, schedule).into_iter();
-            groups.extend(rechecked.filter(|(_, group)| group.is_available()));
+            let mut rechecked = summarize_groups(&rechecked, schedule);
+            rechecked
+                .retain(|name, it| it.is_available() && groups.get(name).is_none_or(needs_recheck));
+            groups.extend(rechecked);
         }
         groups.into_values().collect()
     }

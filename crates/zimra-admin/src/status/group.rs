@@ -57,7 +57,7 @@ pub struct GroupStatus {
     pub voters: Vec<SatelliteId>,
     /// The replicas that are being staged.
     pub learners: Vec<SatelliteId>,
-    /// The voters that do not answer the other replicas or the operator.
+    /// The voters that do not answer the other replicas or the operator, or have not rejoined.
     pub unreachable: Vec<SatelliteId>,
     /// The number of hosts that have a reachable voter.
     pub host_count: usize,
@@ -74,11 +74,12 @@ impl GroupStatus {
         self.holder.is_some() && self.voters.len() >= QUORUM_SIZE
     }
 
-    /// Returns whether the group has fewer than three reachable voters, or has them on fewer than
-    /// `required_host_count` hosts.
+    /// Returns whether the group has an unreachable voter, fewer than three voters, or has them on
+    /// fewer than `required_host_count` hosts. During a change of voters, each set needs its three.
     pub fn lacks_copies(&self, required_host_count: usize) -> bool {
-        let reachable = self.voters.iter().filter(|voter| !self.unreachable.contains(voter));
-        reachable.count() < COPY_COUNT || self.host_count < required_host_count
+        self.voters.iter().any(|voter| self.unreachable.contains(voter))
+            || self.voters.len() < COPY_COUNT
+            || self.host_count < required_host_count
     }
 
     /// Describes a group that none of its `voters` reported.
@@ -110,13 +111,18 @@ impl GroupStatus {
             _ => Vec::new(),
         };
         let awaited = awaited.into_iter().filter(|id| !replica.voters.contains(id));
-        let unresponsive_voters =
-            replica.voters.iter().filter(|voter| matches!(reports.get(voter), Some(Err(_))));
+        // What a holder knows of a voter can be older than that satellite's restart.
+        let is_group_voter = |it: &ReplicaStatus| it.group == replica.group && it.is_voter;
+        let missing_voters = replica.voters.iter().filter(|voter| match reports.get(voter) {
+            Some(Ok(status)) => replica.is_serving && !status.replicas.iter().any(is_group_voter),
+            Some(Err(_)) => true,
+            None => false,
+        });
         // A holder suspects a draining voter, so that it gets no lease. It is still a replica.
         let suspected = (replica.unreachable.iter().copied())
             .filter(|voter| !is_draining_follower(*voter, replica, reports));
         let mut unreachable: Vec<_> =
-            unresponsive_voters.copied().chain(suspected).chain(awaited).collect();
+            missing_voters.copied().chain(suspected).chain(awaited).collect();
         unreachable.sort_unstable();
         unreachable.dedup();
         let reachable = replica.voters.iter().filter(|voter| !unreachable.contains(voter));
@@ -168,6 +174,7 @@ pub(super) fn summarize_groups(
 #[cfg(test)]
 mod tests {
     use zimra_orbit::ScheduleParameters;
+    use zimra_protocol::ErrorCode;
     use zimra_protocol::admin::NodeStatus;
 
     use super::*;
@@ -176,14 +183,15 @@ mod tests {
         Schedule::new(ScheduleParameters { host_count: 3, ..Default::default() }).unwrap()
     }
 
-    /// Summarizes directory shard 0, which the first of `voters` serves. It suspects the `draining`.
-    fn summarize_shard(voters: &[SatelliteId], draining: &[SatelliteId]) -> GroupStatus {
+    /// Reports directory shard 0, which the first of `voters` serves. It suspects the `draining`.
+    fn create_reports(voters: &[SatelliteId], draining: &[SatelliteId]) -> Reports {
         let create_report = |&satellite: &SatelliteId| {
             let replica = ReplicaStatus {
                 group: GroupId::Directory(0),
                 lease_number: 2,
                 holder: Some(voters[0]),
                 is_serving: satellite == voters[0],
+                is_voter: true,
                 last_position: Some((2, 1)),
                 voters: voters.to_vec(),
                 learners: Vec::new(),
@@ -203,8 +211,37 @@ mod tests {
             };
             (satellite, Ok(status))
         };
-        let reports = voters.iter().map(create_report).collect();
-        summarize_groups(&reports, &create_schedule()).into_values().next().unwrap()
+        voters.iter().map(create_report).collect()
+    }
+
+    fn summarize_reports(reports: &Reports) -> GroupStatus {
+        summarize_groups(reports, &create_schedule()).into_values().next().unwrap()
+    }
+
+    fn summarize_shard(voters: &[SatelliteId], draining: &[SatelliteId]) -> GroupStatus {
+        summarize_reports(&create_reports(voters, draining))
+    }
+
+    #[test]
+    fn restarted_voter_is_no_copy_although_its_holder_has_not_noticed() {
+        let voters = create_schedule().get_directory_satellites(0);
+        for is_disk_empty in [false, true] {
+            let mut reports = create_reports(&voters, &[]);
+            let replicas = &mut reports.get_mut(&voters[2]).unwrap().as_mut().unwrap().replicas;
+            replicas[0].is_voter = false;
+            replicas.retain(|_| !is_disk_empty);
+            let group = summarize_reports(&reports);
+            assert_eq!(group.unreachable, voters[2..]);
+            assert!(group.lacks_copies(1));
+        }
+    }
+
+    #[test]
+    fn fourth_voter_of_a_change_does_not_make_up_for_an_unreachable_one() {
+        let voters = [0, 1, 2, 3].map(SatelliteId);
+        let mut reports = create_reports(&voters, &[]);
+        reports.insert(voters[1], Err(ErrorCode::Unavailable.into()));
+        assert!(summarize_reports(&reports).lacks_copies(1));
     }
 
     #[test]
