@@ -19,7 +19,7 @@ use crate::handlers::Handlers;
 use crate::scheduler::Scheduler;
 use crate::unreachable_targets::UnreachableTargets;
 use crate::wire::{CallTraits, HolderCall, PeerMessage, Reply, Resolution, Target};
-use crate::worker::Worker;
+use crate::worker::{TaskTicket, Worker};
 
 pub(crate) struct CallSender {
     worker: Rc<Worker>,
@@ -85,9 +85,19 @@ impl CallSender {
         options: CallOptions,
     ) -> Result<Reply, Error> {
         let deadline = self.compute_deadline(options);
-        let lease_number = self.calls.borrow().router.get_lease_number(target);
+        // Another holder trusts this one's checks of the token and the blocks, which a replaced
+        // holder makes on an old state.
+        if let Some(TaskTicket { ticket, is_client_write: true }) = self.worker.get_task_ticket()
+            && !(target == ticket.group.into() && self.is_local(target))
+        {
+            let confirmation = Box::pin(self.groups.confirm_ticket(ticket));
+            let is_confirmed = self.worker.timers.run_until(deadline, confirmation).await;
+            if !is_confirmed.ok_or(ErrorCode::OutcomeUnknown)? {
+                return Err(ErrorCode::NotHolder.into());
+            }
+        }
         // A call that runs locally needs neither an id nor an encoding.
-        let is_local = matches!(self.resolve_target(target, lease_number), Resolution::Local(_));
+        let is_local = self.is_local(target);
         if is_local {
             let handler = pin!(self.handlers.execute_call(target, call));
             let result = self.worker.run_with_deadline(deadline, handler).await;
@@ -124,6 +134,11 @@ impl CallSender {
     /// Returns whether a call to `target` has timed out, and none has been answered since.
     pub(crate) fn is_unreachable(&self, target: Target) -> bool {
         self.unreachable_targets.borrow().contains(target)
+    }
+
+    fn is_local(&self, target: Target) -> bool {
+        let lease_number = self.calls.borrow().router.get_lease_number(target);
+        matches!(self.resolve_target(target, lease_number), Resolution::Local(_))
     }
 
     fn compute_deadline(&self, options: CallOptions) -> MonotonicTime {

@@ -12,8 +12,8 @@ use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryState};
 use crate::group_state::GroupState;
 use crate::groups::Groups;
 use crate::proposals::ProposalResult;
-use crate::wire::{HolderCall, Reply, Target};
-use crate::worker::Worker;
+use crate::wire::{CallTraits, HolderCall, Reply, Target};
+use crate::worker::{TaskTicket, Worker};
 
 pub(crate) struct Handlers {
     worker: Rc<Worker>,
@@ -55,8 +55,14 @@ impl Handlers {
     ) -> Result<Reply, Error> {
         let ticket = self.groups.create_ticket(target).ok_or(ErrorCode::NotHolder)?;
         let handler = pin!(self.run_handler(target, call));
-        let confirmation =
-            async { call.get_traits().is_read && self.groups.confirm_ticket(ticket).await };
+        // The ticket of the calling request covers a call to its own group.
+        if self.worker.get_task_ticket().is_some_and(|outer| outer.ticket.group == ticket.group) {
+            return handler.await;
+        }
+        let CallTraits { is_read, request_class, .. } = call.get_traits();
+        let is_client_write = request_class.is_some() && !is_read;
+        let handler = self.worker.run_with_ticket(TaskTicket { ticket, is_client_write }, handler);
+        let confirmation = async { is_read && self.groups.confirm_ticket(ticket).await };
         let (result, is_confirmed) = join(handler, confirmation).await;
         let reveals_nothing =
             |error: &Error| error.code == ErrorCode::NotHolder || error.code.is_retryable();

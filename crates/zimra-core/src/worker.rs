@@ -16,6 +16,7 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
+use zimra_replication::ReadTicket;
 use zimra_service::Permit;
 
 use crate::io::ConnectionId;
@@ -40,7 +41,15 @@ pub(crate) struct Worker {
     task_deadline: Cell<MonotonicTime>,
     /// The permit of the client request that the running task serves.
     task_permit: Cell<Option<Permit>>,
+    task_ticket: Cell<Option<TaskTicket>>,
     spawner: LocalSpawner,
+}
+
+/// The ticket of the call that the running task executes.
+#[derive(Clone, Copy)]
+pub(crate) struct TaskTicket {
+    pub(crate) ticket: ReadTicket,
+    pub(crate) is_client_write: bool,
 }
 
 /// Cancels its task when dropped.
@@ -72,6 +81,7 @@ impl Worker {
             outgoing: RefCell::default(),
             task_deadline: Cell::new(MonotonicTime::NEVER),
             task_permit: Cell::default(),
+            task_ticket: Cell::default(),
             spawner,
         }
     }
@@ -118,6 +128,24 @@ impl Worker {
 
     pub(crate) fn take_task_permit(&self) -> Option<Permit> {
         self.task_permit.take()
+    }
+
+    /// Runs `work`, in which [`Self::get_task_ticket`] returns `ticket`.
+    pub(crate) fn run_with_ticket<F: Future + Unpin>(
+        &self,
+        ticket: TaskTicket,
+        mut work: F,
+    ) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            let outer_ticket = self.task_ticket.replace(Some(ticket));
+            let poll = Pin::new(&mut work).poll(context);
+            self.task_ticket.set(outer_ticket);
+            poll
+        })
+    }
+
+    pub(crate) fn get_task_ticket(&self) -> Option<TaskTicket> {
+        self.task_ticket.get()
     }
 
     /// Returns the worker of `satellite` that carries the same groups as this one.

@@ -8,7 +8,8 @@
 //! - A quorum answers a later request with the epochs under which its replicas follow this leader.
 //!   Those promises were then uninterrupted, so none of the replicas had voted (see `promises.rs`).
 //!
-//! One request serves all groups that share the peer.
+//! One request serves all groups that share the peer. A transfer carries a last one, so that a
+//! planned handoff repeats no read.
 
 use std::time::Duration;
 

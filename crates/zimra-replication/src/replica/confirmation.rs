@@ -5,9 +5,24 @@ use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 use super::progress::Progress;
 use super::{Replica, RoleState};
 use crate::context::Context;
-use crate::message::Message;
+use crate::log::Term;
+use crate::message::{Epoch, Message};
 use crate::peers::Peers;
 use crate::{Defect, ReadTicket};
+
+/// What confirms the tickets of a lease after its transfer. Its two parties are a quorum.
+pub(super) struct TransferredLease {
+    term: Term,
+    successor: SatelliteId,
+    /// The epoch of the promise under which the successor followed this lease.
+    epoch: Option<Epoch>,
+}
+
+impl TransferredLease {
+    fn get_confirmed_id(&self, peers: &Peers) -> Option<u64> {
+        peers.get(self.successor)?.confirmation.get_answered_id(self.epoch?)
+    }
+}
 
 impl<M: StateMachine> Replica<M> {
     pub(crate) fn create_ticket(&self, id: u64) -> Option<ReadTicket> {
@@ -22,6 +37,11 @@ impl<M: StateMachine> Replica<M> {
             || Defect::ReadWithoutConfirmation.is_enabled()
         {
             return Some(true);
+        }
+        if let Some(lease) = self.transferred_lease.as_ref().filter(|it| it.term == ticket.term) {
+            let is_confirmed = lease.get_confirmed_id(peers) > Some(ticket.id);
+            let is_awaited = matches!(self.role, RoleState::Transferring { .. });
+            return (is_confirmed || !is_awaited).then_some(is_confirmed);
         }
         let (RoleState::Leader(leader), true) = (&self.role, self.term == ticket.term) else {
             return Some(false);
@@ -54,6 +74,25 @@ impl<M: StateMachine> Replica<M> {
         let others = voters.filter(|&satellite| satellite != self.member.satellite);
         others.map(|satellite| send_due_request(context, satellite, ticket)).min()
     }
+
+    /// Asks `successor` to confirm all tickets of this lease, just before its transfer.
+    pub(super) fn request_last_confirmation(
+        &mut self,
+        context: &mut Context<M>,
+        successor: SatelliteId,
+        epoch: Option<Epoch>,
+    ) {
+        self.transferred_lease = Some(TransferredLease { term: self.term, successor, epoch });
+        send_request(context, successor);
+    }
+}
+
+fn send_request<M: StateMachine>(context: &mut Context<M>, to: SatelliteId) {
+    let (now, id) = (context.now, context.allocate_id());
+    let peer = context.peers.get_or_add(to);
+    let timeout = peer.get_round_trip() + context.config.hedge_delay.unwrap_or_default();
+    peer.confirmation.record_request(now, id, timeout);
+    context.outbox.send(to, &Message::ConfirmationRequest { id });
 }
 
 /// Sends the request for `ticket` if it is due, and returns when the next one is.
@@ -62,12 +101,9 @@ fn send_due_request<M: StateMachine>(
     to: SatelliteId,
     ticket: ReadTicket,
 ) -> MonotonicTime {
-    let (now, id) = (context.now, context.allocate_id());
-    let peer = context.peers.get_or_add(to);
-    if peer.confirmation.get_request_time(now, ticket) <= now {
-        let timeout = peer.get_round_trip() + context.config.hedge_delay.unwrap_or_default();
-        peer.confirmation.record_request(now, id, timeout);
-        context.outbox.send(to, &Message::ConfirmationRequest { id });
+    let now = context.now;
+    if context.peers.get_or_add(to).confirmation.get_request_time(now, ticket) <= now {
+        send_request(context, to);
     }
-    peer.confirmation.get_request_time(now, ticket)
+    context.peers.get_or_add(to).confirmation.get_request_time(now, ticket)
 }

@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 pub(crate) use self::arbiters::select_arbiters;
+use self::confirmation::TransferredLease;
 use self::election::Election;
 use self::install::Installation;
 use self::leader::Leader;
@@ -67,8 +68,8 @@ pub(crate) struct Replica<M> {
     is_from_disk: bool,
     /// The highest term whose leader is known to have resigned.
     resigned_term: Term,
-    /// Whether this replica has ever transferred the lease.
-    has_transferred: bool,
+    /// The last lease that this replica has transferred.
+    transferred_lease: Option<TransferredLease>,
     role: RoleState,
     /// When a leader last sent entries, or the replica last changed its role.
     contacted_at: MonotonicTime,
@@ -108,7 +109,7 @@ impl<M: StateMachine> Replica<M> {
             skipped_term: term + MAX_UNSYNCED_TERM_COUNT,
             is_from_disk: false,
             resigned_term: 0,
-            has_transferred: false,
+            transferred_lease: None,
             role: RoleState::Leaderless(Election::new(context.now)),
             contacted_at: context.now,
             log: Log::new(Position::default(), Membership::default()),
@@ -413,7 +414,7 @@ impl<M: StateMachine> Replica<M> {
                     if is_leader || proposal.is_some() {
                         let stored_on = self.stored_on.clone();
                         context.emit(Event::Applied { group, proposal, output, stored_on });
-                    } else if self.has_transferred {
+                    } else if self.transferred_lease.is_some() {
                         context.emit(Event::AppliedAfterTransfer { group, output });
                     }
                 }

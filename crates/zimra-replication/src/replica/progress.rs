@@ -58,7 +58,7 @@ pub(super) struct Progress {
     mode: Mode,
     round: u32,
     /// The epoch of the promise under which `replica` follows this leader.
-    epoch: Option<Epoch>,
+    pub(super) epoch: Option<Epoch>,
     /// The end of the promise in the transfer, if `replica` was the previous leader.
     transfer_promise_expires_at: MonotonicTime,
     /// The priority of its entries and probes. They yield to other traffic unless a commit or a

@@ -44,10 +44,10 @@ impl<M: StateMachine> Replica<M> {
                 promised_at,
                 followers: self.list_followers().collect(),
             };
+            self.request_last_confirmation(context, to, progress.epoch);
             self.retransmit_tail(context, to);
             context.outbox.send_to_group(to, self.group, GroupMessage::Transfer(transfer));
             let expires_at = context.now + context.config.election_timeout;
-            self.has_transferred = true;
             self.set_role(context, RoleState::Transferring { successor: to, expires_at });
             self.raise_term(context, self.term + 1);
         }

@@ -1,6 +1,6 @@
 //! A read is confirmed only if its lease was the newest when it began.
 
-use super::harness::{Cluster, GROUP, from_ms};
+use super::harness::{Cluster, GROUP, build_placement, from_ms};
 use crate::ReadTicket;
 
 fn create_ticket(cluster: &mut Cluster) -> ReadTicket {
@@ -57,4 +57,14 @@ fn either_follower_confirms_a_ticket_while_the_other_is_down() {
             cluster.crash(follower);
         }
     }
+}
+
+#[test]
+fn transfer_confirms_the_tickets_of_its_lease() {
+    let mut cluster = Cluster::start();
+    cluster.run_for(from_ms(1000));
+    let ticket = create_ticket(&mut cluster);
+    cluster.set_placement(build_placement(1, [0, 1, 2], &[]));
+    cluster.wait_until(from_ms(1000), |cluster| cluster.is_readable(1));
+    assert_eq!(confirm_ticket(&mut cluster, ticket, 1000), Some(true));
 }

@@ -14,6 +14,12 @@ use crate::cluster::{Cluster, Condition, Hardware, NetworkQuality};
 use crate::random::Random;
 
 const FAULT_DURATION: Duration = Duration::from_secs(10);
+pub(super) const HARDWARE: Hardware = Hardware {
+    max_turn_delay_us: 50,
+    max_sync_delay_us: 200,
+    max_clock_drift_ppm: 0,
+    pause_stops_clock: false,
+};
 
 /// Returns a cluster without cells, whose directory has a holder.
 pub(super) fn start_cluster() -> Cluster {
@@ -21,12 +27,10 @@ pub(super) fn start_cluster() -> Cluster {
 }
 
 pub(super) fn start_cluster_with(config: ClusterConfig) -> Cluster {
-    let hardware = Hardware {
-        max_turn_delay_us: 50,
-        max_sync_delay_us: 200,
-        max_clock_drift_ppm: 0,
-        pause_stops_clock: false,
-    };
+    start_cluster_on(config, HARDWARE)
+}
+
+pub(super) fn start_cluster_on(config: ClusterConfig, hardware: Hardware) -> Cluster {
     let config = ClusterConfig { directory_shard_count: 1, ..config };
     let mut cluster =
         Cluster::new(config.into(), hardware, NetworkQuality::default(), Random::new(0));
