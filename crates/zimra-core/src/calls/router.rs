@@ -145,9 +145,14 @@ impl Router {
         // replicas, which only a whole pass of failed guesses suggests. Each substitute that
         // declines them too says so, which moves the search on.
         let voters = &entry.candidates[..3];
+        let are_voters_silent = !voters.iter().any(is_responsive);
         if let (Target::Cell(cell), 1..) = (target, guess_count)
-            && (!voters.iter().any(is_responsive) || guess_count / GUESS_ORDER.len() % 2 == 1)
+            && (are_voters_silent || guess_count / GUESS_ORDER.len() % 2 == 1)
         {
+            // It may have been the caller that was cut off.
+            if are_voters_silent && guess_count.is_multiple_of(3) {
+                return voters[(guess_count / 3 - 1) % voters.len()];
+            }
             let is_usable = |satellite| {
                 !voters.contains(&satellite) && self.peers.is_usable(now.monotonic, satellite)
             };
@@ -231,6 +236,17 @@ mod tests {
         for tenure in &tenures[1..] {
             assert_eq!(guesses.guess_next(&mut router, now, target), tenure.owner);
         }
+    }
+
+    #[test]
+    fn voters_that_timed_out_during_a_cutoff_of_the_caller_are_tried_again() {
+        let (mut router, target, tenures) = create_router();
+        let (now, mut guesses) = (create_time(tenures[0].start), Guesses::default());
+        for tenure in &tenures {
+            router.peers.record_timeout(now.monotonic, tenure.owner, MonotonicTime(0));
+        }
+        let guesses = [(); 10].map(|()| guesses.guess_next(&mut router, now, target));
+        assert!(tenures.iter().all(|tenure| guesses.contains(&tenure.owner)), "{guesses:?}");
     }
 
     #[test]
