@@ -22,6 +22,7 @@
 //! arbiters keep that term for the voters that it gave up: `arbiters.rs`.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -32,7 +33,7 @@ use super::witnesses::{WitnessQuorum, Witnesses};
 use super::{Replica, RoleState};
 use crate::Defect;
 use crate::context::Context;
-use crate::log::{MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
+use crate::log::{Entry, MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Membership, ReplicaId};
 use crate::message::{Commit, GroupMessage, VoteKind, VoteRequest, VoteResponse};
 use crate::recovery_term::{compute_recovery_term, count_recoveries, shows_missed_recovery};
@@ -41,6 +42,9 @@ use crate::tombstones::History;
 /// The least delay before the second attempt. It doubles up to `MAX_RETRY_DOUBLING_COUNT` times.
 const RETRY_DELAY: Duration = Duration::from_millis(75);
 const MAX_RETRY_DOUBLING_COUNT: u32 = 3;
+
+/// The position of a fixed group's first entry. No election has so low a term.
+const INITIAL_POSITION: Position = Position { term: 1, index: 1 };
 
 pub(super) struct Election {
     next_attempt_at: MonotonicTime,
@@ -101,6 +105,15 @@ impl<M: StateMachine> Replica<M> {
         if may_precede_sync { previous_batch_number } else { self.storage.term_batch_number }
     }
 
+    /// Writes a fixed group's first entry before a vote in its first election. That election is
+    /// unanimous, so afterwards only a bad disk has an empty log.
+    fn write_initial_entry(&mut self, context: &mut Context<M>) {
+        if self.state.is_some() && self.log.get_last().index == 0 {
+            self.log.push(Entry { term: INITIAL_POSITION.term, payload: Payload::Empty });
+            self.write_entries(context);
+        }
+    }
+
     /// Returns the position that a candidate's log must reach.
     ///
     /// A replica outside its own membership never campaigns, so it would block recovery for ever if
@@ -137,13 +150,16 @@ impl<M: StateMachine> Replica<M> {
                 }
             }
             RoleState::Leader(leader) => {
-                let lost_voters = self.log.get_membership().iter().filter(|voter| {
+                // An election may still count the committed voters.
+                let committed = self.log.get_membership_at(self.commit.index);
+                let voters = self.log.get_membership().iter().chain(committed.iter());
+                let lost_voters = voters.filter(|voter| {
                     let progress = leader.find_progress(voter.satellite);
                     progress.is_some_and(|progress| {
                         progress.may_have_lost_replica(&context.peers, voter.replica)
                     })
                 });
-                lost_voters.map(|voter| voter.satellite).collect()
+                Vec::from_iter(BTreeSet::from_iter(lost_voters.map(|voter| voter.satellite)))
             }
             _ => Vec::new(),
         }
@@ -314,7 +330,12 @@ impl<M: StateMachine> Replica<M> {
                 VoteKind::Vote(term) => self.decide_vote(context, term, &request),
             };
         let batch_number = match request.kind {
-            VoteKind::Vote(term) if is_granted => self.record_vote(context, term),
+            VoteKind::Vote(term) if is_granted => {
+                if request.last == INITIAL_POSITION {
+                    self.write_initial_entry(context);
+                }
+                self.record_vote(context, term)
+            }
             _ => self.storage.term_batch_number,
         };
         let response = self.build_vote_response(request.kind, is_granted);
@@ -457,6 +478,7 @@ impl<M: StateMachine> Replica<M> {
     fn request_votes(&mut self, context: &mut Context<M>, min_term: Term) {
         // A resigned leader may have named a successor for the next term in its lease hints.
         let term = min_term.max(self.get_min_vote_term()).max(self.resigned_term + 2);
+        self.write_initial_entry(context);
         let batch_number = self.record_vote(context, term);
         let kind = VoteKind::Vote(term);
         let [pre_votes, votes] = [VoteKind::PreVote, kind].map(|kind| {

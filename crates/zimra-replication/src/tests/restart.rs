@@ -430,3 +430,30 @@ fn loss_of_both_copies_of_a_write_is_detected() {
     let is_safe = count_losses_of_two_old_disks(0).is_none_or(|count| count == 0);
     assert!(is_safe, "the group serves without an acknowledged write");
 }
+
+/// Restarts node 2, crashes the holder when `wait` returns, and checks the failover.
+fn assert_failover_after_restart(wait: impl FnOnce(&mut Cluster)) {
+    let mut cluster = Cluster::start();
+    cluster.restart(2);
+    wait(&mut cluster);
+    cluster.isolate(0);
+    cluster.crash(0);
+    let has_holder = cluster.run_until(from_ms(2000), |it| it.find_readable().is_some());
+    assert!(has_holder, "the group waits for its holder");
+}
+
+#[test]
+fn holder_lists_a_restarted_voter_until_a_failover_is_possible() {
+    let is_waiting = |cluster: &Cluster| !cluster.get_status(0).unwrap().waiting_for.is_empty();
+    assert_failover_after_restart(|cluster| {
+        cluster.wait_until(from_ms(1000), is_waiting);
+        cluster.wait_until(from_ms(1000), |cluster| !is_waiting(cluster));
+    });
+}
+
+/// The restarted voter may have an old disk, and then only the holder has the last write.
+#[test]
+#[should_panic(expected = "the group waits for its holder")]
+fn group_fails_over_before_a_restarted_voter_has_rejoined() {
+    assert_failover_after_restart(|_| {});
+}

@@ -287,7 +287,6 @@ fn host_restored_with_two_voters_waits_for_the_hosts_of_the_current_voters() {
 }
 
 #[test]
-#[should_panic(expected = "the shard waits for a forced recovery")]
 fn shard_recovers_from_one_bad_disk_beside_a_voter_without_its_first_entry() {
     let mut cluster = Cluster::new(4, Config::default(), 1);
     cluster.is_fixed = true;
