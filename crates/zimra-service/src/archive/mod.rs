@@ -40,7 +40,7 @@ pub(crate) use capacity::{check_append_capacity, check_write_capacity};
 pub(crate) use holder::Holder;
 pub(crate) use lost_records::replace_lost_records;
 pub use memory_store::MemoryStore;
-pub use placement::select_first_archive_shard;
+pub use placement::{select_archive_shard, select_first_archive_shard};
 pub(crate) use prefetch::prefetch_ranges;
 pub(crate) use reader::{
     ArchiveRead, CellCall, CellReply, count_replies, find_key, handle_cell_call,

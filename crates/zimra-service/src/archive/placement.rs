@@ -21,7 +21,12 @@ pub(super) struct PartitionId {
 
 /// Returns the archive shard of the first partition of `cell`, which is a small cell's only one.
 pub fn select_first_archive_shard(cell: CellId, shard_count: u16) -> u16 {
-    PartitionId { cell, number: 0 }.select_shard(shard_count)
+    select_archive_shard(cell, 0, shard_count)
+}
+
+/// Returns the archive shard of the partition of `cell` with `number`.
+pub fn select_archive_shard(cell: CellId, number: u32, shard_count: u16) -> u16 {
+    PartitionId { cell, number }.select_shard(shard_count)
 }
 
 impl PartitionId {

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use zimra_core::NodeCore;
-use zimra_orbit::Schedule;
-use zimra_protocol::{GroupId, SatelliteId, StateMachine, WorkerAddress};
+use zimra_protocol::{CellId, GroupId, SatelliteId, StateMachine, WorkerAddress};
 use zimra_replication::{GroupStatus, Role};
+use zimra_service::select_archive_shard;
 use zimra_social::outbox::DeliveryClass;
 
 use crate::cluster::Cluster;
@@ -50,43 +50,45 @@ pub(crate) fn list_unconverged(cluster: &Cluster) -> BTreeMap<Subject, String> {
 }
 
 /// Checks that every satellite runs, no replica is recovering, and every group has three live voters.
-/// In `rejoining_groups`, the outgoing voters of a change include a replica that a restart has ended.
-pub(crate) fn check_redundancy(
-    cluster: &Cluster,
-    rejoining_groups: &BTreeSet<GroupId>,
-) -> Result<(), String> {
+pub(crate) fn check_redundancy(cluster: &Cluster) -> Result<(), String> {
     if cluster.satellites.values().any(|state| state.responsive_since >= cluster.get_time()) {
         return Err("a satellite is stopped or paused".into());
     }
-    collect_replicas(cluster).iter().try_for_each(|(group, replicas)| {
+    collect_replicas(cluster).values().try_for_each(|replicas| {
         let (_, status) = &replicas[&find_holder(replicas)?];
-        if status.is_joint && rejoining_groups.contains(group) {
+        if status.is_joint && !status.waiting_for.is_empty() {
             return Err("a restarted voter has not been replaced".into());
         }
         Ok(())
     })
 }
 
-/// Checks that a shard's holders have every archive entry, with equal values unless a bit was flipped.
-/// A spare that the cell uses must have all entries of its partition too.
+/// Checks that exactly the three holders of its shard have each archive entry, and the spare if the
+/// cell uses one. The values are equal unless a bit was flipped.
 pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
-    let archives = || cluster.satellites.values().map(|satellite| &satellite.archive);
-    let stores: Vec<_> = archives().map(|archive| archive.store.lock_entries()).collect();
-    let mut copies = BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new();
-    for (&satellite, entries) in cluster.satellites.keys().zip(&stores) {
+    let archives = || cluster.satellites.iter().map(|(id, satellite)| (*id, &satellite.archive));
+    let stores = Vec::from_iter(archives().map(|(id, archive)| (id, archive.store.lock_entries())));
+    let mut copies = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (satellite, entries) in &stores {
         for (key, value) in entries.iter() {
-            copies.entry(key).or_default().extend([(satellite, value)]);
+            copies.entry(key).or_default().insert(*satellite, value);
         }
     }
     let spared_partitions = list_spared_partitions(cluster);
-    for (key, (satellites, values)) in copies {
-        let key_text = key.escape_ascii();
-        let spared_holder = spared_partitions.get(&key[PARTITION_BYTES]).copied();
-        if !is_archive_shard(&cluster.schedule, &satellites, spared_holder) {
-            return Err(format!("archive key {key_text} has copies on {satellites:?}"));
+    for (key, values) in copies {
+        let (key_text, schedule) = (key.escape_ascii(), &cluster.schedule);
+        let (fields, _) = key[PARTITION_BYTES].as_chunks();
+        let (cell, number) = (CellId(u32::from_be_bytes(fields[0])), u32::from_be_bytes(fields[1]));
+        let shard = select_archive_shard(cell, number, schedule.get_archive_shard_count());
+        let mut expected = BTreeSet::from(schedule.get_archive_satellites(shard));
+        let spared_holder = spared_partitions.get(&(cell, number));
+        expected.extend(spared_holder.map(|index| schedule.get_archive_spare(shard, *index)));
+        if values.keys().ne(&expected) {
+            let actual = values.keys();
+            return Err(format!("archive key {key_text} is on {actual:?}, not on {expected:?}"));
         }
-        if values.iter().any(|value| *value != values[0])
-            && !archives().any(|archive| archive.corrupted_keys.contains(key))
+        if BTreeSet::from_iter(values.values()).len() > 1
+            && !archives().any(|(_, archive)| archive.corrupted_keys.contains(key))
         {
             return Err(format!("the copies of archive key {key_text} differ"));
         }
@@ -94,28 +96,14 @@ pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns whether `satellites` are exactly a shard's holders and the spare of `spared_holder`.
-fn is_archive_shard(
-    schedule: &Schedule,
-    satellites: &BTreeSet<SatelliteId>,
-    spared_holder: Option<u8>,
-) -> bool {
-    (0..schedule.get_archive_shard_count()).any(|shard| {
-        let spare = spared_holder.map(|index| schedule.get_archive_spare(shard, index));
-        let members = schedule.get_archive_satellites(shard).into_iter().chain(spare);
-        BTreeSet::from_iter(members) == *satellites
-    })
-}
-
-/// Maps the [`PARTITION_BYTES`] of each partition that uses a spare to its `spared_holder`.
-fn list_spared_partitions(cluster: &Cluster) -> BTreeMap<Vec<u8>, u8> {
+/// Returns the index of the spared holder, by cell and partition number.
+fn list_spared_partitions(cluster: &Cluster) -> BTreeMap<(CellId, u32), u8> {
     let mut partitions = BTreeMap::new();
     for (_, core) in cluster.list_cores() {
         for state in core.list_groups().into_iter().filter_map(|it| core.get_cell_state(it)) {
             for (number, _) in state.streams.list_partitions() {
-                if let Some(index) = state.streams.get_last_audit(number).spared_holder {
-                    partitions.insert([state.cell.0, number].map(u32::to_be_bytes).concat(), index);
-                }
+                let spared_holder = state.streams.get_last_audit(number).spared_holder;
+                partitions.extend(spared_holder.map(|index| ((state.cell, number), index)));
             }
         }
     }

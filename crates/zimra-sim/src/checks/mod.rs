@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use zimra_history::{CheckOptions, Checker, Record, Statistics, Translator, Violations};
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::Password;
-use zimra_protocol::{IdCipher, SatelliteId, Timestamp};
+use zimra_protocol::{CellId, IdCipher, SatelliteId, Timestamp};
 
 pub(crate) use self::convergence::{
     Subject, check_archive_copies, check_redundancy, list_unconverged,
@@ -36,10 +36,14 @@ pub(crate) struct Checks {
     pub(crate) history: Vec<Record>,
     /// The time from which no request may get a retry signal.
     pub(crate) available_since: Option<Timestamp>,
+    /// The same for writes within one cell whose holders have no fault.
+    pub(crate) other_cells_available_since: Option<Timestamp>,
     /// The later times from which that holds for satellites that had a fault themselves.
     pub(crate) fault_ends: FxHashMap<SatelliteId, Timestamp>,
     /// The passwords whose change has been requested.
     pub(crate) replaced_passwords: Vec<Password>,
+    /// The satellites that took or were sent the lease of each cell, in order of time.
+    holders: FxHashMap<CellId, Vec<(Timestamp, SatelliteId)>>,
     cipher: IdCipher,
     invariants: Invariants,
     handles: Handles,
@@ -55,6 +59,8 @@ impl Checks {
             translator: Translator::new(cipher.clone()),
             history: Vec::new(),
             available_since: None,
+            other_cells_available_since: None,
+            holders: FxHashMap::default(),
             fault_ends: FxHashMap::default(),
             replaced_passwords: Vec::new(),
             cipher,
@@ -82,6 +88,10 @@ impl Checks {
             *observation
         {
             self.history.push(Record::LeaseAcquired { cell, lease_number, holder, time });
+            self.holders.entry(cell).or_default().push((time, holder));
+        }
+        if let Observation::Lease(_, LeaseEvent::Released { cell, successor, .. }) = *observation {
+            self.holders.entry(cell).or_default().extend(successor.map(|it| (time, it)));
         }
         let result = self.invariants.check_observation(cluster, observation);
         self.record_result(time, result);

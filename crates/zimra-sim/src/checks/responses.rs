@@ -13,6 +13,7 @@ use zimra_protocol::{
 use super::Checks;
 use super::invariants::check_unique;
 use crate::cluster::Cluster;
+use crate::faults::FAILOVER_TIMEOUT;
 use crate::parameters::LOW_WRITE_LIMIT;
 
 /// The text of a write that reuses the idempotency key of an acknowledged write.
@@ -81,13 +82,39 @@ impl Checks {
         satellite: SatelliteId,
         start: Timestamp,
     ) -> Result<(), String> {
-        let is_healthy = self.fault_ends.get(&satellite).is_none_or(|end| *end <= start);
         match self.available_since {
-            Some(time) if time <= start && is_healthy => {
+            Some(time) if time <= start && self.is_healthy(satellite, start) => {
                 Err("a retry signal that no fault explains".into())
             }
             _ => Ok(()),
         }
+    }
+
+    fn is_healthy(&self, satellite: SatelliteId, time: Timestamp) -> bool {
+        self.fault_ends.get(&satellite).is_none_or(|end| *end <= time)
+    }
+
+    /// Fails if `attempt` is a write within one cell that no impaired satellite has lately held.
+    fn check_cell_isolation(&self, attempt: &Attempt) -> Result<(), String> {
+        let Attempt { address, start, ref request, .. } = *attempt;
+        let is_within_cell = matches!(
+            request.operation,
+            Operation::Post(PostRequest::CreatePost { reply_to: None, .. })
+                | Operation::Account(AccountRequest::UpdateProfile { .. })
+        );
+        let session = request.token.and_then(|it| self.cipher.decrypt_session(it.session_id));
+        let Some(holders) = session.and_then(|it| self.holders.get(&it.account.cell)) else {
+            return Ok(());
+        };
+        let older_count = holders.partition_point(|(time, _)| *time + FAILOVER_TIMEOUT <= start);
+        let recent_holders = holders[older_count.saturating_sub(1)..].iter().map(|(_, it)| *it);
+        if is_within_cell
+            && self.other_cells_available_since.is_some_and(|time| time <= start)
+            && recent_holders.chain([address.satellite]).all(|it| self.is_healthy(it, start))
+        {
+            return Err("a retry signal in a cell whose holders have no fault".into());
+        }
+        Ok(())
     }
 
     fn check_attempt(&mut self, cluster: &Cluster, attempt: &Attempt) -> Result<(), String> {
@@ -102,7 +129,8 @@ impl Checks {
             }
             (operation, Some(Err(error))) if is_rate_limited(cluster, operation, error) => Ok(()),
             (_, Some(Err(error))) if error.code.is_retryable() => {
-                self.check_retry_signal(attempt.address.satellite, attempt.start)
+                self.check_retry_signal(attempt.address.satellite, attempt.start)?;
+                self.check_cell_isolation(attempt)
             }
             (operation, Some(Err(error))) if !self.is_expected_error(operation, error.code) => {
                 Err("an unexpected error".into())

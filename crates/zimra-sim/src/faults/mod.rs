@@ -21,7 +21,7 @@ use crate::parameters::FaultMode;
 use crate::simulation::Simulation;
 
 /// The time after a single fault from which a request to any other satellite must succeed.
-const FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The role of the satellite at which a fault is aimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
@@ -126,6 +126,10 @@ fn permit_retry_signals(
     let outage = if kind.is_masked() { Duration::ZERO } else { duration };
     let mut checks = simulation.checks.borrow_mut();
     checks.available_since = Some(now + outage + FAILOVER_TIMEOUT).max(checks.available_since);
+    let is_local = matches!(kind, FaultKind::LinkThrottle | FaultKind::CpuShortage);
+    let outage_end = if is_local { now } else { now + outage };
+    checks.other_cells_available_since =
+        Some(outage_end + FAILOVER_TIMEOUT).max(checks.other_cells_available_since);
     checks.fault_ends.insert(satellite, now + duration + FAILOVER_TIMEOUT);
 }
 
@@ -173,7 +177,7 @@ fn resolve_target(
 
 fn is_permitted(simulation: &Simulation, kind: FaultKind, satellite: SatelliteId) -> bool {
     let (cluster, faults) = (simulation.cluster.borrow(), simulation.faults.borrow());
-    let is_redundant = || check_redundancy(&cluster, &faults.steps.rejoining_groups).is_ok();
+    let is_redundant = || check_redundancy(&cluster).is_ok();
     let is_repaired = |damaged: SatelliteId| {
         cluster.satellites[&damaged].responsive_since < cluster.get_time()
             && cluster.satellites[&damaged].archive.corrupted_keys.is_empty()

@@ -1,6 +1,6 @@
 //! Detects the steps of handoffs, elections and cell creation, so that faults can be aimed at them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::channel::oneshot;
 use strum::VariantArray;
@@ -60,8 +60,6 @@ pub(super) struct Participants {
 #[derive(Default)]
 pub(crate) struct StepDetector {
     pub(super) cells: BTreeMap<CellId, Participants>,
-    /// The groups whose holder has not committed the replacement of a restarted voter.
-    pub(super) rejoining_groups: BTreeSet<GroupId>,
     statuses: BTreeMap<(SatelliteId, GroupId), GroupStatus>,
     waiters: Vec<(Step, oneshot::Sender<Participants>)>,
 }
@@ -134,11 +132,6 @@ impl StepDetector {
             tracing::info!(time, satellite = satellite.0, ?group, "removed");
             return None;
         };
-        if status.role == Role::Holder && !status.waiting_for.is_empty() {
-            self.rejoining_groups.insert(group);
-        } else if status.role == Role::Holder && !status.is_joint {
-            self.rejoining_groups.remove(&group);
-        }
         let commit_index = std::mem::take(&mut status.commit_index);
         let previous = self.statuses.insert((satellite, group), status.clone());
         if previous.as_ref() == Some(&status) && !is_checkpoint_incomplete {
