@@ -34,6 +34,19 @@ impl AccountVersion {
 }
 
 impl Service {
+    /// Describes the account `index` for a reader in `reader_cell`.
+    pub(crate) fn get_versioned_summary(
+        &self,
+        state: &CellState,
+        index: u32,
+        reader_cell: CellId,
+    ) -> (AccountSummary, AccountVersion) {
+        (
+            self.get_local_summary(state, index),
+            AccountVersion::from_state(state, index, reader_cell),
+        )
+    }
+
     /// Returns the current summaries of `accounts` for `reader`, in the same order, with one call to
     /// each home cell. The summary of an account whose cell is unreachable is `None`.
     pub(crate) async fn read_summaries(

@@ -54,6 +54,10 @@ pub struct GetPasswordHash(u32, SourceHash);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetProfile(u32, CellId);
 
+/// Asks the cell of the first account whether that follows the second, and whether it blocks it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRelation(AccountKey, AccountKey);
+
 /// Asks for the summaries of the accounts with these indexes, for a reader in this cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetSummaries(pub(crate) Vec<u32>, pub(crate) CellId);
@@ -72,6 +76,7 @@ define_requests! {
         GetProfile -> Box<(Option<Profile>, AccountVersion)>,
         GetSummaries -> Vec<(AccountSummary, AccountVersion)>,
         IsDeleted -> bool,
+        GetRelation -> (bool, bool),
     }
 }
 
@@ -108,13 +113,15 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::GetSummaries(GetSummaries(indexes, reader_cell)) => {
             let state = read_cell()?;
-            let summaries = indexes.iter().map(|&index| {
-                (
-                    service.get_local_summary(&state, index),
-                    AccountVersion::from_state(&state, index, *reader_cell),
-                )
-            });
+            let summaries = indexes
+                .iter()
+                .map(|&index| service.get_versioned_summary(&state, index, *reader_cell));
             CellReply::GetSummaries(summaries.collect())
+        }
+        &CellCall::GetRelation(GetRelation(caller, account)) => {
+            let publishing = &read_cell()?.publishing;
+            let is_blocking = publishing.is_blocking(caller.index, account);
+            CellReply::GetRelation((publishing.is_following(caller, account), is_blocking))
         }
         CellCall::IsDeleted(IsDeleted(index)) => CellReply::IsDeleted(
             read_cell()?.accounts.get(*index).is_some_and(|it| it.is_deleted()),

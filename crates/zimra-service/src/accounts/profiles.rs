@@ -6,7 +6,7 @@ use zimra_protocol::{AccountId, AccountKey, Error, IdempotencyKey};
 use zimra_social::CellState;
 use zimra_social::accounts::{Account, UpdateProfile, create_not_found_error};
 
-use super::GetProfile;
+use super::{GetProfile, GetRelation};
 use crate::Service;
 use crate::names::normalize_name;
 use crate::results::{KeyScope, WriteRequest};
@@ -80,12 +80,9 @@ pub(super) async fn get_profile(
         *service.call_cell(account.cell, GetProfile(account.index, caller.cell)).await?;
     service.commit_versions(caller, vec![version]).await?;
     let profile = profile.ok_or_else(create_not_found_error)?;
-    let state = service.host.read_cell(caller.cell)?;
-    Ok(Profile {
-        following: state.publishing.is_following(caller, account),
-        blocked: state.publishing.is_blocking(caller.index, account),
-        ..profile
-    })
+    // The lease may have moved during the read.
+    let (following, blocked) = service.call_cell(caller.cell, GetRelation(caller, account)).await?;
+    Ok(Profile { following, blocked, ..profile })
 }
 
 pub(super) async fn update_profile(

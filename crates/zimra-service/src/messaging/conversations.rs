@@ -143,19 +143,22 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
     resolve_own_sends(service, caller, Some(conversation)).await?;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
-    let (accounts, roles): (Vec<_>, Vec<_>) = page.members.take().into_iter().flatten().unzip();
-    let peer = conversation.find_peer(caller);
-    let summaries = match peer {
-        // The peer's name is the title, so it is required.
-        Some(_) => {
-            let indexes = accounts.iter().map(|account| (account.cell, account.index));
-            let replies = service.call_cells(indexes, |it| GetSummaries(it, caller.cell)).await?;
-            let (summaries, versions) = replies.into_iter().unzip();
-            service.commit_versions(caller, versions).await?;
-            summaries
+    let mut members = page.members.take().unwrap_or_default();
+    members.sort_by_key(|(account, _)| account.cell != conversation.get_home_cell());
+    let (accounts, roles): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+    let (mut summaries, versions): (Vec<_>, _) = page.member_summaries.drain(..).unzip();
+    let (peer, others) = (conversation.find_peer(caller), &accounts[summaries.len()..]);
+    let read = async {
+        if peer.is_none() {
+            return service.get_summaries(caller, others).await;
         }
-        None => service.get_summaries(caller, &accounts).await?,
+        // The peer's name is the title, so it is required.
+        let indexes = others.iter().map(|account| (account.cell, account.index));
+        let replies = service.call_cells(indexes, |it| GetSummaries(it, caller.cell)).await?;
+        let (summaries, versions) = replies.into_iter().unzip();
+        service.commit_versions(caller, versions).await.map(|()| summaries)
     };
+    summaries.extend(try_join(read, service.commit_versions(caller, versions)).await?.0);
     let peer = accounts.iter().zip(&summaries).find(|(account, _)| Some(**account) == peer);
     let peer = peer.map(|(_, summary)| summary.clone());
     let members = summaries.into_iter().zip(roles).map(|(account, role)| Member { account, role });

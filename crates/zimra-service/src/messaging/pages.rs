@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{MessageRange, Role};
+use zimra_protocol::api::{AccountSummary, MessageRange, Role};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
 use zimra_social::messaging::{
     Progress, SetPreview, Summary, create_not_found_error, is_live_message,
@@ -14,6 +14,7 @@ use zimra_social::streams::{Record, StreamKey};
 
 use super::views::get_listed_sequence;
 use super::{Membership, ReportedView, commit_view};
+use crate::account_versions::AccountVersion;
 use crate::{Service, archive};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -62,6 +63,8 @@ pub struct Page {
     /// The title is that of the last record of [`Self::get_progress`].
     pub(super) title: Option<Arc<str>>,
     pub(super) members: Option<Vec<(AccountKey, Role)>>,
+    /// Describes those of `members` that are in the conversation's home cell, in the same order.
+    pub(super) member_summaries: Vec<(AccountSummary, AccountVersion)>,
     /// In ascending order of sequence number.
     pub(super) records: Vec<(u64, Record)>,
     /// The records reflect at least this many deletions, and at most those that the view counts.
@@ -175,11 +178,16 @@ pub(super) async fn read_local_pages(
             let title = conversations.get_title(conversation, call.reader);
             let members =
                 includes_members.then(|| conversations.list_roles(conversation, call.reader));
+            let local_members = members.iter().flatten().filter(|(it, _)| it.cell == cell);
+            let member_summaries = local_members
+                .map(|(it, _)| service.get_versioned_summary(&state, it.index, call.reader.cell))
+                .collect();
             let (records, min_deletion_count) = (Vec::new(), report.view.progress.deletion_count);
             pages.push(Some(Page {
                 report,
                 title,
                 members,
+                member_summaries,
                 records,
                 min_deletion_count,
                 has_more,

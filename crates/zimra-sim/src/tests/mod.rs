@@ -6,8 +6,10 @@ mod creation;
 #[cfg(debug_assertions)]
 mod defects;
 mod failover;
+mod far_requests;
 mod headings;
 mod large_groups;
+mod requests;
 mod restarts;
 mod stopped_clocks;
 mod throttled_links;

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use zimra_config::ClusterConfig;
-use zimra_protocol::api::{
-    AccountRequest, ClientFrame, ConversationRequest, Credentials, Operation, Password, Request,
-    Response, ServerFrame,
-};
-use zimra_protocol::{ErrorCode, IdempotencyKey, SatelliteId, Token, WorkerAddress};
+use zimra_protocol::SatelliteId;
+use zimra_protocol::api::{AccountRequest, ConversationRequest, Credentials, Response};
 
 use super::assert_seeds_pass;
 use super::failover::{HARDWARE, build_sign_up, run_for, start_cluster_on};
-use crate::cluster::{Cluster, Condition, Hardware};
+use super::requests::{send_request, sign_up};
+use crate::cluster::{Condition, Hardware};
 use crate::parameters::Parameters;
 use crate::{FaultKind, Step, Target};
 
@@ -28,34 +26,6 @@ pub(super) fn stop_clocks_of_owners(parameters: &mut Parameters) {
 #[test]
 fn holder_whose_clock_stopped_breaks_no_promise() {
     assert!(assert_seeds_pass(24, stop_clocks_of_owners) > 50);
-}
-
-fn send_request(
-    cluster: &mut Cluster,
-    satellite: SatelliteId,
-    token: Option<Token>,
-    operation: impl Into<Operation>,
-) -> Result<Response, ErrorCode> {
-    let key_bits = u128::from(cluster.get_time().0 / 1000) << 80;
-    let idempotency_key = Some(IdempotencyKey::TimeOrdered(key_bits.to_be_bytes()));
-    let request = Request { token, idempotency_key, operation: operation.into() };
-    let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
-    let (_, mut frames) = cluster.open_connection(WorkerAddress { satellite, worker: 0 }, frame);
-    loop {
-        if let Ok(ServerFrame::Response { result, .. }) = frames.try_recv() {
-            return result.map_err(|error| error.code);
-        }
-        cluster.handle_next_event();
-    }
-}
-
-fn sign_up(cluster: &mut Cluster, handle: &str, latitude: f64, longitude: f64) -> Credentials {
-    let (handle, password) = (handle.into(), Password("password".into()));
-    let operation = AccountRequest::SignUp { handle, password, latitude, longitude, source: 0 };
-    match send_request(cluster, SatelliteId(0), None, operation) {
-        Ok(Response::Credentials(credentials)) => credentials,
-        result => panic!("the sign-up got {result:?}"),
-    }
 }
 
 #[test]

@@ -179,10 +179,8 @@ fn create_far_group_admin(home: &Server, far: &Server, index: usize) -> (User, S
     (admin, path)
 }
 
-/// journal/far-rename-times-out.md describes the open bug.
 #[test]
 #[ignore = "takes a minute and depends on timing: cargo test -p zimra --test cluster far_rename -- --ignored"]
-#[should_panic(expected = "far renames got outcome_unknown")]
 fn far_rename_succeeds_across_handoffs() {
     const RENAME_DURATION: Duration = Duration::from_secs(42);
     let environment = Environment::new();
