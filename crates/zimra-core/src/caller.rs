@@ -89,6 +89,7 @@ impl CallSender {
         // holder makes on an old state.
         if let Some(TaskTicket { ticket, is_client_write: true }) = self.worker.get_task_ticket()
             && !(target == ticket.group.into() && self.is_local(target))
+            && !matches!(call, HolderCall::Cell(call) if call.is_preliminary_read())
         {
             let confirmation = Box::pin(self.groups.confirm_ticket(ticket));
             let is_confirmed = self.worker.timers.run_until(deadline, confirmation).await;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join3};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, Member, MessageRange, Request, Response,
@@ -141,6 +141,12 @@ pub(super) fn normalize_members(
 pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
     resolve_own_sends(service, caller, Some(conversation)).await?;
+    read_conversation(membership).await
+}
+
+/// Requires that the caller's own sends to the conversation are resolved.
+pub(super) async fn read_conversation(membership: Membership<'_>) -> Result<Response, Error> {
+    let Membership { service, caller, conversation } = membership;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
     let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
     let mut members = page.members.take().unwrap_or_default();
@@ -158,16 +164,17 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
         let (summaries, versions) = replies.into_iter().unzip();
         service.commit_versions(caller, versions).await.map(|()| summaries)
     };
-    summaries.extend(try_join(read, service.commit_versions(caller, versions)).await?.0);
+    // The lease may have moved during the read of the page.
+    let read_state = service.call_cell(caller.cell, GetReadState { reader: caller, conversation });
+    let (other_summaries, (), read_state) =
+        try_join3(read, service.commit_versions(caller, versions), read_state).await?;
+    summaries.extend(other_summaries);
     let peer = accounts.iter().zip(&summaries).find(|(account, _)| Some(**account) == peer);
     let peer = peer.map(|(_, summary)| summary.clone());
     let members = summaries.into_iter().zip(roles).map(|(account, role)| Member { account, role });
     let mut members: Vec<_> = members.collect();
     // The order of account keys would reveal which members share a home cell.
     members.sort_by_cached_key(|it| (it.account.handle.clone(), it.account.account_id));
-    // The lease may have moved during the reads.
-    let call = GetReadState { reader: caller, conversation };
-    let read_state = service.call_cell(caller.cell, call).await?;
     let conversation = build_conversation(membership, page.into_summary(), peer, &read_state)?;
     Ok(Response::Conversation(Box::new(Conversation { members: Some(members), ..conversation })))
 }

@@ -7,7 +7,8 @@ use zimra_social::accounts::WriteFingerprint;
 use zimra_social::messaging::{ChangeGroup, GroupChange};
 use zimra_social::streams::StreamKey;
 
-use super::conversations::get_conversation;
+use super::conversations::read_conversation;
+use super::intents::resolve_own_sends;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
 use crate::names::normalize_name;
@@ -50,8 +51,10 @@ pub(super) async fn set_title(
             return Err(error);
         }
     }
-    change_group(membership, key, change).await?;
-    get_conversation(membership).await.map_err(Error::into_unknown_outcome)
+    // Every later step follows the lease. The read commits the view that includes the change.
+    resolve_own_sends(service, caller, Some(conversation)).await?;
+    store_change(membership, key, change).await?;
+    read_conversation(membership).await.map_err(Error::into_unknown_outcome)
 }
 
 pub(super) async fn change_group(
@@ -59,6 +62,16 @@ pub(super) async fn change_group(
     key: Option<&IdempotencyKey>,
     change: GroupChange,
 ) -> Result<Response, Error> {
+    let view = store_change(membership, key, change).await?;
+    commit_view(membership, &view, Vec::new()).await.map_err(Error::into_unknown_outcome)?;
+    Ok(Response::Done)
+}
+
+async fn store_change(
+    membership: Membership<'_>,
+    key: Option<&IdempotencyKey>,
+    change: GroupChange,
+) -> Result<ReportedView, Error> {
     let Membership { service, caller, conversation } = membership;
     if conversation.find_peer(caller).is_some() {
         let detail = "the members and title of a direct conversation cannot change";
@@ -75,9 +88,7 @@ pub(super) async fn change_group(
     let now = service.host.get_time().wall;
     let command = ChangeGroup { conversation, actor: caller, change, is_blocked, write, now };
     let call = CommitChange { command, key: key.cloned() };
-    let view = service.call_cell(conversation.get_home_cell(), call).await?;
-    commit_view(membership, &view, Vec::new()).await.map_err(Error::into_unknown_outcome)?;
-    Ok(Response::Done)
+    service.call_cell(conversation.get_home_cell(), call).await
 }
 
 /// Runs on the holder of the group's home cell.
