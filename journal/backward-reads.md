@@ -22,5 +22,4 @@ A send to another cell confirms its lease again after the message is stored, so 
 Of seeds 0-7 of `satellite-overload`, `host-overload` and `owner-power-loss`, 7 of 24 miss a check of their scenario, against 3 before. Five of those have 81-85% goodput,
 one has a needless election, and one has 23 failed writes. All keep P1-P5. The cost on real processes was not measured. A lightly loaded worker shares few round trips, so it should be highest there.
 
-**What remains.** Only the answer waits. A resumed holder can still accept a token that was revoked during the freeze, and pass its write to another cell, for the rest of its lease.
-To confirm before executing would add a round trip to every write.
+At first only the answer waited, which left [a gap for writes to other cells](stale-holder-passed-a-write-on.md).

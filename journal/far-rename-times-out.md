@@ -1,17 +1,22 @@
-# A far rename times out at a planned handoff
+# Far requests timed out at a planned handoff
 
-**Open.** Found by a model tester of the read path. It is a regression since 0.4.0, of low severity. No fix was tried.
+reads8-3, found by a model tester of the read path, and simulator seeds 22708 and 29287 of 3f8e672. It was a regression since 0.4.0.
 
-**Promise.** Far requests do not time out across a handoff.
+**Symptom.** No fault. With routes of 110-150 ms (`dev` with `hop_delay_ms = 33`), Lagos accounts renamed Suva groups through a Suva terminal. 7 of 480 renames got `outcome_unknown`, all at a handoff.
+In the seeds, a handle lookup and the creation of a conversation timed out.
 
-**Trigger.** No fault. Routes take about 110-150 ms (`dev` with `hop_delay_ms = 33`). Lagos accounts rename Suva groups through a Suva terminal.
+**Cause.** The read confirmation of b621185 added a round trip to a voter to each step of a request, which took the median rename from 1.04 s to 1.28 s. That left no time for a restart,
+and a request restarted on the next holder if its ticket was unconfirmed at the transfer, or if it read its own cell directly after a far call.
 
-**Symptom.** In 4 of the tester's 4 runs, 3 to 8 renames got 503 `outcome_unknown`, all 20-23 s after the start, around the second handoffs. The retry signal came in time, after 1.81 s. There was no error with 0.4.0 (2 runs) or without handoffs (1 run). The median rename rose from 1.04 s to 1.26 s.
+| Change, in order | Failed renames in the test, one run each |
+|---|---|
+| A transfer carries a last confirmation request, which confirms all tickets of its lease. A call to the own cell shares the request's ticket. [A write's own confirmation](stale-holder-passed-a-write-on.md), added with these, used up the gain. | 12 of 480 |
+| A page carries the names of the members in its own cell, which saves a far round trip. | 13 of 600 |
+| A rename resolves the caller's own sends before its change instead of after it, and commits one view instead of two. The last calls to the own cell overlap. | 0 |
 
-**Caveat.** This profile also makes the round trip to a voter about 75 ms instead of about 10 ms. With nearby voters the regression is smaller, and may cause no error. Default `dev` had none. `full` was not run.
+A profile read now also ends with a call that follows the lease. My first guess, that the tickets explained the restarts, was wrong; a trace in the simulator showed the direct read.
 
-**Probable cause** (from reading the code; not bisected to one commit). Since b621185, each call that commits nothing waits for its own confirmation after its handler (`run_confirmed_handler` in zimra-core/src/handlers.rs). `set_title` ends with `get_conversation`, whose `ReadPages`, `GetSummaries` and local `GetReadState` add three round trips in series, which matches the 0.22 s. Also, a request whose ticket is unconfirmed when the lease moves runs again from the start, even if it has finished. [far-requests.md](far-requests.md) lists such restarts as a cause that it removed.
+**Tests.** `transfer_confirms_the_tickets_of_its_lease`, `far_conversation_and_its_members_take_one_round_trip` and `handoff_does_not_repeat_the_read_of_a_far_profile` fail without the fix.
+So does `cargo test -p zimra --test cluster far_rename -- --ignored`, which takes a minute and depends on timing.
 
-**The tester's suggestion.** Request a write's confirmation when it first calls another cell, and let local calls share the request's ticket.
-
-**Test.** `far_rename_succeeds_across_handoffs` is expected to fail. It is opt-in, because it takes a minute and depends on timing: `cargo test -p zimra --test cluster far_rename -- --ignored`. It sends only the renames of the tester's workload, without the replies and deletions. In its first run, 7 of 480 renames got `outcome_unknown`, all about 21 s after the start. With `time_scale = 0.02`, which prevents handoffs, none did (1 run).
+**Cost.** Two small messages in each transfer. The bound stays [statistical](far-requests.md): the creation of a conversation still restarts if the lease moves during its commit.

@@ -10,5 +10,4 @@
 
 **Test.** `first_holder_that_stopped_before_its_first_commit_is_not_a_bad_disk` fails without the fix.
 
-**Limit.** A voter that never received the shard's first entry has the same log as an emptied one. Together with one bad disk it needs `zimra recover`.
-Simulator seed 14673 of b7c38a5 shows that, and `shard_recovers_from_one_bad_disk_beside_a_voter_without_its_first_entry` is expected to fail.
+A voter that never received the first entry was [a further bug](voter-without-its-first-entry.md).

@@ -9,6 +9,8 @@ A running third voter is at most about 600 ms behind. If it was down for long en
 
 **No rule detects the rest.** Compare a power loss of the cluster just before the write with one just after its acknowledgement, followed by the two rollbacks.
 All disks are equal in both, those of arbiters and witnesses included, because only two had the write. The group must recover in the first case, so it does in the second.
+Stopping no satellite changes nothing: cut the two off from all others during the write, which one cutoff must not prevent, and restart only them.
+So detection needs a third record of the write before its acknowledgement. Only the client has one, and any other client would still be served without the write.
 
 | Considered, not built | Why |
 |---|---|
