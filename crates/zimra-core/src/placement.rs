@@ -183,12 +183,24 @@ impl Placer {
         }
     }
 
-    /// Plans without the satellites of a host that seems lost, each of which would cost a timeout.
-    /// Its scheduled voters are still tried, and an answer from one ends the suspicion.
+    /// Lists the hosts that seem lost or draining. Trying each of their satellites would take minutes.
+    fn list_unusable_hosts(&self) -> Vec<usize> {
+        let satellite = self.worker.address.satellite;
+        let mut hosts = self.groups.engine.borrow().list_suspected_hosts();
+        if self.is_usable(satellite) {
+            hosts.retain(|host| *host != self.worker.schedule.get_host(satellite));
+        } else if hosts.len() == self.worker.cluster.hosts.len() {
+            // The lease must leave, so some satellite of a suspected host has to take it.
+            hosts.clear();
+        }
+        hosts
+    }
+
+    /// Plans without the satellites of an unusable host. Its scheduled voters are still tried, and
+    /// an answer from one ends the suspicion.
     fn compute_plan(&self, planner: &Planner<'_>, time: Timestamp) -> Plan {
-        let Planner { schedule, cell, holder, .. } = *planner;
-        let mut lost_hosts = self.groups.engine.borrow().list_unreachable_hosts();
-        lost_hosts.retain(|host| *host != schedule.get_host(holder));
+        let Planner { schedule, cell, .. } = *planner;
+        let lost_hosts = self.list_unusable_hosts();
         let scheduled_voters = LazyCell::new(|| schedule.select_voters(cell, time, |_| true));
         planner.compute_plan(time, |satellite| {
             self.is_usable(satellite)
@@ -228,7 +240,12 @@ impl Placer {
             // Only a forced recovery leaves a single voter.
             let is_alone = members.len() == 1;
             if is_alone && (usable.iter().all(|it| *it == holder) || !voters.contains(&holder)) {
-                let is_usable = |satellite| satellite == holder || self.is_usable(satellite);
+                let unusable_hosts = self.list_unusable_hosts();
+                let is_usable = |satellite| {
+                    let host = self.worker.schedule.get_host(satellite);
+                    satellite == holder
+                        || (self.is_usable(satellite) && !unusable_hosts.contains(&host))
+                };
                 let substitutes = self.worker.schedule.select_directory_voters(shard, is_usable);
                 placement.learners.extend(substitutes.into_iter().filter(|it| *it != holder));
                 // The engine of a substitute does not know that the group is fixed.

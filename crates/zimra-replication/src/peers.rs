@@ -71,8 +71,11 @@ impl Peer {
     }
 
     pub(crate) fn is_suspected(&self) -> bool {
-        self.is_unreachable
-            || self.response.is_some_and(|last| last.is_disk_stalled || !last.is_accepting_replicas)
+        self.is_unreachable || self.is_declining_replicas()
+    }
+
+    pub(crate) fn is_declining_replicas(&self) -> bool {
+        self.response.is_some_and(|last| last.is_disk_stalled || !last.is_accepting_replicas)
     }
 
     /// Returns whether the peer has a working disk and no overdue heartbeat response.

@@ -27,7 +27,7 @@ use crate::{
     ProposeError, ReadTicket, WallClock, WitnessSorter,
 };
 
-/// The number of unreachable satellites that suggests the loss of their host.
+/// The number of suspected satellites that suggests the loss or drain of their host.
 const LOST_HOST_SATELLITE_COUNT: usize = 3;
 
 /// The replicas of one worker thread, each with its own state machine `M`.
@@ -210,17 +210,22 @@ impl<M: StateMachine> Engine<M> {
         self.context.peers.is_suspected(satellite)
     }
 
-    /// Lists the hosts on which several satellites fail to answer heartbeats, and none answers.
-    pub fn list_unreachable_hosts(&self) -> Vec<usize> {
+    /// Lists the hosts on which several satellites are suspected, and none answers that it accepts
+    /// replicas.
+    pub fn list_suspected_hosts(&self) -> Vec<usize> {
         let get_host = |satellite: SatelliteId| self.context.hosts.get(usize::from(satellite.0));
-        let unreachable_peers = self.context.peers.iter().filter(|(_, peer)| !peer.is_reachable());
+        let peers = &self.context.peers;
+        let suspected_peers = peers.iter().filter(|(_, peer)| peer.is_suspected());
         let mut counts = BTreeMap::<u16, usize>::new();
-        for host in unreachable_peers.filter_map(|(&satellite, _)| get_host(satellite)) {
+        for host in suspected_peers.filter_map(|(&satellite, _)| get_host(satellite)) {
             *counts.entry(*host).or_default() += 1;
         }
         counts.retain(|host, count| {
             *count >= LOST_HOST_SATELLITE_COUNT
-                && self.list_round_trips().all(|(satellite, _)| get_host(satellite) != Some(host))
+                && self.list_round_trips().all(|(satellite, _)| {
+                    get_host(satellite) != Some(host)
+                        || peers.get(satellite).is_some_and(|peer| peer.is_declining_replicas())
+                })
         });
         counts.into_keys().map(usize::from).collect()
     }

@@ -10,11 +10,15 @@ use zimra_protocol::{GroupId, SatelliteId, WorkerAddress};
 use super::failover::{build_sign_up, run_for, start_cluster, start_cluster_with};
 use crate::cluster::{Cluster, Condition};
 
-const FAULT_DURATION: Duration = Duration::from_secs(120);
+pub(super) const FAULT_DURATION: Duration = Duration::from_secs(120);
 
 /// Repeats the sign-up at `satellite` after each error, until it succeeds.
 #[track_caller]
-fn assert_sign_up_succeeds(cluster: &mut Cluster, satellite: SatelliteId, timeout: Duration) {
+pub(super) fn assert_sign_up_succeeds(
+    cluster: &mut Cluster,
+    satellite: SatelliteId,
+    timeout: Duration,
+) {
     let (address, start) = (WorkerAddress { satellite, worker: 0 }, cluster.get_time());
     let mut frames = cluster.open_connection(address, build_sign_up().1).1;
     while cluster.get_time() < start + timeout {

@@ -9,6 +9,7 @@ mod failover;
 mod far_requests;
 mod headings;
 mod large_groups;
+mod large_hosts;
 mod requests;
 mod restarts;
 mod stopped_clocks;
