@@ -10,5 +10,4 @@ core8-2 and core8-3. Found by a model tester of [that recovery](partition-withou
 
 **Tests.** `deletion_that_a_lost_batch_had_can_be_repeated` and `cached_post_of_a_lost_batch_can_be_deleted` failed without the fix.
 
-**Open.** This recovery tells no other cell, so an account's lost erasure is not repeated, and counts include lost records. It needs the announcement of a
-forced recovery, which was not tried. `erasure_of_an_account_that_a_lost_batch_had_is_repeated` is expected to fail.
+Accounts and counts were [fixed later](archive-recovery-was-not-announced.md).

@@ -12,7 +12,9 @@ The first version wrote tombstones. The newest chunk of a number wins, so after 
 
 **Cost.** A second recovery from a replica that still has those batches finds them erased ([archive-followed-an-abandoned-recovery.md](archive-followed-an-abandoned-recovery.md)).
 
-**Limits.** Text stays in a partition whose every account was lost, and in batches that 0.4.0 had already abandoned. The skipped account indexes span about 31 partitions. Sending each a
-batch was not built, because the cell would then audit them for good.
+**Partitions that were lost whole** kept their text after that fix, because the cell did not know them. The skipped account indexes span about 31 partitions, and sending each a
+batch would make the cell audit them for good. So the recovery records them as unknown, and the cell asks their holders until all three have answered. Only one that a holder has gets the batch.
 
-**Tests.** `text_of_batches_that_a_recovery_lost_leaves_the_holders` failed without the fix. `text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders` is expected to fail.
+**Limits.** Text stays in batches that 0.4.0 had already abandoned.
+
+**Tests.** `text_of_batches_that_a_recovery_lost_leaves_the_holders` and `text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders` failed without their fixes.

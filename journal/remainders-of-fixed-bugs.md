@@ -12,7 +12,6 @@ Each test asserts the promise, and is expected to fail. No fix was built for any
 | [stress-4](unbounded-tail.md) | Small records from other cells grow a full tail. | `replies_from_another_cell_do_not_grow_a_full_tail` | Refusing notices, which also holds back the blocks and deletions in the same outbox |
 | [K21](unreachable-cell-held-the-window.md) | The window is shared until the first timeout. No test shows the cache fills of feed loads. | `unreachable_cell_delays_no_other_before_its_first_timeout` | A share of the window for each cell, which limits a busy, healthy one too |
 | [clients-5](slow-stream-never-opened.md) | A stream whose first batch outlasts the timeout never opens. | `stream_opens_although_its_first_batch_outlasts_the_timeout`, on a mock network | Reporting an expired cursor as an event instead of 410 |
-| Old reply lists | They need two archive holders, although history is promised from one. | `old_reply_list_is_read_from_one_archive_holder` | A search for the header that does not use the key lookup's quorum |
 | [review 9](parse-errors-had-no-problem-document.md) | HTTP/2 sends an empty 431 above 256 KiB. | `headers_beyond_the_http2_decoder_limit_get_a_problem_document` | A hook in the h2 library |
 | [K17](mixed-form-password.md) | A mixed-form password matches only as typed until one sign-in. | `mixed_form_password_matches_in_every_form_before_a_sign_in` | No fix exists: the hash does not reveal the form. |
 

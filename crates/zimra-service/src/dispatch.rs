@@ -227,7 +227,7 @@ impl Service {
         publishing::handle_lease_acquired(self, cell);
         outbox::handle_lease_acquired(self, cell);
         archive::handle_lease_acquired(self, cell);
-        recovery::handle_lease_acquired(self, cell);
+        recovery::start_pending_work(self, cell);
     }
 
     /// Drops the volatile state of `cell`. For `drain_duration`, the core expects to go on calling

@@ -1,16 +1,23 @@
 //! The work that follows a forced recovery.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, Error, GroupId, SatelliteId, WorkerAddress};
+use zimra_protocol::limits::MAX_PAGE_ITEMS;
+use zimra_protocol::{AccountKey, CellId, Error, GroupId, SatelliteId, WorkClass, WorkerAddress};
 use zimra_social::define_requests;
+use zimra_social::publishing::{RecountPosts, build_post_finder};
 use zimra_social::recovery::AnnounceRecovery;
+use zimra_social::streams::StreamKey;
 
-use crate::{CallOptions, Service};
+use crate::{CallOptions, Service, archive};
 
-/// The directory may need a recovery too, which takes an operator.
-const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The directory or the archive may need a recovery too, which takes an operator.
+const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_RECOUNTS: usize = 8;
 const HANDLE_PAGE_LENGTH: u32 = 2048;
 
 /// A replica of a cell that may have been claimed in the directory.
@@ -71,22 +78,82 @@ pub(crate) fn handle_worker_call(
     WorkerReply::ListReplicas(service.host.list_replicas())
 }
 
-/// Announces a forced recovery of `cell` to all other cells, unless an earlier holder has.
-pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
-    let is_due = move |service: &Service| {
-        service.host.peek_cell(cell).is_some_and(|state| state.has_unannounced_recovery())
-    };
-    if !is_due(service) {
-        return;
+/// What a recovery of a cell or of its archive leaves to do. Each is idempotent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    Announcement,
+    UnknownPartitions,
+    PostRecounts,
+}
+
+impl Job {
+    fn is_due(self, service: &Service, cell: CellId) -> bool {
+        service.host.peek_cell(cell).is_some_and(|state| match self {
+            Self::Announcement => state.has_unannounced_recovery(),
+            Self::UnknownPartitions => state.streams.list_unknown_partitions().next().is_some(),
+            Self::PostRecounts => !state.post_recounts.is_empty(),
+        })
     }
-    service.spawn_task(async move |service| {
-        while is_due(&service) {
-            if let Ok(cells) = service.host.list_cells().await {
-                let _ = service.propose_command(cell, AnnounceRecovery(cells)).await;
-            }
-            service.sleep_for(ANNOUNCEMENT_RETRY_DELAY).await;
+
+    async fn run_attempt(self, service: &Service, cell: CellId) -> Result<(), Error> {
+        match self {
+            Self::Announcement => announce_recovery(service, cell).await,
+            Self::UnknownPartitions => archive::probe_unknown_partitions(service, cell).await,
+            Self::PostRecounts => recount_posts(service, cell).await,
         }
-    });
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct WorkerState {
+    running_jobs: RefCell<BTreeSet<(CellId, Job)>>,
+}
+
+/// Repeats each due [`Job`] of `cell` until it is done or the lease ends.
+pub(crate) fn start_pending_work(service: &Service, cell: CellId) {
+    for job in [Job::Announcement, Job::UnknownPartitions, Job::PostRecounts] {
+        if job.is_due(service, cell)
+            && service.recovery.running_jobs.borrow_mut().insert((cell, job))
+        {
+            service.spawn_task(async move |service| {
+                while job.is_due(&service, cell) {
+                    let _ = job.run_attempt(&service, cell).await;
+                    service.sleep_for(JOB_RETRY_DELAY).await;
+                }
+                service.recovery.running_jobs.borrow_mut().remove(&(cell, job));
+            });
+        }
+    }
+}
+
+async fn announce_recovery(service: &Service, cell: CellId) -> Result<(), Error> {
+    service.propose_command(cell, AnnounceRecovery(service.host.list_cells().await?)).await
+}
+
+/// An author whose partition is unreadable holds back no other.
+async fn recount_posts(service: &Service, cell: CellId) -> Result<(), Error> {
+    let indexes =
+        Vec::from_iter(service.host.read_cell(cell)?.post_recounts.iter().map(|it| *it.0));
+    let recount = async |index| _ = recount_author(service, AccountKey { cell, index }).await;
+    stream::iter(indexes).for_each_concurrent(MAX_CONCURRENT_RECOUNTS, recount).await;
+    Ok(())
+}
+
+async fn recount_author(service: &Service, author: AccountKey) -> Result<(), Error> {
+    let AccountKey { cell, index } = author;
+    let find_progress =
+        || service.host.read_cell(cell).map(|state| state.post_recounts.get(&index).copied());
+    while let Some(progress) = find_progress()? {
+        service.host.admit_work(WorkClass::Background, cell).await?;
+        let previous = progress.next_sequence.saturating_sub(MAX_PAGE_ITEMS);
+        let sequences = u64::from(previous) + 1..=progress.next_sequence.into();
+        let records = service.read_records(StreamKey::Posts(author), sequences).await?;
+        let live_count = records.iter().filter(|(_, it)| it.get_payload().is_some()).count() as u32;
+        let next_sequence = build_post_finder(&*service.host.read_cell(cell)?, author)(previous);
+        let command = RecountPosts { index, progress, live_count, next_sequence };
+        service.propose_in_background(cell, command).await?;
+    }
+    Ok(())
 }
 
 impl Service {

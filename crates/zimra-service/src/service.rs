@@ -58,6 +58,7 @@ pub struct ServiceState {
     pub(crate) publishing: publishing::WorkerState,
     pub(crate) outbox: outbox::WorkerState,
     pub(crate) archive: archive::WorkerState,
+    pub(crate) recovery: crate::recovery::WorkerState,
 }
 
 impl Deref for Service {
@@ -93,6 +94,7 @@ impl Service {
             publishing,
             outbox: outbox::WorkerState::default(),
             archive: archive::WorkerState::default(),
+            recovery: crate::recovery::WorkerState::default(),
         }))
     }
 

@@ -51,5 +51,6 @@ pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules, effect
         state.messaging.inboxes.require_recounts();
         crate::messaging::copy_feed_revisions(state);
         accounts::track_sign_ups(state);
+        crate::recovery::complete_earlier_recovery(state);
     }
 }

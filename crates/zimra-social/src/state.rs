@@ -52,6 +52,10 @@ pub struct CellState {
     pub saved_buckets: Table<(u32, AccountLimit), TokenBucket>,
     /// The `memory_kib` and `iteration_count` of the hashes that password changes replaced at another cost.
     pub former_hash_costs: Table<(u32, u32), ()>,
+    /// How often archived records may have changed without a notice.
+    pub archive_mismatch_count: Option<u32>,
+    /// By account index, the unfinished recounts of posts.
+    pub post_recounts: Table<u32, publishing::PostRecount>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -96,6 +100,8 @@ checkpoint_fields!(CellState {
     messaging.inboxes.evictions.order,
     messaging.inboxes.evictions.rows,
     outbox.interactive.series,
+    archive_mismatch_count,
+    post_recounts,
 });
 
 impl CellState {
@@ -117,6 +123,8 @@ impl CellState {
             unfinished_sign_ups: Table::default(),
             saved_buckets: Table::default(),
             former_hash_costs: Table::default(),
+            archive_mismatch_count: None,
+            post_recounts: Table::default(),
         }
     }
 

@@ -1,12 +1,17 @@
-//! After a forced recovery, asks a partition's holders for the erasures that the cell has lost.
+//! After a forced recovery, asks a partition's holders for the batches and erasures that the cell has lost.
 
 use futures::future::join_all;
-use zimra_protocol::Error;
+use futures::{FutureExt, StreamExt, stream};
+use zimra_protocol::{CellId, Error};
 use zimra_social::recovery::RepeatErasures;
+use zimra_social::streams::SealBatch;
 
 use super::PartitionId;
-use super::calls::{BACKGROUND_OPTIONS, FindErasures};
+use super::calls::{BACKGROUND_OPTIONS, FindErasures, ProbeCopy};
 use crate::Service;
+
+/// The indexes that one recovery skips span about this many partitions.
+const MAX_CONCURRENT_PROBES: usize = 32;
 
 /// Repeats the erasures that the reachable holders report. A range ends once all have answered.
 pub(super) async fn repeat_lost_erasures(service: &Service, id: PartitionId) -> Result<(), Error> {
@@ -32,6 +37,30 @@ pub(super) async fn repeat_lost_erasures(service: &Service, id: PartitionId) -> 
         let now = service.host.get_time().wall;
         let command = RepeatErasures { partition: id.number, versions, erasures, now };
         service.propose_command(id.cell, command).await?;
+        crate::recovery::start_pending_work(service, id.cell);
     }
+    Ok(())
+}
+
+/// Asks for the partitions of `cell` whose every stream a forced recovery may have lost. One that a
+/// holder has gets an empty batch, which erases the lost ones.
+pub(crate) async fn probe_unknown_partitions(service: &Service, cell: CellId) -> Result<(), Error> {
+    let partitions =
+        Vec::from_iter(service.host.read_cell(cell)?.streams.list_unknown_partitions());
+    let probes = partitions.into_iter().map(async |(number, versions)| {
+        let call = ProbeCopy { partition: PartitionId { cell, number }, version: 0 };
+        let holders = call.partition.list_holders(service);
+        let calls = holders.map(|it| service.call_worker(it, call.clone(), BACKGROUND_OPTIONS));
+        let replies = join_all(calls).await;
+        let now = service.host.get_time().wall;
+        if replies.iter().flatten().any(|copy| copy.stored_version > 0 || copy.has_next_batch) {
+            let manifest = service.host.read_cell(cell)?.streams.start_plan(number, now).manifest;
+            return service.propose_command(cell, SealBatch { partition: number, manifest }).await;
+        }
+        replies.into_iter().try_for_each(|reply| reply.map(drop))?;
+        let command = RepeatErasures { partition: number, versions, erasures: Vec::new(), now };
+        service.propose_command(cell, command).await
+    });
+    stream::iter(probes).for_each_concurrent(MAX_CONCURRENT_PROBES, |probe| probe.map(drop)).await;
     Ok(())
 }

@@ -52,6 +52,7 @@ pub(crate) async fn replace_lost_records(service: &Service, cell: CellId) -> Res
         let ranges = list_lost_ranges(service, copy).await?;
         write_tombstones(service, copy, ranges, versions).await?;
         audit::start_probe(service, partition);
+        crate::recovery::start_pending_work(service, cell);
         result = Ok(());
     }
     result

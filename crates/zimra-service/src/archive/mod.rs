@@ -38,6 +38,7 @@ pub(crate) use archiver::{archive_due_records, handle_lease_acquired, handle_lea
 pub(crate) use calls::{IndexMatch, WorkerCall, WorkerReply, handle_worker_call};
 pub(crate) use capacity::{check_append_capacity, check_write_capacity};
 pub(crate) use holder::Holder;
+pub(crate) use lost_erasures::probe_unknown_partitions;
 pub(crate) use lost_records::replace_lost_records;
 pub use memory_store::MemoryStore;
 pub use placement::{select_archive_shard, select_first_archive_shard};

@@ -134,10 +134,20 @@ impl TestCluster {
 
     /// Returns a function that recovers `cell` by force from a replica with its present state.
     pub(crate) fn prepare_forced_recovery(&self, cell: CellId) -> impl FnOnce() {
+        self.prepare_divergent_recovery(cell, Vec::new())
+    }
+
+    /// Like [`Self::prepare_forced_recovery`], for a replica whose log ends with `uncommitted_commands`.
+    pub(crate) fn prepare_divergent_recovery(
+        &self,
+        cell: CellId,
+        uncommitted_commands: Vec<Command>,
+    ) -> impl FnOnce() {
         let chunks = self.get_state(cell).take_checkpoint();
         move || {
             let mut state = CellState::from_cell(cell);
             chunks.for_each(|chunk| state.load_chunk(&chunk).unwrap());
+            uncommitted_commands.into_iter().for_each(|it| drop(state.execute_command(it)));
             // The replication engine learns the earlier recoveries from its arbiters.
             let count_recoveries = |state: &CellState| state.streams.gaps.count_recoveries();
             for _ in count_recoveries(&state)..=count_recoveries(&self.get_state(cell)) {

@@ -21,7 +21,7 @@ use super::evictions::Evictions;
 use super::pending::PendingRecords;
 use super::row::{Row, RowKey, RowRange};
 use super::unread::{Exclusions, ReadState, RowId};
-use super::view::{Progress, Span, list_absences};
+use super::view::{Progress, Span, find_lost_membership, list_absences};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::{CellClock, DenseTable, Effects, PrefetchBatch, Rules, Table, prefetch_value};
@@ -261,7 +261,9 @@ impl Inboxes {
                 rules < Rules::V0_5 || spans.iter().any(|span| span.contains_record(sequence))
             });
             let mut has_new_exclusion = false;
-            for range in list_absences(spans, passed).chain(sequences.map(|&it| it..it + 1)) {
+            let lost = find_lost_membership(spans, &passed).filter(|_| rules >= Rules::V0_5);
+            let absences = lost.into_iter().chain(list_absences(spans, passed));
+            for range in absences.chain(sequences.map(|&it| it..it + 1)) {
                 has_new_exclusion |=
                     exclusions.exclude_range(row_id, row.read_sequence, range, rules);
             }

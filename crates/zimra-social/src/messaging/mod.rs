@@ -66,7 +66,7 @@ pub(crate) use pending::settle_records;
 pub use previews::{
     LatePreview, Preview, Previews, Summary, find_record, find_summary, is_copy_current,
 };
-pub(crate) use reconciliation::reconcile_with_cells;
+pub(crate) use reconciliation::{reconcile_with_cells, reset_rows};
 pub use row::{Row, RowRange};
 pub use sends::list_unchecked_recipients;
 pub(crate) use sends::prefetch_sends;

@@ -10,8 +10,8 @@ use crate::{CellState, outbox};
 /// Sends the recovered `cells` the conversations and names that concern their accounts, and drops the
 /// copies and unread counts of theirs, which lists then fetch.
 pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellId>) {
+    reset_rows(state, |cell| cells.contains(&cell));
     let messaging = &mut state.messaging;
-    messaging.previews.remove_previews(|it| cells.contains(&it.get_home_cell()));
     let peers = messaging.peer_names.iter().map(|(peer, _)| *peer);
     for peer in Vec::from_iter(peers.filter(|peer| cells.contains(&peer.cell))) {
         messaging.peer_names.remove(&peer);
@@ -23,17 +23,25 @@ pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellI
     let mut topics =
         Vec::from_iter(conversations.into_iter().flat_map(|it| list_topics(state, it, cells)));
     for index in state.accounts.list_indexes() {
-        let (owner, inboxes) =
-            (AccountKey { cell: state.cell, index }, &mut state.messaging.inboxes);
-        let recovered =
-            inboxes.list_conversations(owner).filter(|it| cells.contains(&it.get_home_cell()));
-        Vec::from_iter(recovered).into_iter().for_each(|it| inboxes.reset_count(owner, it));
-        let peer_cells = inboxes.list_peer_cells(owner);
+        let owner = AccountKey { cell: state.cell, index };
+        let peer_cells = state.messaging.inboxes.list_peer_cells(owner);
         let destinations = peer_cells.into_iter().filter(|cell| cells.contains(cell));
         topics.extend(destinations.map(|cell| (Topic::Names(index, Some(cell)), 0)));
     }
     for (topic, version) in topics {
         state.outbox.publish_topic(outbox::Topic::Messaging(topic), version);
+    }
+}
+
+/// Drops the previews and unread counts of the conversations in the cells that `is_selected` accepts.
+pub(crate) fn reset_rows(state: &mut CellState, is_selected: impl Fn(CellId) -> bool) {
+    let is_reset = |conversation: &ConversationKey| is_selected(conversation.get_home_cell());
+    state.messaging.previews.remove_previews(is_reset);
+    let inboxes = &mut state.messaging.inboxes;
+    for index in state.accounts.list_indexes() {
+        let owner = AccountKey { cell: state.cell, index };
+        let conversations = Vec::from_iter(inboxes.list_conversations(owner).filter(is_reset));
+        conversations.into_iter().for_each(|it| inboxes.reset_count(owner, it));
     }
 }
 

@@ -46,6 +46,13 @@ pub(super) fn list_absences(
     pairs.filter_map(|pair| Some(pair[0].last_sequence? + 1..pair[1].previous_sequence + 1))
 }
 
+/// Returns the numbers before `spans` that a row has `passed` although it already had a record. A
+/// forced recovery has then lost the membership of that record.
+pub(super) fn find_lost_membership(spans: &[Span], passed: &Range<u64>) -> Option<Range<u64>> {
+    let previous_sequence = spans.first()?.previous_sequence;
+    (passed.start > 0 && passed.contains(&previous_sequence)).then(|| 1..previous_sequence + 1)
+}
+
 /// Divides `spans` at the numbers that `conversation` skipped, so that no reader expects those.
 #[inline]
 pub(super) fn exclude_gaps(spans: &[Span], gaps: &Gaps, conversation: ConversationKey) -> Spans {

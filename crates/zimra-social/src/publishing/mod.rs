@@ -17,6 +17,7 @@ mod notices;
 mod packed_rows;
 mod posts;
 mod reconciliation;
+mod recounts;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, Error};
@@ -44,6 +45,8 @@ pub(crate) use posts::{handle_display_name_changed, set_author_hidden};
 pub(crate) use reconciliation::{
     query_follower_counts, reconcile_with_cells, supersede_lost_heads,
 };
+pub use recounts::{PostRecount, RecountPosts};
+pub(crate) use recounts::{recount_posts, start_post_recount};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::recovery::SKIPPED_POSITION_COUNT;

@@ -2,7 +2,8 @@
 //!
 //! The recovered cell has lost notices that others have delivered, and others keep notices of writes
 //! that it has lost. It cannot know which cells those are, so it tells all of them. Each then sends
-//! its state again, and asks for or drops its copies of the recovered cell's.
+//! its state again, and asks for or drops its copies of the recovered cell's. The loss of archive
+//! batches is announced alike, because it changes records without a notice.
 
 use std::collections::BTreeSet;
 
@@ -11,43 +12,58 @@ use zimra_protocol::CellId;
 
 use crate::checkpoint::checkpoint_fields;
 use crate::outbox::Topic;
-use crate::{CellState, Effects, Table, accounts, messaging, publishing};
+use crate::{CellState, Effects, Rules, Table, accounts, messaging, publishing};
+
+/// A forced recovery can lower the second count, so the first orders them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct RecoveryCounts {
+    forced_recovery_count: u8,
+    archive_mismatch_count: u32,
+}
 
 /// The recoveries that a cell has acted on.
 #[derive(Default)]
 pub struct Announcements {
     /// Their number for each recovered cell, including this one.
-    recovery_counts: Table<CellId, u8>,
+    recovery_counts: Table<CellId, RecoveryCounts>,
 }
 
 checkpoint_fields!(Announcements { recovery_counts });
 
 impl Announcements {
-    fn is_new(&self, RecoveryNotice { cell, recovery_count }: RecoveryNotice) -> bool {
-        recovery_count > self.recovery_counts.get(&cell).copied().unwrap_or(0)
+    fn get_counts(&self, cell: CellId) -> RecoveryCounts {
+        self.recovery_counts.get(&cell).copied().unwrap_or_default()
+    }
+
+    fn is_new(&self, notice: RecoveryNotice) -> bool {
+        notice.counts > self.get_counts(notice.cell)
     }
 
     /// Returns whether `notice` was new.
     fn record_notice(&mut self, notice: RecoveryNotice) -> bool {
         let is_new = self.is_new(notice);
         if is_new {
-            self.recovery_counts.insert(notice.cell, notice.recovery_count);
+            self.recovery_counts.insert(notice.cell, notice.counts);
         }
         is_new
     }
 }
 
-/// Tells another cell of a cell's forced recoveries.
+/// Tells another cell of the recoveries of a cell and its archive.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RecoveryNotice {
     cell: CellId,
-    recovery_count: u8,
+    counts: RecoveryCounts,
 }
 
 impl RecoveryNotice {
     /// Returns the notice of the cell of `state`.
     pub fn from_state(state: &CellState) -> Self {
-        Self { cell: state.cell, recovery_count: state.streams.gaps.count_recoveries() }
+        let counts = RecoveryCounts {
+            forced_recovery_count: state.streams.gaps.count_recoveries(),
+            archive_mismatch_count: state.archive_mismatch_count.unwrap_or(0),
+        };
+        Self { cell: state.cell, counts }
     }
 }
 
@@ -62,13 +78,27 @@ impl CellState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceRecovery(pub Vec<CellId>);
 
-pub(super) fn announce_recovery(state: &mut CellState, AnnounceRecovery(cells): AnnounceRecovery) {
-    if state.announcements.record_notice(RecoveryNotice::from_state(state)) {
-        let own_cell = state.cell;
+pub(super) fn announce_recovery(
+    state: &mut CellState,
+    AnnounceRecovery(cells): AnnounceRecovery,
+    effects: &mut Effects,
+) {
+    let (own_cell, notice) = (state.cell, RecoveryNotice::from_state(state));
+    let previous = state.announcements.get_counts(own_cell);
+    if state.clock.get_rules() >= Rules::V0_5 && state.announcements.record_notice(notice) {
+        if notice.counts.archive_mismatch_count > previous.archive_mismatch_count {
+            accounts::restart_erasures(state, |cell| cell == own_cell, effects);
+            messaging::reset_rows(state, |cell| cell == own_cell);
+        }
         publishing::supersede_lost_heads(state);
         publishing::query_follower_counts(state, |cell| cell != own_cell);
         publish_notices(state, cells.into_iter().filter(|&cell| cell != own_cell));
     }
+}
+
+/// Records that archived records may differ from what this cell and others have derived from them.
+pub(super) fn record_archive_mismatch(state: &mut CellState) {
+    *state.archive_mismatch_count.get_or_insert(0) += 1;
 }
 
 /// It visits the whole state once for all new `notices`.

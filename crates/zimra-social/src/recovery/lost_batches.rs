@@ -3,13 +3,14 @@
 //! Those holders no longer have the text, so only repeating the deletions makes all copies equal. A
 //! partition counts as under-replicated until each of its holders has reported them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, PostKey, Timestamp};
 
 use crate::messaging::EraseMessage;
-use crate::publishing::DeletePost;
+use crate::publishing::{DeletePost, start_post_recount};
 use crate::streams::{RecordId, StreamKey, Streams};
 use crate::{CellState, Command, Effects, Table};
 
@@ -50,15 +51,32 @@ pub struct DeleteRecords {
     pub now: Timestamp,
 }
 
-pub(super) fn record_lost_batches(streams: &mut Streams) {
-    let end = streams.get_version_floor();
-    let archived = streams.list_partitions().filter_map(|(number, partition)| {
-        let version = partition.get_last_version();
-        (version > 0).then_some((number, version + 1))
-    });
-    for (number, start) in Vec::from_iter(archived) {
-        streams.gaps.lost_batches.ends.insert((number, start), end);
-        streams.partitions.get_or_default(number).is_under_replicated = true;
+impl Streams {
+    /// Lists the partitions that the cell does not have, but whose holders may have lost batches.
+    pub fn list_unknown_partitions(&self) -> impl Iterator<Item = (u32, Range<u64>)> {
+        let ranges = self.gaps.lost_batches.ends.iter();
+        let ranges = ranges.map(|(&(number, start), &end)| (number, start..end));
+        ranges.filter(|(number, _)| self.get_partition(*number).is_none())
+    }
+}
+
+pub(super) fn record_lost_batches(state: &mut CellState) {
+    let last_account = AccountKey { cell: state.cell, index: state.accounts.get_next_index() };
+    let (end, streams) = (state.streams.get_version_floor(), &mut state.streams);
+    for number in 0..=StreamKey::Posts(last_account).to_id().get_partition() {
+        let Some(partition) = streams.partitions.get_mut(&number) else {
+            streams.gaps.lost_batches.ends.insert((number, 1), end);
+            continue;
+        };
+        if (1..end).contains(&partition.get_last_version()) {
+            streams.gaps.lost_batches.ends.insert((number, partition.version + 1), end);
+            partition.is_under_replicated = true;
+            // The sealing may have been uncommitted, and holders that have a higher version of the
+            // lost history would acknowledge the batch without storing it.
+            if let Some(time) = partition.sealed_batch.as_ref().map(|it| it.get_seal_time()) {
+                partition.renumber_sealed_batch(end + time.0);
+            }
+        }
     }
 }
 
@@ -73,7 +91,12 @@ pub(super) fn repeat_erasures(
     if versions.end < end {
         ends.insert((partition, versions.end), end);
     }
+    let streams = BTreeSet::from_iter(erasures.iter().map(|&(stream, _)| stream));
     delete_records(state, DeleteRecords { ids: erasures, now }, effects);
+    // The cell cannot tell whether `post_count` already reflected the deletion of an old post.
+    for stream in streams.into_iter().filter(|stream| stream.is_post_list()) {
+        start_post_recount(state, stream.owner);
+    }
 }
 
 pub(super) fn delete_records(

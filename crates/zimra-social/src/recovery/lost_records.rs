@@ -3,10 +3,13 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::Timestamp;
+use zimra_protocol::{AccountKey, Timestamp};
 
-use crate::Shared;
-use crate::streams::{Manifest, RecordRange, Streams};
+use super::announcements::record_archive_mismatch;
+use super::lost_batches::{DeleteRecords, delete_records};
+use crate::accounts::Account;
+use crate::streams::{RecordRange, StreamId, StreamKey, Streams};
+use crate::{CellState, Effect, Effects, publishing};
 
 /// As many full batches hold two billion records.
 const RESERVED_VERSION_COUNT: u64 = 1 << 20;
@@ -24,20 +27,41 @@ pub struct ReserveVersions {
 }
 
 pub(super) fn reserve_versions(
-    streams: &mut Streams,
+    state: &mut CellState,
     command: ReserveVersions,
+    effects: &mut Effects,
 ) -> Option<RangeInclusive<u64>> {
+    let streams = &mut state.streams;
     let present_version = streams.get_version_floor() + command.now.0;
     let partition = streams.partitions.get_mut(&command.partition);
     let partition = partition.filter(|partition| partition.version == command.lost_version)?;
     let previous = partition.get_last_version().max(present_version);
     let last = previous + RESERVED_VERSION_COUNT;
     (partition.version, partition.is_under_replicated) = (last, true);
-    if let Some(batch) = &mut partition.sealed_batch {
-        let manifest = Manifest::clone(batch);
-        *batch = Shared::new(Manifest { base_version: last, version: last + 1, ..manifest });
-    }
+    partition.renumber_sealed_batch(last + 1);
+    repeat_post_erasures(state, &command, effects);
+    record_archive_mismatch(state);
     Some(previous + 1..=last)
+}
+
+/// Erases the posts of the partition that the cell knows to be deleted, and recounts the others.
+fn repeat_post_erasures(state: &mut CellState, command: &ReserveVersions, effects: &mut Effects) {
+    let owners = StreamId::list_owners(command.partition);
+    for index in Vec::from_iter(state.accounts.list_indexes().filter(|it| owners.contains(it))) {
+        if state.accounts.get(index).is_some_and(Account::is_deleted) {
+            // An erasure before its first step has yet to list the conversations.
+            if state.erasures.accounts.get(&index) != Some(&None) {
+                state.erasures.accounts.insert(index, Some(u32::MAX));
+            }
+            continue;
+        }
+        let stream = StreamKey::Posts(AccountKey { cell: state.cell, index });
+        let sequences = state.publishing.get_head(index).deleted_sequences.into_iter();
+        let ids = sequences.map(|sequence| (stream.to_id(), sequence.into())).collect();
+        delete_records(state, DeleteRecords { ids, now: command.now }, effects);
+        publishing::start_post_recount(state, index);
+    }
+    effects.push(Effect::Publishing(publishing::Effect::ErasurePending));
 }
 
 impl Streams {

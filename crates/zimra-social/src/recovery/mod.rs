@@ -20,6 +20,7 @@ pub use lost_batches::{DeleteRecords, LostBatches, RepeatErasures};
 pub use lost_records::ReserveVersions;
 
 use crate::checkpoint::checkpoint_fields;
+use crate::publishing::{RecountPosts, recount_posts, start_post_recount};
 use crate::streams::{RecordId, StreamId, StreamKey};
 use crate::{CellState, Effects, Rules, Table, define_requests};
 
@@ -115,7 +116,20 @@ pub(crate) fn skip_lost_numbers(state: &mut CellState) {
     state.streams.gaps.account_indexes.insert(state.accounts.get_next_index(), ());
     apply_index_gaps(state);
     if state.clock.get_rules() >= Rules::V0_5 {
-        lost_batches::record_lost_batches(&mut state.streams);
+        lost_batches::record_lost_batches(state);
+    }
+}
+
+/// Does for a forced recovery under earlier rules what [`Rules::V0_5`] does at once. The archive may
+/// have applied deletions that the cell lost, and may no longer list them.
+pub(crate) fn complete_earlier_recovery(state: &mut CellState) {
+    if state.streams.gaps.is_empty() {
+        return;
+    }
+    lost_batches::record_lost_batches(state);
+    announcements::record_archive_mismatch(state);
+    for index in Vec::from_iter(state.accounts.list_indexes()) {
+        start_post_recount(state, index);
     }
 }
 
@@ -125,6 +139,7 @@ define_requests! {
         AnnounceRecovery -> (),
         ReserveVersions -> Option<RangeInclusive<u64>>,
         DeleteRecords -> (),
+        RecountPosts -> (),
     }
 }
 
@@ -135,7 +150,7 @@ pub(crate) fn apply_command(
 ) -> Outcome {
     match command {
         Command::AnnounceRecovery(command) => {
-            announcements::announce_recovery(state, command);
+            announcements::announce_recovery(state, command, effects);
             Outcome::AnnounceRecovery(())
         }
         Command::RepeatErasures(command) => {
@@ -143,11 +158,15 @@ pub(crate) fn apply_command(
             Outcome::RepeatErasures(())
         }
         Command::ReserveVersions(command) => {
-            Outcome::ReserveVersions(lost_records::reserve_versions(&mut state.streams, command))
+            Outcome::ReserveVersions(lost_records::reserve_versions(state, command, effects))
         }
         Command::DeleteRecords(command) => {
             lost_batches::delete_records(state, command, effects);
             Outcome::DeleteRecords(())
+        }
+        Command::RecountPosts(command) => {
+            recount_posts(state, command);
+            Outcome::RecountPosts(())
         }
     }
 }

@@ -92,6 +92,14 @@ impl Partition {
     pub(crate) fn get_last_version(&self) -> u64 {
         self.sealed_batch.as_ref().map_or(self.version, |batch| batch.version)
     }
+
+    /// Makes the sealed batch, if there is one, lead from the partition's version to `version`.
+    pub(crate) fn renumber_sealed_batch(&mut self, version: u64) {
+        if let Some(batch) = &mut self.sealed_batch {
+            let manifest = Manifest::clone(batch);
+            *batch = Shared::new(Manifest { base_version: self.version, version, ..manifest });
+        }
+    }
 }
 
 /// A candidate for a partition's next batch.

@@ -2,6 +2,7 @@
 
 use zimra_protocol::PostId;
 use zimra_protocol::api::{PageQuery, PostRequest, SyncPosition};
+use zimra_social::streams::SealBatch;
 
 use super::*;
 
@@ -45,6 +46,10 @@ impl Chat<'_> {
             Ok(Response::Post(post, _)) => post.decode().unwrap().post_id,
             result => panic!("expected a post, got {result:?}"),
         }
+    }
+
+    fn get_post_count(&self, index: u32) -> u32 {
+        self.cluster.get_state(self.user.key.cell).publishing.get_counts(index).post_count
     }
 
     fn count_replies(&self, post_id: PostId) -> usize {
@@ -212,7 +217,6 @@ fn deletion_that_a_lost_batch_had_can_be_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted account's text has returned")]
 fn erasure_of_an_account_that_a_lost_batch_had_is_repeated() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
@@ -229,6 +233,110 @@ fn erasure_of_an_account_that_a_lost_batch_had_is_repeated() {
         MessageContent::Deleted,
         "the deleted account's text has returned"
     );
+}
+
+#[test]
+fn lost_erasure_of_an_account_of_the_same_cell_is_repeated() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.user.execute(PostRequest::CreatePost { text: "secret".into(), reply_to: None }).unwrap();
+    chat.archive_texts(&["secret"]);
+    let old_entries = chat.edit_store(0, |entries| entries.clone());
+    chat.user.delete_account(crate::testing::user::PASSWORD).unwrap();
+    chat.archive_texts(&[]);
+    for _ in 0..2 {
+        chat.keep_one_store(old_entries.clone());
+        chat.recover_archive().unwrap();
+        chat.move_lease();
+        cluster.advance_time(AUDIT_TIME);
+        assert_eq!(chat.count_copies("secret"), 0);
+    }
+}
+
+#[test]
+fn lost_messages_are_not_unread() {
+    for location in [LAGOS, DHAKA] {
+        let cluster = create_cluster();
+        let chat = Chat::new(&cluster);
+        let reader = TestUser::sign_up(&cluster, "reader", location);
+        let conversation_id = chat.user.create_conversation(&[reader], Some("Group")).unwrap();
+        let chat = Chat { conversation_id, ..chat };
+        chat.archive_texts(&["first"]);
+        for _ in 0..2 {
+            chat.lose_batches(|| chat.archive_texts(&["lost"; 3]));
+            chat.recover_archive().unwrap();
+            cluster.advance_time(Duration::from_secs(5));
+            assert_eq!(reader.get_conversation(conversation_id).unwrap().unread_count, 1);
+        }
+    }
+}
+
+#[test]
+fn post_count_omits_lost_posts_and_includes_those_whose_deletion_is_undone() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let delete_post = |post_id| _ = chat.user.execute(PostRequest::DeletePost { post_id }).unwrap();
+    let post_ids = Vec::from_iter((0..600).map(|_| chat.create_post(None)));
+    delete_post(post_ids[0]);
+    chat.archive_texts(&[]);
+    chat.lose_batches(|| {
+        let lost_ids = [(); 4].map(|()| chat.create_post(None));
+        // The cell remembers the deletions among the newest 200 posts.
+        [post_ids[1], post_ids[599], lost_ids[0]].map(delete_post)
+    });
+    chat.recover_archive().unwrap();
+    delete_post(post_ids[598]);
+    chat.move_lease();
+    chat.create_post(None);
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!(chat.get_post_count(chat.user.key.index), 598);
+    let result = chat.user.execute(PostRequest::GetPost { post_id: post_ids[599] });
+    assert_eq!(result, Err(ErrorCode::NotFound));
+}
+
+#[test]
+fn batch_that_only_the_surviving_replica_had_sealed_is_stored() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let cell = chat.user.key.cell;
+    chat.archive_texts(&["first"]);
+    chat.send_request(&chat.build_send("second")).unwrap();
+    let (now, state) = (cluster.get_time().wall, cluster.get_state(cell));
+    let mut plan = state.streams.start_plan(0, now);
+    state.streams.extend_plan(&mut plan, &(now..now));
+    drop(state);
+    let seal = SealBatch { partition: 0, manifest: plan.manifest };
+    let recover_cell = cluster.prepare_divergent_recovery(cell, vec![seal.into()]);
+    chat.archive_texts(&["lost"]);
+    chat.recover_cell(recover_cell);
+    chat.archive_texts(&[]);
+    assert_eq!(chat.read_history(), Ok("first second".into()));
+    chat.assert_three_equal_copies();
+}
+
+#[test]
+fn upgrade_makes_a_cell_agree_with_deletions_that_its_recovery_lost() {
+    for has_later_batch in [false, true] {
+        let cluster = create_cluster();
+        cluster.set_old_rules(true);
+        let chat = Chat::new(&cluster);
+        let post_id = [(); 2].map(|()| chat.create_post(None))[0];
+        chat.archive_texts(&["secret"]);
+        let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+        chat.delete_message(1).unwrap();
+        chat.user.execute(PostRequest::DeletePost { post_id }).unwrap();
+        chat.archive_texts(&[]);
+        recover_cell();
+        if has_later_batch {
+            chat.archive_texts(&[]);
+        }
+        cluster.set_old_rules(false);
+        chat.move_lease();
+        cluster.advance_time(AUDIT_TIME);
+        let conversation = chat.user.get_conversation(chat.conversation_id).unwrap();
+        assert_eq!(conversation.last_message.unwrap().content, MessageContent::Deleted);
+        assert_eq!(chat.get_post_count(chat.user.key.index), 1);
+    }
 }
 
 #[test]
@@ -328,9 +436,7 @@ fn second_recovery_returns_to_a_branch_that_every_holder_has_discarded() {
     assert_eq!(chat.read_history().unwrap(), "first common -");
 }
 
-/// See journal/lost-batches-kept-their-text.md.
 #[test]
-#[should_panic(expected = "a holder keeps the text")]
 fn text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders() {
     let cluster = create_cluster();
     let cell = Chat::new(&cluster).user.key.cell;

@@ -132,7 +132,10 @@ impl TestUser<'_> {
         self.list_page(conversation_id, MessageRange::After(0), 200).unwrap().0
     }
 
-    fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation, ErrorCode> {
+    pub(crate) fn get_conversation(
+        &self,
+        conversation_id: ConversationId,
+    ) -> Result<Conversation, ErrorCode> {
         self.execute(ConversationRequest::GetConversation { conversation_id }).map(to_conversation)
     }
 

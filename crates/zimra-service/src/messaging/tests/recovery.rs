@@ -295,3 +295,26 @@ fn recovery_from_a_replica_that_lacks_the_previous_recovery_issues_no_id_again()
     });
     assert_ne!(first_id, second_id, "two accounts have the same id");
 }
+
+#[test]
+fn member_whose_addition_was_lost_has_no_unread_messages_from_before_the_next() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let newcomer = TestUser::sign_up(&cluster, "bashir", DHAKA);
+    let group_id = admin.create_conversation(&[], Some("Group")).unwrap();
+    let addition = ConversationRequest::AddMember {
+        conversation_id: group_id,
+        account_id: newcomer.id,
+        role: None,
+    };
+    let recover_cell = cluster.prepare_forced_recovery(admin.key.cell);
+    admin.execute(addition.clone()).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    recover_cell();
+    cluster.advance_time(DELIVERY_TIME);
+    admin.send_text(group_id, "before").unwrap();
+    admin.execute(addition.clone()).unwrap();
+    admin.send_text(group_id, "after").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(newcomer.get_conversation(group_id).unwrap().unread_count, 1);
+}

@@ -194,7 +194,6 @@ fn old_reply_lists_leave_the_cell_and_still_take_each_reply_once() {
 }
 
 #[test]
-#[should_panic(expected = "the list needs a second holder")]
 fn old_reply_list_is_read_from_one_archive_holder() {
     let cluster = TestCluster::new();
     let [alice, ..] = sign_up_users(&cluster);
