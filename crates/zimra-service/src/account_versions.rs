@@ -54,7 +54,9 @@ impl Service {
         reader: AccountKey,
         accounts: &[AccountKey],
     ) -> Result<Vec<Option<AccountSummary>>, Error> {
-        let replies = self.fetch_summaries(reader, accounts).await?.into_iter();
+        let indexes = accounts.iter().map(|account| (account.cell, account.index));
+        let build_call = |indexes| GetSummaries(indexes, reader.cell);
+        let replies = self.call_reachable_cells(indexes, build_call).await?.into_iter();
         let (summaries, versions): (_, Vec<_>) = replies.map(Option::unzip).unzip();
         self.commit_versions(reader, versions.into_iter().flatten().collect()).await?;
         Ok(summaries)
@@ -135,17 +137,11 @@ impl Service {
         if authors.is_empty() {
             return Ok(());
         }
-        let replies = Box::pin(self.fetch_summaries(reader, &authors)).await?;
-        Box::pin(self.commit_names(reader, replies.iter().flatten().map(|(_, it)| it))).await
-    }
-
-    async fn fetch_summaries(
-        &self,
-        reader: AccountKey,
-        accounts: &[AccountKey],
-    ) -> Result<Vec<Option<(AccountSummary, AccountVersion)>>, Error> {
-        let indexes = accounts.iter().map(|account| (account.cell, account.index));
-        self.call_reachable_cells(indexes, |indexes| GetSummaries(indexes, reader.cell)).await
+        // The read must fail without the names, so it skips no cell.
+        let indexes = authors.iter().map(|author| (author.cell, author.index));
+        let replies =
+            Box::pin(self.call_cells(indexes, |it| GetSummaries(it, reader.cell))).await?;
+        Box::pin(self.commit_names(reader, replies.iter().map(|(_, it)| it))).await
     }
 
     async fn commit_names(

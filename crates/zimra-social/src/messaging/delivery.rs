@@ -388,6 +388,7 @@ pub(crate) fn apply_conversation_notice(
         conversation,
         preview,
         state.accounts.get_account_count(),
+        state.clock.get_rules(),
     );
     apply_notice(state, &notice, excluded_sequence.as_slice(), effects);
     if let NoticeKind::Reconciliation = kind {

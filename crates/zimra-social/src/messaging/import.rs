@@ -23,7 +23,12 @@ pub(crate) fn import_batch(state: &mut CellState, batch: &ImportBatch) -> Result
         let record = last_message.as_ref().map(build_record);
         let preview =
             Preview::new(Progress { last_sequence, deletion_count: 0 }, title, record.as_ref());
-        state.messaging.previews.merge_preview(key, preview, state.accounts.get_account_count());
+        state.messaging.previews.merge_preview(
+            key,
+            preview,
+            state.accounts.get_account_count(),
+            state.clock.get_rules(),
+        );
     }
     for (peer, handle) in &batch.peer_handles {
         import_handle(state, *peer, handle);

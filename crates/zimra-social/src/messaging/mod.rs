@@ -132,12 +132,13 @@ pub(crate) fn apply_stream_command(
     command: streams::Command,
 ) -> streams::Outcome {
     let (has_current_rules, account_count) = (state.clock.is_running(), state.get_account_count());
+    let rules = state.clock.get_rules();
     state.streams.apply_command(command, |stream, last_sequence, record| {
         if let Some(conversation) = stream.to_conversation(state.cell).filter(|_| has_current_rules)
         {
             let progress = Progress { last_sequence, deletion_count: 0 };
             let preview = Preview::new(progress, None, Some(record));
-            state.messaging.previews.merge_preview(conversation, preview, account_count);
+            state.messaging.previews.merge_preview(conversation, preview, account_count, rules);
         }
     })
 }
@@ -152,6 +153,7 @@ pub(crate) fn apply_command(
     command: Command,
     effects: &mut Effects,
 ) -> Result<Outcome, Error> {
+    let rules = state.clock.get_rules();
     match command {
         Command::AppendMessage(AppendMessage(append)) => {
             sends::append_message(state, append, effects).map(Outcome::AppendMessage)
@@ -202,10 +204,12 @@ pub(crate) fn apply_command(
                     let deletion_count =
                         state.messaging.conversations.get_deletion_count(conversation);
                     if let Some(preview) = preview.convert_to_local(deletion_count) {
-                        previews.merge_preview(conversation, preview, account_count);
+                        previews.merge_preview(conversation, preview, account_count, rules);
                     }
                 }
-                Some(preview) => previews.merge_preview(conversation, preview, account_count),
+                Some(preview) => {
+                    previews.merge_preview(conversation, preview, account_count, rules)
+                }
                 None => previews.remove_preview(conversation),
             }
             Ok(Outcome::SetPreview(()))
@@ -215,7 +219,12 @@ pub(crate) fn apply_command(
             for late in previews {
                 if late.is_current(state) {
                     let LatePreview { conversation, preview, .. } = late;
-                    state.messaging.previews.merge_preview(conversation, preview, account_count);
+                    state.messaging.previews.merge_preview(
+                        conversation,
+                        preview,
+                        account_count,
+                        rules,
+                    );
                 }
             }
             Ok(Outcome::StorePreviews(()))
@@ -223,7 +232,6 @@ pub(crate) fn apply_command(
         Command::MarkRead(command) => {
             let owner = AccountKey { cell: state.cell, index: command.index };
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
-            let rules = state.clock.get_rules();
             state
                 .messaging
                 .inboxes

@@ -9,13 +9,14 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use zimra_protocol::{AccountKey, CellId, ConversationKey, codec};
+use zimra_protocol::hash::hash_integer;
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp, codec};
 
 use super::row::Row;
 use super::view::{Progress, Span};
 use crate::checkpoint::checkpoint_fields;
 use crate::streams::{Record, RecordRef};
-use crate::{CellState, Table};
+use crate::{CellState, Rules, Table};
 
 /// A longer message has no preview.
 const MAX_PAYLOAD_BYTES: usize = 512;
@@ -23,8 +24,13 @@ const MAX_PAYLOAD_BYTES: usize = 512;
 const MAX_BYTES_PER_ACCOUNT: u64 = 1280;
 /// The budget of a smaller cell is that of this many accounts.
 const MIN_ACCOUNT_COUNT: u32 = 16;
-/// An eviction removes the oldest of this many previews.
-const EVICTION_SAMPLE_COUNT: usize = 8;
+/// An eviction samples this many previews for each that it removes.
+const EVICTION_SAMPLE_COUNT: usize = 32;
+/// The same before [`Rules::V0_5`], whose samples were adjacent.
+const EVICTION_SAMPLE_COUNT_V0_4: usize = 8;
+/// A sample visits every page. So a large table loses one preview for each this many, at once.
+const PREVIEWS_PER_EVICTION: usize = 4096;
+const MAX_EVICTION_COUNT: usize = 128;
 
 /// The content of a [`Preview`].
 #[derive(Serialize, Deserialize)]
@@ -133,6 +139,10 @@ impl Preview {
         (progress.deletion_count, progress.last_sequence, has_record)
     }
 
+    fn get_time(&self) -> Option<Timestamp> {
+        self.get_record().map(|(_, record)| record.created_at)
+    }
+
     fn measure_entry(&self) -> u64 {
         (size_of::<ConversationKey>() + self.0.len()) as u64
     }
@@ -204,6 +214,7 @@ impl Previews {
         conversation: ConversationKey,
         preview: Preview,
         account_count: u32,
+        rules: Rules,
     ) {
         let stored = self.previews.get_or_insert_with(conversation, || {
             self.size_bytes += preview.measure_entry();
@@ -214,7 +225,13 @@ impl Previews {
             *stored = preview;
         }
         let max_bytes = u64::from(account_count.max(MIN_ACCOUNT_COUNT)) * MAX_BYTES_PER_ACCOUNT;
-        while self.size_bytes > max_bytes && self.evict_preview().is_some() {}
+        while self.size_bytes > max_bytes && !self.previews.is_empty() {
+            if rules >= Rules::V0_5 {
+                self.evict_previews(conversation);
+            } else {
+                self.evict_adjacent_preview();
+            }
+        }
     }
 
     pub(super) fn remove_preview(&mut self, conversation: ConversationKey) {
@@ -239,13 +256,26 @@ impl Previews {
         }
     }
 
-    fn evict_preview(&mut self) -> Option<()> {
+    /// Removes the oldest previews of a sample that has `merged_key` and spans the whole table. Adjacent
+    /// keys have one home cell, and so often a similar age.
+    fn evict_previews(&mut self, merged_key: ConversationKey) {
+        let length = self.previews.len();
+        let eviction_count = length.div_ceil(PREVIEWS_PER_EVICTION).min(MAX_EVICTION_COUNT);
+        let step = (length / (eviction_count * EVICTION_SAMPLE_COUNT)).max(1);
+        let start = (hash_integer(self.size_bytes) % step as u64) as usize;
+        let entries = self.previews.sample_entries(start, step);
+        let entries = entries.chain(self.previews.range(merged_key..=merged_key));
+        let mut sample = Vec::from_iter(entries.map(|(&key, preview)| (preview.get_time(), key)));
+        sample.sort_unstable();
+        sample.iter().take(eviction_count).for_each(|&(_, key)| self.remove_preview(key));
+    }
+
+    fn evict_adjacent_preview(&mut self) -> Option<()> {
         let start =
             self.eviction_key.get(&()).map_or(Bound::Unbounded, |&key| Bound::Excluded(key));
         let entries = self.previews.range((start, Bound::Unbounded)).chain(self.previews.iter());
-        let sample = entries.take(EVICTION_SAMPLE_COUNT).map(|(&key, preview)| {
-            (preview.get_record().map(|(_, record)| record.created_at), key)
-        });
+        let sample =
+            entries.take(EVICTION_SAMPLE_COUNT_V0_4).map(|(&key, it)| (it.get_time(), key));
         let sample = Vec::from_iter(sample);
         self.eviction_key.insert((), sample.last()?.1);
         self.remove_preview(sample.iter().min()?.1);
@@ -330,8 +360,6 @@ pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::Timestamp;
-
     use super::*;
     use crate::messaging::encode_text;
 
@@ -345,7 +373,12 @@ mod tests {
             let (created_at, body) = (Timestamp(time.into()), encode_text(&"x".repeat(500)));
             let record = Record { sender, idempotency_key: None, created_at, body };
             let progress = Progress { last_sequence: 1, deletion_count: 0 };
-            previews.merge_preview(to_key(time), Preview::new(progress, None, Some(&record)), 100);
+            previews.merge_preview(
+                to_key(time),
+                Preview::new(progress, None, Some(&record)),
+                100,
+                Rules::CURRENT,
+            );
         }
         let size_bytes = previews.previews.iter().map(|(_, it)| it.measure_entry()).sum::<u64>();
         assert_eq!(previews.size_bytes, size_bytes);

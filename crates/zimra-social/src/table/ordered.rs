@@ -209,6 +209,20 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         self.list_slices(bounds).map(|(keys, _)| keys.len()).sum()
     }
 
+    /// Lists every `step`th entry from the one with index `start` on, without visiting the others.
+    pub(crate) fn sample_entries(
+        &self,
+        start: usize,
+        step: usize,
+    ) -> impl Iterator<Item = (&K, &V)> {
+        let mut next_index = start;
+        self.pages.iter().flat_map(move |page| {
+            let indexes = (next_index..page.keys.len()).step_by(step);
+            next_index = next_index + indexes.len() * step - page.keys.len();
+            indexes.map(|index| (&page.keys[index], &page.values[index]))
+        })
+    }
+
     /// Lists the part of each page that is within `bounds`.
     fn list_slices<R: RangeBounds<K>>(
         &self,

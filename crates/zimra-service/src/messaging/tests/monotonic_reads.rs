@@ -264,3 +264,42 @@ fn row_of_a_followed_peer_stays_complete_across_an_upgrade() {
     cluster.advance_time(DELIVERY_TIME);
     assert_eq!(read_name(reader, peer, conversation_id, Route::List).as_deref(), Some("bashir"));
 }
+
+#[test]
+fn list_has_the_name_of_a_post_whose_cell_then_became_unreachable() {
+    let mut success_count = 0;
+    for delay_ms in (0..300).step_by(20) {
+        let cluster = create_cluster();
+        let (reader, peer, conversation_id) = create_posting_peer(&cluster);
+        cluster.advance_time(10 * DELIVERY_TIME);
+        peer.drop_notices(DELIVERY_TIME, || set_new_name(peer));
+        let page = PageQuery { cursor: None, limit: 1 };
+        let read = reader.build_request(PostRequest::ListPosts { account_id: Some(peer.id), page });
+        let outage = cluster.get_access_service().sleep_for(Duration::from_millis(delay_ms));
+        let outage = outage.map(|()| peer.set_cell_reachable(false));
+        if cluster.block_on(futures::future::join(cluster.send_request(&read), outage)).0.is_ok() {
+            success_count += 1;
+            assert_eq!(read_name(reader, peer, conversation_id, Route::List).unwrap(), "New");
+        }
+    }
+    assert!(success_count > 0);
+}
+
+#[test]
+fn paging_through_old_rows_leaves_the_newest_complete() {
+    let cluster = create_cluster();
+    let (reader, peer, _) = create_far_group(&cluster);
+    for (creator, members, count) in [(reader, &[][..], 120), (peer, &[reader], 20)] {
+        for _ in 0..count {
+            let conversation_id = creator.create_conversation(members, Some("Old")).unwrap();
+            creator.send_text(conversation_id, &"x".repeat(200)).unwrap();
+        }
+    }
+    cluster.advance_time(Duration::from_secs(1800));
+    peer.set_cell_reachable(false);
+    for _ in 0..4 {
+        let rows = reader.list_conversations(SyncPosition::Newest, 200).items;
+        assert!(rows.iter().all(|row| row.kind == build_group_kind("Old")));
+        cluster.advance_time(DELIVERY_TIME);
+    }
+}
