@@ -48,13 +48,18 @@ test("sessions", async (suite) => {
         await waitForServiceWorker(page);
         await page.locator("textarea").pressSequentially("secret");
         const historyLength = await page.evaluate("history.length");
+        const entryIndex = await page.evaluate("navigation.currentEntry.index");
         await page.goto(`${cluster.url}/healthz`);
         await page.goto(`${cluster.url}/#/profile/me`);
         await clickButton(page, "Sign out");
         await signIn(page, rafi.handle, "Sign in");
         await page.getByRole("heading", { name: "Feed" }).waitFor();
         await page.evaluate(`setTimeout(() => history.go(${historyLength} - history.length))`);
-        await page.waitForURL("**/#/feed", { waitUntil: "commit" });
+        // Playwright can miss the URL of a cached page that replaces itself at once.
+        await page.waitForFunction(
+          (index) => globalThis.navigation.currentEntry.index === index,
+          entryIndex,
+        );
         await page.getByRole("heading", { name: "Feed" }).waitFor();
         await page.locator(".list:not([aria-busy])").waitFor();
         assert.equal(await page.locator("textarea").inputValue(), "");
