@@ -113,12 +113,19 @@ impl<M: StateMachine> Context<M> {
         self.hosts.iter().any(|&host| host >= 2)
     }
 
+    /// Returns whether the comparison with the peers' disks must run, to end before a stall's timeout.
+    pub(crate) fn is_sync_late(&self) -> bool {
+        self.disk.is_stalled(self.now, self.config.disk_stall_timeout / 4)
+    }
+
     pub(crate) fn is_disk_stalled(&self) -> bool {
         self.disk.is_stalled(self.now, self.config.disk_stall_timeout)
     }
 
-    pub(crate) fn probe_idle_disk(&mut self) {
-        self.disk.probe_if_idle(self.now, self.config.disk_stall_timeout);
+    /// The comparison with a peer's late disk needs a sync for each heartbeat.
+    pub(crate) fn probe_idle_disk(&mut self, is_peer_late: bool) {
+        let interval = if is_peer_late { Duration::ZERO } else { self.config.disk_stall_timeout };
+        self.disk.probe_if_idle(self.now, interval);
     }
 
     pub(crate) fn emit(&mut self, event: Event<M>) {

@@ -70,6 +70,10 @@ impl Disk {
         self.synced_number + self.unsynced.len() as u64
     }
 
+    pub(crate) fn get_synced_number(&self) -> u64 {
+        self.synced_number
+    }
+
     pub(crate) fn is_synced(&self, batch_number: u64) -> bool {
         batch_number <= self.synced_number
     }

@@ -34,6 +34,7 @@ mod promises;
 mod record;
 mod recovery_term;
 mod replica;
+mod sync_lag;
 #[cfg(test)]
 mod tests;
 mod tombstones;

@@ -37,6 +37,8 @@ pub(crate) enum Message {
     Heartbeat {
         sent_at: MonotonicTime,
         grace_period_ms: u16,
+        /// Makes an idle receiver probe its disk, so that the sender can compare both.
+        is_sync_late: bool,
         notices: Vec<(GroupId, Notice)>,
     },
     HeartbeatResponse(HeartbeatResponse),
@@ -63,6 +65,8 @@ pub(crate) struct HeartbeatResponse {
     /// The heartbeat's grace period, which prolongs the promise.
     pub(crate) grace_period_ms: u16,
     pub(crate) is_disk_stalled: bool,
+    /// The number of the last synced batch, modulo 256.
+    pub(crate) synced_number: u8,
     pub(crate) is_accepting_replicas: bool,
 }
 

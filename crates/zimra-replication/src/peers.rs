@@ -17,6 +17,7 @@ use crate::Config;
 use crate::confirmation::PeerConfirmation;
 use crate::message::{Epoch, HeartbeatResponse, Message, Notice};
 use crate::outbox::Outbox;
+use crate::sync_lag::SyncLag;
 
 /// How long a suspected peer is still probed after the last group stopped using it. It exceeds the
 /// time for which the schedule names a satellite, so that suspicion does not flap.
@@ -55,6 +56,12 @@ pub(crate) struct Peer {
     /// Whether a heartbeat was skipped since the last response. It counts toward the timeout too.
     has_skipped_heartbeat: bool,
     is_unreachable: bool,
+    is_local_sync_late: bool,
+    /// The number of the last local batch that was synced when `response` arrived.
+    local_synced_number: u64,
+    /// That of the local disk behind the peer's.
+    pub(crate) local_sync_lag: SyncLag,
+    remote_sync_lag: SyncLag,
     unused_since: Option<MonotonicTime>,
     notices: BTreeMap<GroupId, PendingNotice>,
     /// Whether a group has chosen the peer for its quorum. It is then also the likely successor.
@@ -75,7 +82,8 @@ impl Peer {
     }
 
     pub(crate) fn is_declining_replicas(&self) -> bool {
-        self.response.is_some_and(|last| last.is_disk_stalled || !last.is_accepting_replicas)
+        self.remote_sync_lag.is_failure()
+            || self.response.is_some_and(|last| !last.is_accepting_replicas)
     }
 
     /// Returns whether the peer has a working disk and no overdue heartbeat response.
@@ -134,6 +142,7 @@ impl Peer {
         config: &Config,
         now: MonotonicTime,
         response: HeartbeatResponse,
+        local_synced_number: u64,
     ) -> bool {
         let round_trip = now - response.sent_at;
         self.latest_round_trip = round_trip;
@@ -160,7 +169,21 @@ impl Peer {
         {
             return is_promise_resumed;
         }
-        self.response = Some(response);
+        if let Some(last) = self.response.replace(response) {
+            let has_local_sync = local_synced_number != self.local_synced_number;
+            let has_remote_sync = response.synced_number != last.synced_number;
+            self.local_sync_lag.record_exchange(
+                self.is_local_sync_late,
+                has_local_sync,
+                has_remote_sync,
+            );
+            self.remote_sync_lag.record_exchange(
+                response.is_disk_stalled,
+                has_remote_sync,
+                has_local_sync,
+            );
+        }
+        self.local_synced_number = local_synced_number;
         self.promise_expires_at = promise_expires_at;
         self.min_round_trip = Some(
             self.min_round_trip.map_or(round_trip, |old| round_trip.min(old + ROUND_TRIP_DRIFT)),
@@ -188,8 +211,11 @@ impl Peer {
             && self.notices.is_empty()
             && self.unanswered_count == 0
             && !self.is_suspected()
+            && !self.is_local_sync_late
             && self.get_round_trip() < half_interval
-            && self.response.is_some_and(|last| now - last.sent_at < 3 * half_interval)
+            && self
+                .response
+                .is_some_and(|last| !last.is_disk_stalled && now - last.sent_at < 3 * half_interval)
     }
 
     fn build_uncounted_heartbeat(&mut self, config: &Config, now: MonotonicTime) -> Message {
@@ -203,7 +229,8 @@ impl Peer {
             }
         }
         let grace_period_ms = self.get_grace_period(config).as_millis() as u16;
-        Message::Heartbeat { sent_at: now, grace_period_ms, notices }
+        let is_sync_late = self.is_local_sync_late;
+        Message::Heartbeat { sent_at: now, grace_period_ms, is_sync_late, notices }
     }
 }
 
@@ -250,6 +277,10 @@ impl Peers {
 
     pub(crate) fn set_queue_delay(&mut self, queue_delay: Duration) {
         self.by_satellite.values_mut().for_each(|peer| peer.min_queue_delay = queue_delay);
+    }
+
+    pub(crate) fn set_sync_late(&mut self, is_late: bool) {
+        self.by_satellite.values_mut().for_each(|peer| peer.is_local_sync_late = is_late);
     }
 
     /// Marks a peer as unreachable until it answers, and returns whether it became suspected.

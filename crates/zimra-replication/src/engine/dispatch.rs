@@ -42,8 +42,9 @@ impl<M: StateMachine> Engine<M> {
         }
         process_in_batches(self, &mut messages, Self::prefetch_messages, |engine, message| {
             match message {
-                Message::Heartbeat { sent_at, grace_period_ms, notices } => {
+                Message::Heartbeat { sent_at, grace_period_ms, is_sync_late, notices } => {
                     engine.handle_heartbeat(sender, sent_at, grace_period_ms, notices);
+                    engine.context.probe_idle_disk(is_sync_late);
                 }
                 Message::HeartbeatResponse(response) => {
                     engine.handle_heartbeat_response(from, response);
@@ -107,6 +108,7 @@ impl<M: StateMachine> Engine<M> {
             epoch: context.promises.renew(sender, context.now + duration),
             grace_period_ms,
             is_disk_stalled: context.is_disk_stalled(),
+            synced_number: context.disk.get_synced_number() as u8,
             is_accepting_replicas: context.is_accepting_replicas,
         };
         context.promises.set_grace(sender, extension, grace_period / GRACE_FACTOR);
@@ -121,7 +123,6 @@ impl<M: StateMachine> Engine<M> {
                 });
             },
         );
-        self.context.probe_idle_disk();
     }
 
     fn handle_heartbeat_response(&mut self, from: SatelliteId, response: HeartbeatResponse) {
@@ -131,8 +132,13 @@ impl<M: StateMachine> Engine<M> {
             return;
         }
         let was_suspected = peer.is_suspected();
-        let has_recovered = peer.handle_response(&context.config, context.now, response);
+        let synced_number = context.disk.get_synced_number();
+        let has_recovered =
+            peer.handle_response(&context.config, context.now, response, synced_number);
         let has_suspicion_changed = peer.is_suspected() != was_suspected;
+        if response.is_disk_stalled {
+            context.probe_idle_disk(!was_suspected);
+        }
         if has_suspicion_changed {
             context.emit(Event::SuspicionChanged { satellite: from });
         }

@@ -135,7 +135,8 @@ impl<M: StateMachine> Engine<M> {
         if self.context.is_disk_stalled() {
             self.wake_replicas(Replica::is_leader);
         }
-        self.context.probe_idle_disk();
+        self.context.peers.set_sync_late(self.context.is_sync_late());
+        self.context.probe_idle_disk(false);
 
         let now = self.context.now;
         if self.context.peers.iter().any(|(_, peer)| !peer.is_reachable()) {

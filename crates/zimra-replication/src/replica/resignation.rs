@@ -37,7 +37,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Returns whether the leader has lost its quorum, or has a stalled disk while the other voters
-    /// could do without it. Resigning releases followers that still receive its heartbeats.
+    /// sync theirs. Resigning releases followers that still receive its heartbeats.
     fn must_resign(&mut self, context: &Context<M>) -> bool {
         let RoleState::Leader(leader) = &mut self.role else { return false };
         if Defect::AcceptOldLease.is_enabled() || Defect::ReadWithoutLease.is_enabled() {
@@ -52,10 +52,10 @@ impl<M: StateMachine> Replica<M> {
         };
         let is_healthy_follower = |voter: Member| {
             is_live_follower(voter)
-                && context
-                    .peers
-                    .get(voter.satellite)
-                    .is_some_and(|peer| peer.is_responsive(&context.config, context.now))
+                && context.peers.get(voter.satellite).is_some_and(|peer| {
+                    peer.local_sync_lag.is_failure()
+                        && peer.is_responsive(&context.config, context.now)
+                })
         };
         if context.is_disk_stalled() && membership.has_quorum(is_healthy_follower) {
             return true;
