@@ -15,6 +15,7 @@ use zimra_protocol::codec::Encoded;
 use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation, ImportedPreview};
 use zimra_protocol::{AccountKey, CellId, Error, Timestamp, codec};
 
+use super::retries::Retries;
 use crate::clock;
 use crate::population::Conversation;
 
@@ -24,8 +25,6 @@ const MAX_IN_FLIGHT_BATCHES: usize = 6;
 /// A worker applies whatever has arrived in one turn, and a long turn costs it its leases.
 const MAX_WORKER_BYTES: usize = 8 * MAX_BATCH_BYTES;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Thousands wait for their turn, and an encoded one takes a third of the memory.
 type Request = Encoded<CoreRequest>;
@@ -35,6 +34,7 @@ pub(crate) struct ImportClient {
     admin: AdminClient,
     /// By satellite and worker index.
     byte_permits: Vec<Vec<Semaphore>>,
+    retries: Retries,
 }
 
 impl ImportClient {
@@ -43,7 +43,7 @@ impl ImportClient {
         let create_permits =
             |_| (0..config.worker_count).map(|_| Semaphore::new(MAX_WORKER_BYTES)).collect();
         let byte_permits = config.constellation.list_satellites().map(create_permits).collect();
-        Arc::new(Self { admin: admin.clone(), byte_permits })
+        Arc::new(Self { admin: admin.clone(), byte_permits, retries: Retries::default() })
     }
 
     /// Waits until the old records of `cell` are in the archive.
@@ -54,15 +54,7 @@ impl ImportClient {
     }
 
     async fn send_with_retries(&self, cell: CellId, request: &Request) -> Result<(), Error> {
-        let deadline = clock::get_time() + REQUEST_TIMEOUT;
-        loop {
-            match self.send_attempt(cell, request).await {
-                Err(error) if error.code.is_retryable() && clock::get_time() < deadline => {
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-                result => return result,
-            }
-        }
+        self.retries.repeat_attempt(|| self.send_attempt(cell, request)).await
     }
 
     /// Sends `request`, which is idempotent, to the scheduled owner of `cell`.
@@ -74,7 +66,9 @@ impl ImportClient {
         let size_bytes = request.as_bytes().len().min(MAX_WORKER_BYTES);
         let _permit = permits.acquire_many(size_bytes as u32).await;
         let request = AdminRequest::Core(request.decode().expect("this module encoded it"));
-        self.admin.send_request(find_owner(), request, ATTEMPT_TIMEOUT).await.map(drop)
+        self.admin.send_request(find_owner(), request, ATTEMPT_TIMEOUT).await?;
+        self.retries.record_success();
+        Ok(())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod batches;
 mod followers;
+mod retries;
 
 use std::cmp::Reverse;
 use std::path::Path;
