@@ -37,8 +37,6 @@ pub(crate) enum Message {
     Heartbeat {
         sent_at: MonotonicTime,
         grace_period_ms: u16,
-        /// Makes an idle receiver probe its disk, so that the sender can compare both.
-        is_sync_late: bool,
         notices: Vec<(GroupId, Notice)>,
     },
     HeartbeatResponse(HeartbeatResponse),
@@ -52,6 +50,26 @@ pub(crate) enum Message {
         id: u64,
         epoch: Option<Epoch>,
     },
+    /// Makes an idle receiver sync, so that the sender can compare its own late disk with that one.
+    DiskProbeRequest,
+}
+
+/// Whether a disk is stalled, and the number of its last synced batch modulo 128.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DiskStatus(u8);
+
+impl DiskStatus {
+    pub(crate) fn new(is_stalled: bool, synced_number: u64) -> Self {
+        Self((synced_number as u8) << 1 | u8::from(is_stalled))
+    }
+
+    pub(crate) fn is_stalled(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    pub(crate) fn has_synced_since(self, earlier: Self) -> bool {
+        self.0 >> 1 != earlier.0 >> 1
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,9 +82,7 @@ pub(crate) struct HeartbeatResponse {
     pub(crate) epoch: Epoch,
     /// The heartbeat's grace period, which prolongs the promise.
     pub(crate) grace_period_ms: u16,
-    pub(crate) is_disk_stalled: bool,
-    /// The number of the last synced batch, modulo 256.
-    pub(crate) synced_number: u8,
+    pub(crate) disk: DiskStatus,
     pub(crate) is_accepting_replicas: bool,
 }
 
@@ -269,6 +285,7 @@ impl Message {
                 notices.iter().map(get_notice_term).max().unwrap_or(0)
             }
             Self::HeartbeatResponse(_)
+            | Self::DiskProbeRequest
             | Self::ConfirmationRequest { .. }
             | Self::ConfirmationResponse { .. } => 0,
             Self::Group(_, message) => message.get_highest_counter(),

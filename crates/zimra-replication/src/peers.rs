@@ -91,7 +91,7 @@ impl Peer {
         let timeout = self.get_response_timeout(config);
         !self.is_unreachable
             && self.unanswered_since.is_none_or(|since| now - since <= timeout)
-            && self.response.is_some_and(|last| !last.is_disk_stalled)
+            && self.response.is_some_and(|last| !last.disk.is_stalled())
     }
 
     pub(crate) fn has_epoch(&self, epoch: Option<Epoch>) -> bool {
@@ -171,14 +171,14 @@ impl Peer {
         }
         if let Some(last) = self.response.replace(response) {
             let has_local_sync = local_synced_number != self.local_synced_number;
-            let has_remote_sync = response.synced_number != last.synced_number;
+            let has_remote_sync = response.disk.has_synced_since(last.disk);
             self.local_sync_lag.record_exchange(
                 self.is_local_sync_late,
                 has_local_sync,
                 has_remote_sync,
             );
             self.remote_sync_lag.record_exchange(
-                response.is_disk_stalled,
+                response.disk.is_stalled(),
                 has_remote_sync,
                 has_local_sync,
             );
@@ -211,11 +211,10 @@ impl Peer {
             && self.notices.is_empty()
             && self.unanswered_count == 0
             && !self.is_suspected()
-            && !self.is_local_sync_late
             && self.get_round_trip() < half_interval
-            && self
-                .response
-                .is_some_and(|last| !last.is_disk_stalled && now - last.sent_at < 3 * half_interval)
+            && self.response.is_some_and(|last| {
+                !last.disk.is_stalled() && now - last.sent_at < 3 * half_interval
+            })
     }
 
     fn build_uncounted_heartbeat(&mut self, config: &Config, now: MonotonicTime) -> Message {
@@ -229,8 +228,7 @@ impl Peer {
             }
         }
         let grace_period_ms = self.get_grace_period(config).as_millis() as u16;
-        let is_sync_late = self.is_local_sync_late;
-        Message::Heartbeat { sent_at: now, grace_period_ms, is_sync_late, notices }
+        Message::Heartbeat { sent_at: now, grace_period_ms, notices }
     }
 }
 
@@ -330,6 +328,9 @@ impl Peers {
     ) {
         self.added.clear();
         for (&satellite, peer) in &mut self.by_satellite {
+            if peer.is_local_sync_late {
+                outbox.send(satellite, &Message::DiskProbeRequest);
+            }
             let may_skip = index % 2 == 1 && peer.may_skip_heartbeat(config, now);
             if !may_skip || outbox.has_frame_for(satellite) {
                 outbox.send(satellite, &peer.build_heartbeat(config, now));

@@ -12,8 +12,8 @@ use crate::Event;
 use crate::disk::Completion;
 use crate::log::{Position, Term};
 use crate::message::{
-    self, Append, GroupMessage, HeartbeatResponse, Message, Notice, Sender, StreamOutcome,
-    VoteKind, VoteRequest, VoteResponse,
+    self, Append, DiskStatus, GroupMessage, HeartbeatResponse, Message, Notice, Sender,
+    StreamOutcome, VoteKind, VoteRequest, VoteResponse,
 };
 use crate::peers::GRACE_FACTOR;
 use crate::record::validate_entries;
@@ -42,10 +42,10 @@ impl<M: StateMachine> Engine<M> {
         }
         process_in_batches(self, &mut messages, Self::prefetch_messages, |engine, message| {
             match message {
-                Message::Heartbeat { sent_at, grace_period_ms, is_sync_late, notices } => {
+                Message::Heartbeat { sent_at, grace_period_ms, notices } => {
                     engine.handle_heartbeat(sender, sent_at, grace_period_ms, notices);
-                    engine.context.probe_idle_disk(is_sync_late);
                 }
+                Message::DiskProbeRequest => engine.context.probe_idle_disk(true),
                 Message::HeartbeatResponse(response) => {
                     engine.handle_heartbeat_response(from, response);
                 }
@@ -107,8 +107,7 @@ impl<M: StateMachine> Engine<M> {
             answered_at: context.now,
             epoch: context.promises.renew(sender, context.now + duration),
             grace_period_ms,
-            is_disk_stalled: context.is_disk_stalled(),
-            synced_number: context.disk.get_synced_number() as u8,
+            disk: DiskStatus::new(context.is_disk_stalled(), context.disk.get_synced_number()),
             is_accepting_replicas: context.is_accepting_replicas,
         };
         context.promises.set_grace(sender, extension, grace_period / GRACE_FACTOR);
@@ -123,6 +122,7 @@ impl<M: StateMachine> Engine<M> {
                 });
             },
         );
+        self.context.probe_idle_disk(false);
     }
 
     fn handle_heartbeat_response(&mut self, from: SatelliteId, response: HeartbeatResponse) {
@@ -136,7 +136,7 @@ impl<M: StateMachine> Engine<M> {
         let has_recovered =
             peer.handle_response(&context.config, context.now, response, synced_number);
         let has_suspicion_changed = peer.is_suspected() != was_suspected;
-        if response.is_disk_stalled {
+        if response.disk.is_stalled() {
             context.probe_idle_disk(!was_suspected);
         }
         if has_suspicion_changed {
