@@ -152,7 +152,7 @@ impl CallSender {
             // A refusal must mean that the call has not run.
             Destination::Holder(target) if !was_interrupted => {
                 let take_permit = || self.worker.take_task_permit();
-                self.unreachable_targets.borrow().exchange_permit(
+                self.unreachable_targets.borrow_mut().exchange_permit(
                     target,
                     traits.is_read,
                     take_permit,

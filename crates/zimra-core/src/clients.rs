@@ -101,7 +101,7 @@ impl Clients {
                 let arrived_at = worker.get_time().monotonic - age;
                 let class = request.operation.get_work_class();
                 // The request has waited in queues that its age omits, and so will its answer.
-                let transit_time = self.context.estimate_transit_time();
+                let transit_time = self.context.estimate_transit_time(class);
                 let elapsed = Duration::from_millis(elapsed_ms.into()) + transit_time;
                 let deadline = match class {
                     WorkClass::Password => arrived_at + PASSWORD_REQUEST_TIMEOUT,
@@ -265,8 +265,8 @@ impl RequestContext {
         self.worker.spawn_task(Box::pin(self.clone().answer_request(request, permit)));
     }
 
-    fn estimate_transit_time(&self) -> Duration {
-        2 * self.scheduler.admission.borrow().get_queue_delay()
+    fn estimate_transit_time(&self, class: WorkClass) -> Duration {
+        self.scheduler.admission.borrow().estimate_transit_time(class)
     }
 
     /// Waits until an answer must leave to reach its client by `due_at`. The queues that it passes
@@ -275,8 +275,10 @@ impl RequestContext {
         let mut check_at = due_at - BURST_DURATION;
         loop {
             self.worker.timers.sleep_until(check_at).await;
-            let (now, send_at) =
-                (self.worker.get_time().monotonic, due_at - self.estimate_transit_time());
+            let (now, send_at) = (
+                self.worker.get_time().monotonic,
+                due_at - self.estimate_transit_time(WorkClass::Write),
+            );
             if now >= send_at {
                 return;
             }

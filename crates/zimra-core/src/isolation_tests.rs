@@ -109,7 +109,6 @@ fn create_requests(cell: CellId, operation: PostRequest) -> impl Fn(u32) -> Requ
 }
 
 #[test]
-#[should_panic(expected = "the read of another cell waits")]
 fn unreachable_cell_delays_no_other_before_its_first_timeout() {
     let mut harness = Harness::new();
     let [cell, other_cell] = [Location::LAGOS, Location::default()].map(|it| it.to_cell());
@@ -171,6 +170,25 @@ fn write_is_answered_earlier_if_the_queues_grow_after_it_has_arrived() {
     harness.core.set_slowdown(Slowdown(14.0));
     assert_eq!(harness.send_requests(&build_write, 0, 850).errors, []);
     assert_eq!(harness.send_requests(&build_write, 0, 100).errors, [ErrorCode::OutcomeUnknown]);
+}
+
+#[test]
+fn write_is_answered_within_two_seconds_although_turns_are_long() {
+    const TURN_DURATION: Duration = Duration::from_millis(400);
+    let (mut harness, build_write) =
+        (Harness::new(), create_requests(Location::LAGOS.to_cell(), WRITE));
+    // A full queue asks for each next turn at once.
+    let mut run_turn = |write_count| {
+        harness.send_requests(&build_write, write_count, 0);
+        let outputs =
+            harness.send_requests(create_requests(Location::default().to_cell(), READ), 100, 1);
+        harness.now.monotonic = harness.now.monotonic + TURN_DURATION;
+        outputs.errors.contains(&ErrorCode::OutcomeUnknown)
+    };
+    assert_eq!([0, 0, 1].map(&mut run_turn), [false; 3]);
+    let turn_count = (1..10).find(|_| run_turn(0)).expect("the write has no answer");
+    // The write waited a turn in its socket, and its answer leaves at the end of a turn.
+    assert!((turn_count + 2) * TURN_DURATION < Duration::from_secs(2), "{turn_count} turns");
 }
 
 fn build_sign_in(_: u32) -> Request {

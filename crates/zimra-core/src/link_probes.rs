@@ -4,6 +4,7 @@
 //! holder therefore has the next owner send a burst at a multiple of the holder's own rate. If that
 //! is late twice, while another voter's burst is in time, the cause is neither the holder nor a
 //! resource that all share. The next owner is told so, and accepts no replicas while that is repeated.
+//! Late turns delay a burst too, so a worker that has them neither makes nor accepts a report.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -16,6 +17,7 @@ use zimra_protocol::{CellId, GroupId, MonotonicTime, Priority, SatelliteId};
 use crate::caller::CallSender;
 use crate::calls::ATTEMPT_MARGIN;
 use crate::groups::Groups;
+use crate::scheduler::Scheduler;
 use crate::wire::PeerMessage;
 use crate::worker::Worker;
 
@@ -38,6 +40,7 @@ const MAX_BURST_BYTES: usize = 1024 * 1024;
 pub(crate) struct LinkProbes {
     worker: Rc<Worker>,
     groups: Rc<Groups>,
+    scheduler: Rc<Scheduler>,
     sender: Rc<CallSender>,
     next_check_times: RefCell<FxHashMap<SatelliteId, MonotonicTime>>,
     /// When the newest probe that each satellite has answered was sent.
@@ -46,9 +49,14 @@ pub(crate) struct LinkProbes {
 }
 
 impl LinkProbes {
-    pub(crate) fn new(worker: Rc<Worker>, groups: Rc<Groups>, sender: Rc<CallSender>) -> Self {
+    pub(crate) fn new(
+        worker: Rc<Worker>,
+        groups: Rc<Groups>,
+        scheduler: Rc<Scheduler>,
+        sender: Rc<CallSender>,
+    ) -> Self {
         let (next_check_times, answered_times, burst_received) = Default::default();
-        Self { worker, groups, sender, next_check_times, answered_times, burst_received }
+        Self { worker, groups, scheduler, sender, next_check_times, answered_times, burst_received }
     }
 
     /// Checks each other satellite that is due to own the held `cell`. It runs until it is cancelled.
@@ -76,6 +84,13 @@ impl LinkProbes {
     ) {
         let padding = vec![0; size_bytes.min(MAX_BURST_BYTES)];
         self.send_message(from, &PeerMessage::LinkBurst(sent_at, &padding));
+        // Only a timer shows how late turns are, and a follower has few.
+        let worker = self.worker.clone();
+        self.worker.spawn_task(Box::pin(async move {
+            for _ in 0..2 {
+                worker.timers.sleep_until(worker.get_time().monotonic).await;
+            }
+        }));
     }
 
     pub(crate) fn handle_burst(&self, from: SatelliteId, sent_at: MonotonicTime) {
@@ -83,6 +98,10 @@ impl LinkProbes {
         let time = times.entry(from).or_default();
         *time = sent_at.max(*time);
         self.burst_received.notify(usize::MAX);
+    }
+
+    pub(crate) fn is_worker_late(&self) -> bool {
+        self.scheduler.admission.borrow().can_lag_explain(BURST_TIMEOUT)
     }
 
     fn reserve_check(&self, satellite: SatelliteId) -> bool {
@@ -98,9 +117,11 @@ impl LinkProbes {
         let is_other = |voter: &_| ![owner, self.worker.address.satellite].contains(voter);
         let Some(reference) = voters.into_iter().find(is_other) else { return false };
         size_bytes >= MIN_BURST_BYTES
+            && !self.is_worker_late()
             && self.is_burst_late(owner, size_bytes).await
             && self.is_burst_timely(reference, size_bytes).await
             && self.is_burst_late(owner, size_bytes).await
+            && !self.is_worker_late()
     }
 
     /// All workers share the link, and each is assumed to send as much as this one.

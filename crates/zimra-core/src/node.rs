@@ -139,7 +139,12 @@ impl NodeCore {
             sender: sender.clone(),
             creation,
             placer,
-            link_probes: LinkProbes::new(worker.clone(), groups.clone(), sender.clone()),
+            link_probes: LinkProbes::new(
+                worker.clone(),
+                groups.clone(),
+                scheduler.clone(),
+                sender.clone(),
+            ),
             service: service.clone(),
             held: Default::default(),
         });
@@ -403,6 +408,7 @@ impl NodeCore {
                 PeerMessage::LinkBurst(sent_at, _) => {
                     self.leases.link_probes.handle_burst(from, sent_at)
                 }
+                PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
                 PeerMessage::SlowLink => {
                     self.groups.slow_link_expiry.set(Some(now + SLOW_LINK_DURATION));
                     self.update_replica_acceptance();

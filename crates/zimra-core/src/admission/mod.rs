@@ -16,6 +16,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub(crate) const MAX_STANDING_DELAY: Duration = Duration::from_millis(100);
 pub const BURST_DURATION: Duration = Duration::from_secs(1);
 /// Batches shrink in proportion to the lag beyond this.
 pub(crate) const TARGET_LAG: Duration = Duration::from_millis(20);
+/// The peak lag falls by the elapsed time divided by this.
+const PEAK_LAG_DECAY_DIVISOR: u32 = 10;
 /// For each class. Waiting work is also bounded by its arrivals within the longest wait.
 const MAX_QUEUE_LENGTH: usize = 256 * 1024;
 
@@ -115,11 +118,17 @@ impl<T> Class<T> {
             (true, false) => MAX_STANDING_DELAY + BURST_DURATION,
             (true, true) => MAX_STANDING_DELAY,
         };
+        // Local work costs little more than its refusal, so what this turn can start is not shed.
+        let is_startable = !self.policy.is_distributed && self.has_open_window();
+        let startable_count = if is_startable { self.quota as usize } else { 0 };
+        let mut excess_count = self.queue.len().saturating_sub(startable_count);
         let mut has_long_wait = false;
         let is_overdue = |(ticket, _): &(Ticket, T)| {
             let wait = now - ticket.arrived_at + self.run_queue_wait;
             has_long_wait |= wait > MAX_STANDING_DELAY;
-            wait > max_wait || now >= ticket.deadline
+            let is_overdue = (wait > max_wait && excess_count > 0) || now >= ticket.deadline;
+            excess_count = excess_count.saturating_sub(is_overdue.into());
+            is_overdue
         };
         self.queue.remove_oldest(is_overdue, |(_, work)| refuse(work));
         if has_long_wait {
@@ -137,6 +146,9 @@ pub(crate) struct Admission<T> {
     now: MonotonicTime,
     /// The moving average of how late the turns are.
     lag: Duration,
+    last_lag: Duration,
+    /// The greatest recent lag that two successive turns had, so that one pause has no effect.
+    peak_lag: Duration,
     /// The part of the round trips' queueing that `lag` does not explain.
     network_delay: Duration,
     pub(crate) slowdown: Slowdown,
@@ -161,6 +173,8 @@ impl<T> Admission<T> {
             classes: WorkClass::ALL.map(create_class),
             now: MonotonicTime::default(),
             lag: Duration::ZERO,
+            last_lag: Duration::ZERO,
+            peak_lag: Duration::ZERO,
             network_delay: Duration::ZERO,
             slowdown: Slowdown::default(),
             min_batch_size: 1.0 / work_scale as f32,
@@ -176,6 +190,12 @@ impl<T> Admission<T> {
         lag: Duration,
         network_delay: Duration,
     ) {
+        // A driver can advance a core several times in one turn of its thread.
+        if now > self.now {
+            let lasting_lag = lag.min(mem::replace(&mut self.last_lag, lag)).min(BURST_DURATION);
+            let decay = (now - self.now) / PEAK_LAG_DECAY_DIVISOR;
+            self.peak_lag = self.peak_lag.saturating_sub(decay).max(lasting_lag);
+        }
         self.now = now;
         self.lag = (3 * self.lag + lag.min(BURST_DURATION)) / 4;
         // A heartbeat waits for the end of its turn, and its response for the start of another.
@@ -274,6 +294,19 @@ impl<T> Admission<T> {
     pub(crate) fn get_queue_delay(&self) -> Duration {
         self.lag.max(self.slowdown.estimate_queue_delay().min(BURST_DURATION / 4))
             + self.network_delay
+    }
+
+    /// Returns the time that a request of `class` and its answer spend where its age does not count.
+    /// A write must never be late, so it allows for three long turns: one before it is read, one by
+    /// which its timer is late, and the one that sends its answer.
+    pub(crate) fn estimate_transit_time(&self, class: WorkClass) -> Duration {
+        let turn_count = if class == WorkClass::Write { 3 } else { 0 };
+        (2 * self.get_queue_delay()).max(BURST_DURATION.min(turn_count * self.peak_lag))
+    }
+
+    /// Returns whether waits for a turn can prolong a round trip by `delay`.
+    pub(crate) fn can_lag_explain(&self, delay: Duration) -> bool {
+        2 * self.peak_lag > delay || !self.slowdown.estimate_queue_delay().is_zero()
     }
 
     pub(crate) fn count_started(&self, class: WorkClass) -> usize {

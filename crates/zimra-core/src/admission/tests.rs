@@ -264,3 +264,22 @@ fn retry_delay_omits_the_time_in_which_writes_were_not_yet_shed() {
     model.run_load(2, [(Write, 40_000), (CachedRead, 0)]);
     assert!(model.retry_delay < 2 * BURST_DURATION, "{:?}", model.retry_delay);
 }
+
+#[test]
+fn feed_loads_that_fit_into_the_turn_are_not_shed() {
+    let mut model = Model { network_delay: MAX_STANDING_DELAY + TARGET_LAG, ..Model::new() };
+    model.offer_work(CachedRead, 0, 5000);
+    model.now = model.now + 2 * MAX_STANDING_DELAY;
+    model.run_turn();
+    let [outcome, _] = model.outcomes;
+    assert_eq!((outcome.started_count, outcome.refused_count), (1024, 5000 - 1024));
+}
+
+#[test]
+fn one_pause_does_not_shorten_the_time_of_later_writes() {
+    let mut model = Model::new();
+    model.last_turn_duration = Duration::from_secs(3);
+    model.now = model.now + model.last_turn_duration;
+    (0..30).for_each(|_| model.run_turn());
+    assert!(model.admission.estimate_transit_time(Write) < TARGET_LAG);
+}

@@ -18,6 +18,7 @@ const PEER_READ_BYTES: usize = 256 << 10;
 const SOCKET_BYTES: usize = 4 << 20;
 /// The sender's queue for each priority.
 const SEND_QUEUE_BYTES: usize = 32 << 20;
+const CLIENT_BUDGET_INTERVAL: Duration = Duration::from_millis(50);
 const CLIENT_TURN_BYTES: usize = 128 << 10;
 const CLIENT_READ_BYTES: usize = 16 << 10;
 const READ_COST_BYTES: usize = 256;
@@ -77,6 +78,8 @@ pub(super) struct EventLoop {
     new_clients: Vec<(CellId, ConnectionId)>,
     /// The readable connections by cell, each with the time of the poll that found it.
     rotation: VecDeque<(CellId, VecDeque<(ConnectionId, Timestamp)>)>,
+    /// The time of the last turn, if it left client input unread.
+    backlog_time: Option<Timestamp>,
     next_poll_at: Timestamp,
     meter: SlowdownMeter,
     slowdown: Slowdown,
@@ -194,8 +197,11 @@ impl EventLoop {
         for (cell, connection) in self.new_clients.drain(..) {
             find_or_append(&mut self.rotation, cell).push_back((connection, now));
         }
+        let backlog_age = self.backlog_time.map_or(Duration::ZERO, |time| now - time);
+        let budget_count = backlog_age.div_duration_f32(CLIENT_BUDGET_INTERVAL) as usize;
+        let turn_bytes = (budget_count.max(1) * CLIENT_TURN_BYTES).min(PEER_TURN_BYTES);
         let mut spent_bytes = 0;
-        while spent_bytes < CLIENT_TURN_BYTES / scale
+        while spent_bytes < turn_bytes / scale
             && let Some((cell, mut connections)) = self.rotation.pop_front()
         {
             let (connection, polled_at) = connections.pop_front().expect("no queue is empty");
@@ -220,6 +226,7 @@ impl EventLoop {
                 self.rotation.push_back((cell, connections));
             }
         }
+        self.backlog_time = (!self.rotation.is_empty()).then_some(now);
     }
 }
 

@@ -30,8 +30,16 @@ fn find_holder(cluster: &Cluster, cell: CellId) -> Option<SatelliteId> {
     })
 }
 
-/// Limits the successor's link from `lead_time` before its handoff, and writes until 8 s after it.
 fn run_handoff(bytes_per_second: u64, lead_time: Duration) -> Outcome {
+    let throttle = Condition::LinkThrottle { bytes_per_second };
+    let (outcome, has_lease_moved) = run_handoff_with(throttle, lead_time);
+    assert!(has_lease_moved);
+    outcome
+}
+
+/// Gives the successor `condition` from `lead_time` before its handoff, and writes until 8 s after it.
+/// Also returns whether the lease has left its owner.
+fn run_handoff_with(condition: Condition, lead_time: Duration) -> (Outcome, bool) {
     let cluster = &mut start_cluster();
     let (cell, frame) = build_sign_up();
     let first = cluster.schedule.get_tenure(cell, cluster.get_time());
@@ -46,11 +54,12 @@ fn run_handoff(bytes_per_second: u64, lead_time: Duration) -> Outcome {
     };
 
     let successor = cluster.schedule.get_tenure(cell, tenure.end).owner;
-    let mut throttle = Some(Condition::LinkThrottle { bytes_per_second });
+    let mut condition = Some(condition);
     let (mut replies, mut satellite) = (Vec::new(), tenure.owner);
     while cluster.get_time() < tenure.end + Duration::from_secs(8) {
-        if let Some(throttle) = throttle.take_if(|_| cluster.get_time() >= tenure.end - lead_time) {
-            cluster.add_condition(successor, throttle, Duration::from_secs(60));
+        if let Some(condition) = condition.take_if(|_| cluster.get_time() >= tenure.end - lead_time)
+        {
+            cluster.add_condition(successor, condition, Duration::from_secs(60));
         }
         let key_bits = u128::from(cluster.get_time().0 / 1000) << 80;
         let request = Request {
@@ -65,7 +74,6 @@ fn run_handoff(bytes_per_second: u64, lead_time: Duration) -> Outcome {
         replies.push(cluster.open_connection(WorkerAddress { satellite, worker: 0 }, frame).1);
         run_for(cluster, WRITE_INTERVAL);
     }
-    assert_ne!(satellite, tenure.owner);
     let address = WorkerAddress {
         satellite: successor,
         worker: cell.select_worker(cluster.config.get_worker_layout()),
@@ -75,11 +83,12 @@ fn run_handoff(bytes_per_second: u64, lead_time: Duration) -> Outcome {
     let replies = replies.iter_mut().map(|frames| frames.try_recv());
     let failures =
         replies.filter(|it| !matches!(it, Ok(ServerFrame::Response { result: Ok(_), .. })));
-    Outcome {
+    let outcome = Outcome {
         failed_write_count: failures.count(),
         is_successor_holder: satellite == successor,
         is_link_slow: frames.try_recv() == Ok(ServerFrame::SlowLink),
-    }
+    };
+    (outcome, satellite != tenure.owner)
 }
 
 #[test]
@@ -90,6 +99,13 @@ fn throttled_successor_fails_no_write() {
             Outcome { failed_write_count: 0, is_successor_holder: !is_link_slow, is_link_slow };
         assert_eq!(run_handoff(bytes_per_second, WRITE_LEAD_TIME), expected, "{bytes_per_second}");
     }
+}
+
+#[test]
+fn successor_with_late_turns_is_not_taken_for_one_with_a_slow_link() {
+    let condition = Condition::CpuShortage { run_queue_delay: Duration::from_millis(200) };
+    let (outcome, _) = run_handoff_with(condition, WRITE_LEAD_TIME);
+    assert_eq!((outcome.failed_write_count, outcome.is_link_slow), (0, false));
 }
 
 #[test]

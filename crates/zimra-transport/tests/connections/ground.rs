@@ -7,7 +7,7 @@ use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{Error, ErrorCode, Timestamp};
 use zimra_transport::{Endpoint, Event, Refusal, Role, TransportError};
 
-use crate::harness::{FIRST, TestCluster};
+use crate::harness::{FIRST, TestCluster, repeat_until};
 
 /// Returns a frame with `id` whose size is about `id` bytes.
 fn create_reply(id: u64) -> ServerFrame {
@@ -130,4 +130,27 @@ fn queue_delay_accumulates_while_one_connection_has_a_backlog() {
         }
     });
     assert!(longest_delay >= 2 * TURN_DURATION, "{longest_delay:?}");
+}
+
+#[test]
+fn worker_with_few_turns_reads_more_of_a_backlog_in_each() {
+    /// About 100 reads.
+    const FRAME_COUNT: usize = 100_000;
+    let mut cluster = TestCluster::without_emulation();
+    let connector = cluster.create_connector(Role::Terminal);
+    let mut satellite = cluster.start_worker(FIRST);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.spawn(async move {
+        let mut connection = connector.connect_terminal(FIRST, Location::LAGOS).await.unwrap();
+        for _ in 0..FRAME_COUNT {
+            connection.send(&ClientFrame::Unsubscribe { id: u64::MAX }).unwrap();
+        }
+        connection.receive().await
+    });
+    repeat_until(|| !satellite.run_turn().is_empty());
+    // One read returns fewer than 1,500 frames.
+    repeat_until(|| {
+        std::thread::sleep(Duration::from_millis(400));
+        satellite.run_turn().len() > 3000
+    });
 }

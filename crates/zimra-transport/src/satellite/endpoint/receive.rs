@@ -33,6 +33,16 @@ const HANDSHAKE_BUDGET: ReadBudget =
 const READ_COST_BYTES: usize = 256;
 const HANDSHAKE_READ_COST_BYTES: usize = 4096;
 
+const CLIENT_BUDGET_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns the client and handshake budgets of a turn that starts `backlog_age` after one that left
+/// their input unread. A starved worker has few turns, but must read every request to refuse it in
+/// time. Clients never get more bytes than peers.
+fn count_client_budgets(backlog_age: Duration) -> usize {
+    let earned_count = backlog_age.div_duration_f32(CLIENT_BUDGET_INTERVAL) as usize;
+    earned_count.clamp(1, PEER_BUDGET.turn_bytes / CLIENT_BUDGET.turn_bytes)
+}
+
 /// Returns the size of the largest read by an endpoint of `service`.
 pub(super) fn get_read_bytes(service: Service) -> usize {
     if service == Service::Peers { PEER_BUDGET.read_bytes } else { CLIENT_BUDGET.read_bytes }
@@ -46,6 +56,8 @@ pub(super) struct ReadQueues {
     peers: ReadQueue,
     handshakes: ReadQueue,
     clients: ReadQueue,
+    /// The time of the last turn, if it left handshakes or client input unread.
+    backlog_time: Option<MonotonicTime>,
 }
 
 impl ReadQueues {
@@ -73,8 +85,13 @@ impl Endpoint {
     pub(in crate::satellite) fn receive_events(&mut self) {
         self.now = read_clocks();
         self.read_connections(|endpoint| &mut endpoint.readable.peers, PEER_BUDGET);
-        self.read_connections(|endpoint| &mut endpoint.readable.handshakes, HANDSHAKE_BUDGET);
-        self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
+        let backlog_age = self.readable.backlog_time.map(|time| self.now.monotonic - time);
+        for _ in 0..count_client_budgets(backlog_age.unwrap_or_default()) {
+            self.read_connections(|endpoint| &mut endpoint.readable.handshakes, HANDSHAKE_BUDGET);
+            self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
+        }
+        let ReadQueues { handshakes, clients, backlog_time, .. } = &mut self.readable;
+        *backlog_time = (handshakes.len() + clients.len() > 0).then_some(self.now.monotonic);
         if self.timeout.is_some_and(|timeout| timeout <= self.now.monotonic) {
             while let Some(frame) = self.delay_queue.pop_frame(self.now) {
                 self.deliver_frame(frame);
