@@ -8,12 +8,14 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, IdempotencyKey};
-use zimra_social::streams::{Append, AppendOutcome, Body, Record, RecordId, StreamKey};
+use zimra_protocol::{CellId, Error, ErrorCode};
+use zimra_social::accounts::RefuseAppend;
+use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, StreamKey};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use crate::Service;
 use crate::archive::{self, ArchiveRead, IndexMatch};
+use crate::results::is_accepted;
 use crate::service::require_output;
 
 /// The result of a write, or of the first write with the same idempotency key.
@@ -102,16 +104,13 @@ impl Service {
         })
     }
 
-    /// Returns whether a record of `sender` in `stream` has `key`.
-    pub(crate) async fn has_record_key(
+    /// Returns whether `stream` has the sender and key of `record`. If not, it refuses `record` for good.
+    pub(crate) async fn settle_append(
         &self,
         stream: StreamKey,
-        sender: AccountKey,
-        key: &IdempotencyKey,
+        record: Record,
     ) -> Result<bool, Error> {
-        let (idempotency_key, created_at) = (Some(key.clone()), self.host.get_time().wall);
-        let probe = Record { sender, idempotency_key, created_at, body: Body::Tombstone([0; 16]) };
-        Ok(matches!(self.look_up_key(stream, &probe).await?, KeyLookup::Found(..)))
+        is_accepted(self.append_record(stream, record, None, RefuseAppend).await.map(drop))
     }
 
     /// Returns the newest match for the sender and key of `retry`, and the last sequence number that

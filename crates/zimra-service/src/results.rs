@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use zimra_protocol::api::{Receipt, Request};
-use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey, Priority};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, IdempotencyKey, Priority};
 use zimra_social::accounts::WriteFingerprint;
 use zimra_social::streams::{ResultKind, ResultQuery, WriteResult};
 use zimra_social::{Command, Outcome, RecordedWrite, TypedRequest};
@@ -68,6 +68,15 @@ pub(crate) fn to_write_request(
 ) -> WriteRequest<'_, impl Serialize> {
     let key = request.idempotency_key.as_ref();
     WriteRequest::new(sender, key.map(|key| (key, (key, &request.operation))))
+}
+
+/// Returns whether the `result` of proposing a refusal shows that a write with its key was accepted.
+pub(crate) fn is_accepted(result: Result<(), Error>) -> Result<bool, Error> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(error) if error.code.is_retryable() || error.code == ErrorCode::Internal => Err(error),
+        Err(error) => Ok(error.code == ErrorCode::IdempotencyConflict),
+    }
 }
 
 impl Service {

@@ -55,6 +55,7 @@ fn find_append(command: &Command) -> Option<&Append> {
     match command {
         Command::Messaging(messaging::Command::AppendMessage(command)) => Some(&command.0),
         Command::Messaging(messaging::Command::RefuseMessage(command)) => Some(&command.0),
+        Command::Accounts(accounts::Command::RefuseAppend(command)) => Some(&command.0),
         Command::Publishing(publishing::Command::CreatePost(command)) => Some(&command.append),
         _ => None,
     }

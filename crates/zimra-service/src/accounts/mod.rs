@@ -6,6 +6,7 @@ mod deletion;
 mod passwords;
 mod profiles;
 mod rate_limiter;
+mod running_writes;
 mod sessions;
 mod sign_up_limit;
 mod suspension;
@@ -44,6 +45,7 @@ pub(crate) struct WorkerState {
     buckets: RateLimiter<(AccountKey, AccountLimit)>,
     sign_ups: SignUpBuckets,
     failing_erasures: deletion::FailingErasures,
+    pub(crate) running_writes: running_writes::RunningWrites,
 }
 
 /// Asks for the password hash of the account with this index, for a sign-in from this source.

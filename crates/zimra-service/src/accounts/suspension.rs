@@ -3,17 +3,21 @@
 //! A suspension refuses a request before its handler looks the key up, which may take another cell.
 //! So the account's own cell stores the refusal. It may also be that of a repeat whose first copy was
 //! accepted before the suspension, so it holds only if the write's target does not know the key.
+//!
+//! That first copy may also still be in flight. So the refusal is final only once no handler of the
+//! write is running, and once each cell that a call of it may yet reach has stored the refusal too.
 
 use zimra_protocol::api::{AccountRequest, ConversationRequest, Operation, PostRequest, Request};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::{AccountLimit, RequireUnsuspended};
+use zimra_social::messaging::Barrier;
 use zimra_social::streams::{ResultKind, ResultQuery, StreamKey};
 
 use super::authentication::authenticate_request;
 use super::take_account_token;
 use crate::results::{KeyScope, to_write_request};
-use crate::{Service, messaging};
+use crate::{Service, messaging, publishing};
 
 /// Returns whether a write of `account` needs [`check_suspension`].
 pub(crate) fn has_suspension(service: &Service, account: AccountKey) -> bool {
@@ -35,9 +39,17 @@ pub(crate) async fn check_suspension(
     let find_error = || authenticate_request(service, request).err().map(|error| error.code);
     let mut query = build_query(service, account, key, &request.operation);
     if find_error().is_none() {
-        service.search_result(&mut query).await?;
+        let stream = query.get_stream();
+        let count_refusals =
+            || service.host.read_cell(account.cell).map(|it| it.streams.get_last_sequence(stream));
+        // Another copy can be refused while the search waits for the archive.
+        let mut searched_count = 0;
+        while searched_count < count_refusals()? {
+            searched_count = count_refusals()?;
+            service.search_result(&mut query).await?;
+        }
         if let Some(result) = query.get_search_result()
-            && !is_key_used(service, account, key, request).await?
+            && is_refusal_final(service, account, key, request).await?
         {
             // The field tells this refusal, which is final, from that of a suspension that lasts.
             return result.check_refusal().map_err(|error| error.with_field("Idempotency-Key"));
@@ -49,7 +61,7 @@ pub(crate) async fn check_suspension(
         if matches!(
             request.operation,
             Operation::Conversation(ConversationRequest::MarkRead { .. })
-        ) && is_key_used(service, account, key, request).await == Ok(true)
+        ) && settle_write(service, account, key, request).await == Ok(true)
         {
             return Err(ErrorCode::Suspended.into());
         }
@@ -76,8 +88,26 @@ fn build_query(
     ResultQuery::new(location, account, key, &(key, content), now)
 }
 
-/// Returns whether the target of `request` has accepted a write with `key`. The handler then changes nothing.
-async fn is_key_used(
+/// Returns whether no copy of `request` was accepted or ever will be.
+async fn is_refusal_final(
+    service: &Service,
+    account: AccountKey,
+    key: &IdempotencyKey,
+    request: &Request,
+) -> Result<bool, Error> {
+    take_account_token(service, account, AccountLimit::Writes)?;
+    let is_running = service.accounts.running_writes.contains_write(account, key);
+    // A handler that has ended may have left its command in the queue.
+    service.propose_command(account.cell, Barrier).await?;
+    match settle_write(service, account, key, request).await? {
+        false if is_running => Err(ErrorCode::OutcomeUnknown.into()),
+        is_accepted => Ok(!is_accepted),
+    }
+}
+
+/// Returns whether the target of `request` has accepted a write with `key`. The handler then changes
+/// nothing. Otherwise no call between satellites that is still in flight applies the write.
+async fn settle_write(
     service: &Service,
     caller: AccountKey,
     key: &IdempotencyKey,
@@ -85,10 +115,10 @@ async fn is_key_used(
 ) -> Result<bool, Error> {
     let scope = match request.operation {
         Operation::Conversation(ref request) => {
-            return messaging::is_key_used(service, caller, key, request).await;
+            return messaging::settle_write(service, caller, key, request).await;
         }
-        Operation::Post(PostRequest::CreatePost { .. }) => {
-            return service.has_record_key(StreamKey::Posts(caller), caller, key).await;
+        Operation::Post(PostRequest::CreatePost { ref text, reply_to }) => {
+            return publishing::settle_post(service, caller, request, text, reply_to).await;
         }
         Operation::Post(PostRequest::DeletePost { .. })
         | Operation::Account(AccountRequest::RevokeSession { .. }) => {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Response;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::Command;
+use zimra_social::accounts::RefuseWrite;
 use zimra_social::messaging::{
     Content, EraseMessage, RequireMessage, decode_content, require_message,
 };
@@ -12,7 +13,7 @@ use zimra_social::streams::StreamKey;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
 use crate::outbox::admit_deletion;
-use crate::results::WriteRequest;
+use crate::results::{WriteRequest, is_accepted};
 
 /// Asks a conversation's home cell to delete a message of `caller`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,11 +31,11 @@ impl DeleteMessage {
     }
 }
 
-/// Asks a conversation's home cell whether it has accepted this deletion.
+/// Asks a conversation's home cell to refuse this deletion, unless it has accepted it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HasDeletion(DeleteMessage);
+pub struct SettleDeletion(DeleteMessage);
 
-impl HasDeletion {
+impl SettleDeletion {
     pub(super) fn new(
         conversation: ConversationKey,
         caller: AccountKey,
@@ -45,8 +46,14 @@ impl HasDeletion {
     }
 }
 
-pub(super) async fn has_deletion(service: &Service, call: &HasDeletion) -> Result<bool, Error> {
-    service.has_success(call.0.to_write_request()).await
+pub(super) async fn settle_deletion(
+    service: &Service,
+    call: &SettleDeletion,
+) -> Result<bool, Error> {
+    let request = call.0.to_write_request();
+    // The repeat of an accepted deletion finds a tombstone, so it does not look for this refusal.
+    is_accepted(service.propose_write(request, RefuseWrite).await)?;
+    service.has_success(request).await
 }
 
 pub(super) async fn delete_message(

@@ -8,7 +8,7 @@ use zimra_protocol::{
 };
 use zimra_social::messaging::{
     AppendMessage, Content, RefuseMessage, SendIntent, View, decode_content, encode_text, get_view,
-    list_unchecked_recipients,
+    list_unchecked_recipients, needs_deletion_check,
 };
 use zimra_social::streams::{Body, Record};
 
@@ -16,6 +16,7 @@ use super::Membership;
 use super::intents::PendingSend;
 use super::pages::{PageQuery, read_page};
 use super::record_cache::cache_record;
+use super::sender_erasure::close_if_deleted;
 use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::{check_limit, check_text};
@@ -30,18 +31,25 @@ pub struct StoreMessage {
     sender: AccountKey,
     key: IdempotencyKey,
     body: Body,
-    /// Whether the conversation is a group of another cell, and `sender` has a block with any account.
-    may_be_blocked: bool,
 }
 
 /// Asks the home cell of `sender` whether it has a block with each of `recipients`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AreAllBlocked {
-    sender: AccountKey,
-    recipients: Vec<AccountKey>,
+    pub(super) sender: AccountKey,
+    pub(super) recipients: Vec<AccountKey>,
 }
 
+/// Asks a conversation's home cell to refuse this message, unless it has accepted its key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettleMessage(pub(super) StoreMessage);
+
 impl StoreMessage {
+    pub(super) fn new(membership: Membership<'_>, key: &IdempotencyKey, text: &str) -> Self {
+        let Membership { caller: sender, conversation, .. } = membership;
+        Self { conversation, sender, key: key.clone(), body: encode_text(text) }
+    }
+
     fn into_record(self, created_at: Timestamp) -> Record {
         Record { sender: self.sender, idempotency_key: Some(self.key), created_at, body: self.body }
     }
@@ -65,13 +73,15 @@ pub(super) async fn send_message(
 ) -> Result<Response, Error> {
     check_text(text)?;
     let Membership { service, caller, conversation } = membership;
-    let is_local = conversation.get_home_cell() == caller.cell;
-    let may_be_blocked = !is_local
-        && matches!(conversation, ConversationKey::Group { .. })
-        && service.host.read_cell(caller.cell)?.publishing.blocks.has_block(caller.index);
-    let (key, body) = (key.clone(), encode_text(text));
-    let message = StoreMessage { conversation, sender: caller, key, body, may_be_blocked };
-    let stored = if is_local {
+    let message = StoreMessage::new(membership, key, text);
+    let stored = if conversation.get_home_cell() == caller.cell {
+        if let Some(peer) = conversation.find_peer(caller).filter(|peer| peer.cell != caller.cell)
+            && (service.host.peek_cell(caller.cell))
+                .is_some_and(|state| needs_deletion_check(&state, caller, peer))
+        {
+            let check = close_if_deleted(service, caller, peer);
+            Box::pin(service.skip_if_unreachable(peer.cell, check)).await?;
+        }
         append_message(service, message).await?
     } else {
         Box::pin(send_to_other_cell(membership, message)).await?
@@ -115,22 +125,23 @@ fn append_message(
     )
 }
 
-/// Like [`append_message`], but first asks the sender's cell for the blocks that this one lacks.
+/// Like [`append_message`], but first asks the sender's cell for its blocks with `recipients`.
 async fn append_unless_blocked(
     service: &Service,
     message: StoreMessage,
+    recipients: Vec<AccountKey>,
 ) -> Result<StoredRecord, Error> {
     let StoreMessage { conversation, sender, .. } = message;
-    let cell = conversation.get_home_cell();
-    let recipients =
-        list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, sender);
-    if recipients.is_empty()
-        || !service.call_cell(sender.cell, AreAllBlocked { sender, recipients }).await?
-    {
+    if !service.call_cell(sender.cell, AreAllBlocked { sender, recipients }).await? {
         return append_message(service, message).await;
     }
     let record = message.into_record(service.host.get_time().wall);
     service.append_record(conversation.into(), record, None, RefuseMessage).await
+}
+
+pub(super) async fn settle_message(service: &Service, call: &SettleMessage) -> Result<bool, Error> {
+    let record = call.0.clone().into_record(service.host.get_time().wall);
+    service.settle_append(call.0.conversation.into(), record).await
 }
 
 pub(super) fn are_all_blocked(service: &Service, call: &AreAllBlocked) -> Result<bool, Error> {
@@ -148,10 +159,12 @@ pub(super) async fn store_message(
     if is_neighbour_in_other_plane(service, cell, message.sender.cell) {
         service.host.expedite_round();
     }
-    let StoredRecord { sequence, record, receipt } = if message.may_be_blocked {
-        Box::pin(append_unless_blocked(service, message.clone())).await?
-    } else {
+    let recipients =
+        list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, message.sender);
+    let StoredRecord { sequence, record, receipt } = if recipients.is_empty() {
         append_message(service, message.clone()).await?
+    } else {
+        Box::pin(append_unless_blocked(service, message.clone(), recipients)).await?
     };
     // The view ends at the committed message, so it needs no read lease, which a handoff would end.
     // Only a tombstone does, because a later holder may have committed its deletion.

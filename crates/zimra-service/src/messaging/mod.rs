@@ -46,21 +46,20 @@ pub(crate) use notices::{
     Attachment, accept_attachment, build_envelopes, build_series_envelope, complete_notice,
 };
 pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender};
-pub(crate) use used_keys::is_key_used;
+pub(crate) use used_keys::settle_write;
 
 use crate::Service;
 use crate::accounts::admit_request;
 use crate::validation::require_key;
 use conversations::GetReadState;
-use deletions::{DeleteMessage, HasDeletion};
+use deletions::{DeleteMessage, SettleDeletion};
 use event_batch::EventBatch;
 use events::{PollEvents, PollSchedule};
-use groups::{CommitChange, FindChange};
+use groups::{CommitChange, FindChange, SettleChange};
 use intents::FindMessage;
-use messages::{AreAllBlocked, StoreMessage, StoredMessage};
+use messages::{AreAllBlocked, SettleMessage, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 use recounts::BuildRecount;
-use used_keys::HasMessageKey;
 use views::{ReportedView, commit_view};
 
 #[derive(Default)]
@@ -95,9 +94,10 @@ define_requests! {
         Recount -> (),
         MergeNames -> (),
         FindChange -> Result<bool, Error>,
-        HasMessageKey -> bool,
+        SettleMessage -> bool,
         AreAllBlocked -> bool,
-        HasDeletion -> bool,
+        SettleDeletion -> bool,
+        SettleChange -> bool,
     }
 }
 
@@ -146,11 +146,14 @@ pub(crate) async fn handle_cell_call(
             messages::are_all_blocked(service, call).map(CellReply::AreAllBlocked)
         }
         CellCall::FindChange(call) => groups::find_change(service, call).map(CellReply::FindChange),
-        CellCall::HasDeletion(call) => {
-            Box::pin(deletions::has_deletion(service, call)).await.map(CellReply::HasDeletion)
+        CellCall::SettleDeletion(call) => {
+            Box::pin(deletions::settle_deletion(service, call)).await.map(CellReply::SettleDeletion)
         }
-        CellCall::HasMessageKey(call) => {
-            Box::pin(used_keys::has_message_key(service, call)).await.map(CellReply::HasMessageKey)
+        CellCall::SettleMessage(call) => {
+            Box::pin(messages::settle_message(service, call)).await.map(CellReply::SettleMessage)
+        }
+        CellCall::SettleChange(call) => {
+            Box::pin(groups::settle_change(service, call)).await.map(CellReply::SettleChange)
         }
         CellCall::ReadPages(call) => {
             Box::pin(pages::read_local_pages(service, cell, call)).await.map(CellReply::ReadPages)

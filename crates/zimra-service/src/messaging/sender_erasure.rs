@@ -118,7 +118,7 @@ pub(super) async fn close_if_deleted(
     caller: AccountKey,
     account: AccountKey,
 ) -> Result<(), Error> {
-    if service.call_cell(account.cell, IsDeleted(account.index)).await? {
+    if service.call_monitored_cell(account.cell, IsDeleted(account.index)).await? {
         let cell = ConversationKey::from_pair(caller, account).get_home_cell();
         service.call_cell(cell, CloseDirect { account, peer: caller }).await?;
     }

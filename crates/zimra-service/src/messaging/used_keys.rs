@@ -1,35 +1,22 @@
 //! Finds out whether a write to a conversation is a repeat, without executing it.
 
-use serde::{Deserialize, Serialize};
 use zimra_protocol::api::ConversationRequest;
-use zimra_protocol::{AccountKey, ConversationKey, Error, IdempotencyKey, Timestamp};
+use zimra_protocol::{AccountKey, Error, IdempotencyKey, Timestamp};
 use zimra_social::accounts::WriteFingerprint;
-use zimra_social::messaging::{CreateGroup, locate_group};
+use zimra_social::messaging::{CreateGroup, GroupChange, locate_group};
 
 use super::Membership;
 use super::conversations::{build_direct_request, normalize_members};
-use super::deletions::HasDeletion;
-use super::groups::FindChange;
+use super::deletions::SettleDeletion;
+use super::groups::{CommitChange, SettleChange};
+use super::messages::{SettleMessage, StoreMessage};
 use crate::Service;
 use crate::results::KeyScope;
+use crate::validation::check_text;
 
-/// Asks a conversation's home cell whether a message of `sender` has `key`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HasMessageKey {
-    conversation: ConversationKey,
-    sender: AccountKey,
-    key: IdempotencyKey,
-}
-
-pub(super) async fn has_message_key(
-    service: &Service,
-    call: &HasMessageKey,
-) -> Result<bool, Error> {
-    service.has_record_key(call.conversation.into(), call.sender, &call.key).await
-}
-
-/// Returns whether the target of `request` has accepted a write of `caller` with `key`.
-pub(crate) async fn is_key_used(
+/// Returns whether the target of `request` has accepted a write of `caller` with `key`. If not, and
+/// the target is the conversation's cell, that refuses every call of `request` that is still in flight.
+pub(crate) async fn settle_write(
     service: &Service,
     caller: AccountKey,
     key: &IdempotencyKey,
@@ -37,23 +24,32 @@ pub(crate) async fn is_key_used(
 ) -> Result<bool, Error> {
     use ConversationRequest::{AddMember, CreateConversation, RemoveMember, SendMessage, SetTitle};
     let decrypt_id = |id| Membership::from_id(service, caller, id).map(|it| it.conversation);
+    let settle_change = async |id, change| {
+        let membership = Membership::from_id(service, caller, id)?;
+        let call = SettleChange(CommitChange::new(membership, Some(key), change)?);
+        service.call_cell(membership.conversation.get_home_cell(), call).await
+    };
     match *request {
-        SendMessage { conversation_id, .. } => {
-            let conversation = decrypt_id(conversation_id)?;
-            let call = HasMessageKey { conversation, sender: caller, key: key.clone() };
-            service.call_cell(conversation.get_home_cell(), call).await
+        SendMessage { conversation_id, ref text } => {
+            check_text(text)?;
+            let membership = Membership::from_id(service, caller, conversation_id)?;
+            let call = SettleMessage(StoreMessage::new(membership, key, text));
+            service.call_cell(membership.conversation.get_home_cell(), call).await
         }
-        SetTitle { conversation_id, .. }
-        | AddMember { conversation_id, .. }
-        | RemoveMember { conversation_id, .. } => {
-            let conversation = decrypt_id(conversation_id)?;
-            let probe = KeyScope::GroupChange(caller).build_fingerprint(key, &());
-            let call = FindChange(conversation, probe);
-            Ok(service.call_cell(conversation.get_home_cell(), call).await? != Ok(false))
+        SetTitle { conversation_id, ref title } => {
+            settle_change(conversation_id, GroupChange::SetTitle(title.trim().to_owned())).await
+        }
+        AddMember { conversation_id, account_id, role } => {
+            let account = service.decrypt_account(account_id)?;
+            settle_change(conversation_id, GroupChange::AddMember(account, role)).await
+        }
+        RemoveMember { conversation_id, account_id } => {
+            let account = service.decrypt_account(account_id)?;
+            settle_change(conversation_id, GroupChange::RemoveMember(account)).await
         }
         ConversationRequest::DeleteMessage { conversation_id, sequence } => {
             let conversation = decrypt_id(conversation_id)?;
-            let call = HasDeletion::new(conversation, caller, key, sequence);
+            let call = SettleDeletion::new(conversation, caller, key, sequence);
             service.call_cell(conversation.get_home_cell(), call).await
         }
         ConversationRequest::MarkRead { conversation_id, sequence } => {

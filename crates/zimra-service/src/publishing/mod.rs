@@ -45,6 +45,7 @@ pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
 pub(crate) use pending_follows::is_follow_pending;
 use posts::StorePost;
+pub(crate) use posts::settle_post;
 use readers::ActiveReaders;
 use relations::ReadHead;
 use replies::{ReadReplyLinks, ReplyLinks};

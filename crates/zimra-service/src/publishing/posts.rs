@@ -28,6 +28,35 @@ pub(super) fn decrypt_post(service: &Service, post_id: PostId) -> Result<PostKey
     service.shared.cipher.decrypt_post(post_id).ok_or_else(create_not_found_error)
 }
 
+/// Returns the record of a new post, and its parent.
+fn build_record(
+    service: &Service,
+    author: AccountKey,
+    request: &Request,
+    text: &str,
+    reply_to: Option<PostId>,
+) -> Result<(Record, Option<PostKey>), Error> {
+    check_text(text)?;
+    let idempotency_key = Some(require_key(request)?.clone());
+    let reply_to = (reply_to.map(|post_id| decrypt_post(service, post_id)).transpose())
+        .map_err(|error| error.with_field("reply_to"))?;
+    let (created_at, body) =
+        (service.host.get_time().wall, PostContent { reply_to, text }.to_body());
+    Ok((Record { sender: author, idempotency_key, created_at, body }, reply_to))
+}
+
+/// Returns whether `author` has a post with the key of `request`. If not, no [`StorePost`] adds it.
+pub(crate) async fn settle_post(
+    service: &Service,
+    author: AccountKey,
+    request: &Request,
+    text: &str,
+    reply_to: Option<PostId>,
+) -> Result<bool, Error> {
+    let (record, _) = build_record(service, author, request, text, reply_to)?;
+    service.settle_append(StreamKey::Posts(author), record).await
+}
+
 pub(super) async fn create_post(
     service: &Service,
     author: AccountKey,
@@ -35,13 +64,7 @@ pub(super) async fn create_post(
     text: &str,
     reply_to: Option<PostId>,
 ) -> Result<Response, Error> {
-    check_text(text)?;
-    let idempotency_key = Some(require_key(request)?.clone());
-    let reply_to = (reply_to.map(|post_id| decrypt_post(service, post_id)).transpose())
-        .map_err(|error| error.with_field("reply_to"))?;
-    let (created_at, body) =
-        (service.host.get_time().wall, PostContent { reply_to, text }.to_body());
-    let record = Record { sender: author, idempotency_key, created_at, body };
+    let (record, reply_to) = build_record(service, author, request, text, reply_to)?;
     match reply_to {
         Some(parent) => Box::pin(create_reply(service, record, parent)).await,
         None => {

@@ -127,6 +127,12 @@ impl TestCluster {
         self.world.move_lease(cell, satellite, Duration::ZERO);
     }
 
+    /// Like [`Self::move_lease`], but the previous holder keeps its replica until the next move.
+    pub(crate) fn move_lease_retaining_replica(&self, cell: CellId) {
+        self.move_lease(cell);
+        self.world.released_cell.set(Some(cell));
+    }
+
     /// Moves the lease as for a large cell. The caller supplies the previous holder's effects.
     pub(crate) fn move_lease_with_drain(&self, cell: CellId, drain_duration: Duration) {
         self.world.move_lease(cell, self.world.select_satellite(), drain_duration);
@@ -166,6 +172,14 @@ impl TestCluster {
 
     pub(crate) fn set_network_faults(&self, faults: NetworkFaults) {
         self.world.faults.set(faults);
+    }
+
+    /// Runs `action`, and returns a function that delivers the messages that satellites sent during it.
+    pub(crate) fn delay_messages(&self, action: impl FnOnce()) -> impl FnOnce() {
+        self.world.delayed_messages.replace(Some(Vec::new()));
+        action();
+        let messages = self.world.delayed_messages.take();
+        move || messages.into_iter().flatten().for_each(|deliver| deliver())
     }
 
     /// Delays each message between two satellites by its size at `bytes_per_second`.

@@ -74,6 +74,8 @@ pub(super) struct World {
     pub(super) faults: Cell<NetworkFaults>,
     /// The time that each byte adds to the delay of a message between two satellites.
     pub(super) byte_delay: Cell<Duration>,
+    /// The deliveries of the messages between satellites, while those are delayed.
+    pub(super) delayed_messages: RefCell<Option<Vec<Event>>>,
     /// For each slow cell, the time that a byte of a command takes, and the end of its last command.
     pub(super) slow_cells: RefCell<BTreeMap<CellId, (Duration, MonotonicTime)>>,
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
@@ -107,6 +109,7 @@ impl World {
             released_cell: Cell::default(),
             faults: Cell::default(),
             byte_delay: Cell::default(),
+            delayed_messages: RefCell::default(),
             slow_cells: RefCell::default(),
             background_delay: Cell::default(),
             expedited_round_count: Cell::default(),
@@ -317,6 +320,9 @@ impl World {
         let deliver = move || deliver(codec::decode(&bytes).unwrap());
         if from == to {
             return self.schedule_event(Duration::ZERO, deliver);
+        }
+        if let Some(messages) = &mut *self.delayed_messages.borrow_mut() {
+            return messages.push(Box::new(deliver));
         }
         let is_connected = [from, to].iter().all(|id| self.get_satellite(*id).is_reachable.get());
         let (faults, mut random) = (self.faults.get(), self.random.borrow_mut());

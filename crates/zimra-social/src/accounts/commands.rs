@@ -8,6 +8,7 @@ use super::{
     SaveBucket, SourceHash, TokenHash, WriteFingerprint,
 };
 use crate::define_requests;
+use crate::streams::{Append, AppendOutcome};
 
 /// Adds an account and returns its index. Nobody can reach it until its handle is claimed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +119,14 @@ pub struct SetSuspended {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequireUnsuspended(pub u32);
 
+/// Is refused as `Suspended`, which a [`crate::RecordedWrite`] stores for the copies still in flight.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefuseWrite;
+
+/// Like [`RefuseWrite`], for a message or post whose key is new.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefuseAppend(pub Append);
+
 define_requests! {
     Accounts: Command -> Outcome {
         CreateAccount -> u32,
@@ -134,5 +143,7 @@ define_requests! {
         RequireUnsuspended -> (),
         FinishSignUp -> (),
         SaveBucket -> (),
+        RefuseWrite -> (),
+        RefuseAppend -> AppendOutcome,
     }
 }

@@ -22,7 +22,8 @@ use zimra_protocol::{Error, ErrorCode, Timestamp};
 pub use account::{Account, PasswordHash, Session, TokenHash};
 pub use commands::{
     ChangePassword, Command, CreateAccount, NormalizePassword, OpenSession, OpenSessionV1, Outcome,
-    PasswordCheck, RequireUnsuspended, RevokeSession, SetSuspended, UpdateProfile,
+    PasswordCheck, RefuseAppend, RefuseWrite, RequireUnsuspended, RevokeSession, SetSuspended,
+    UpdateProfile,
 };
 pub(crate) use deletion::restart_erasures;
 pub use deletion::{DeleteAccount, EraseAccountData, Erasures, RecordErasure};
@@ -326,6 +327,11 @@ pub(crate) fn apply_command(
         }
         Command::RequireUnsuspended(RequireUnsuspended(index)) => {
             Outcome::RequireUnsuspended(accounts.require_account(index)?.check_not_suspended()?)
+        }
+        Command::RefuseWrite(RefuseWrite) => return Err(ErrorCode::Suspended.into()),
+        Command::RefuseAppend(RefuseAppend(append)) => {
+            let refusal = Err(ErrorCode::Suspended.into());
+            Outcome::RefuseAppend(state.streams.append_record(append, refusal, state.clock)?)
         }
         Command::UpdateProfile(command) => Outcome::UpdateProfile(update_profile(state, command)?),
     })

@@ -11,9 +11,10 @@ use super::content::{Content, encode_content};
 use super::conversations::{Conversations, Group};
 use super::create_not_found_error;
 use super::delivery::{Topic, deliver_topic};
+use super::sends::is_blocked_between;
 use crate::accounts::WriteFingerprint;
 use crate::streams::Record;
-use crate::{CellState, Effects, Shared};
+use crate::{CellState, Effects, Rules, Shared};
 
 /// Returns the key of the group that `command` creates, and whether it already exists.
 ///
@@ -93,7 +94,7 @@ pub(super) fn change_group(
     command: &ChangeGroup,
     effects: &mut Effects,
 ) -> Result<(), Error> {
-    let admission = check_admission(&state.messaging.conversations, command);
+    let admission = check_admission(state, command);
     let groups = &mut state.messaging.conversations.groups;
     let group = groups.get_mut(&command.conversation).ok_or_else(create_not_found_error)?;
     if group.recent_changes.is_repeat(command.write)? {
@@ -108,11 +109,15 @@ pub(super) fn change_group(
 }
 
 /// Decides whether the account that `command` adds may join, in case it is not a member.
-fn check_admission(conversations: &Conversations, command: &ChangeGroup) -> Result<(), Error> {
+fn check_admission(state: &CellState, command: &ChangeGroup) -> Result<(), Error> {
     let GroupChange::AddMember(account, _) = command.change else { return Ok(()) };
-    if command.is_blocked {
+    if command.is_blocked
+        || state.clock.get_rules() >= Rules::V0_5
+            && is_blocked_between(state, command.actor, account)
+    {
         return Err(ErrorCode::Blocked.into());
     }
+    let conversations = &state.messaging.conversations;
     let spans = conversations.get_spans(command.conversation, account).unwrap_or_default();
     if spans.len() >= MAX_GROUP_JOINS {
         let detail = format!("an account can join a group at most {MAX_GROUP_JOINS} times");

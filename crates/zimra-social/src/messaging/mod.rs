@@ -68,8 +68,8 @@ pub use previews::{
 };
 pub(crate) use reconciliation::{reconcile_with_cells, reset_rows};
 pub use row::{Row, RowRange};
-pub use sends::list_unchecked_recipients;
 pub(crate) use sends::prefetch_sends;
+pub use sends::{list_unchecked_recipients, needs_deletion_check};
 pub use series::{Series, SeriesRetry, build_series_retry};
 pub use stream_passes::StreamPass;
 pub use unread::ReadState;

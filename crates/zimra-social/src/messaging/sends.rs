@@ -6,6 +6,7 @@ use super::commands::OpenDirect;
 use super::create_not_found_error;
 use super::delivery::{Topic, deliver_topic};
 use super::inbox::Inboxes;
+use super::peer_names::find_peer_names;
 use crate::command::SendTarget;
 use crate::streams::{Append, AppendOutcome, Record, StreamKey, Streams};
 use crate::{CellState, Effects, PrefetchBatch, Rules};
@@ -39,13 +40,38 @@ pub(super) fn append_message(
         return Err(create_not_found_error());
     };
     let Record { sender, created_at, .. } = append.record;
-    let permission = check_sender(state, conversation, sender);
+    let permission = match conversation.find_peer(sender) {
+        Some(peer) if is_deleted_local_account(state, peer) => Err(ErrorCode::Blocked.into()),
+        _ => check_sender(state, conversation, sender),
+    };
     let outcome = state.streams.append_record(append, permission, state.clock)?;
     if let AppendOutcome::Appended(sequence) = outcome {
         let topic = Topic::Records(conversation);
         deliver_topic(state, topic, sequence, Some(sender), created_at, effects);
     }
     Ok(outcome)
+}
+
+/// The erasure closes a direct conversation only later, and a forced recovery can lose that.
+fn is_deleted_local_account(state: &CellState, account: AccountKey) -> bool {
+    state.clock.get_rules() >= Rules::V0_5
+        && account.cell == state.cell
+        && state.accounts.get(account.index).is_some_and(|it| it.is_deleted())
+}
+
+/// Returns whether the cell of `sender` must ask that of `peer`, another, whether `peer` is deleted:
+/// it has no block between the two, and the names of `peer` are hidden or withdrawn, or it has lost
+/// the conversation.
+pub fn needs_deletion_check(state: &CellState, sender: AccountKey, peer: AccountKey) -> bool {
+    let may_be_deleted = match find_peer_names(state, peer) {
+        Some(names) => names.handle.is_empty(),
+        None => {
+            let conversation = ConversationKey::from_pair(sender, peer);
+            state.messaging.peer_names.contains_key(&peer)
+                || state.messaging.inboxes.get_row(sender, conversation).is_none()
+        }
+    };
+    may_be_deleted && !is_blocked_between(state, sender, peer)
 }
 
 /// A message needs a recipient that has no block with its sender. In a group, one such member is
@@ -87,7 +113,7 @@ pub fn list_unchecked_recipients(
 }
 
 /// A block is committed in the cells of both accounts, one of which is a direct conversation's home.
-fn is_blocked_between(state: &CellState, sender: AccountKey, peer: AccountKey) -> bool {
+pub(super) fn is_blocked_between(state: &CellState, sender: AccountKey, peer: AccountKey) -> bool {
     let (local, other) = if sender.cell == state.cell { (sender, peer) } else { (peer, sender) };
     local.cell == state.cell && state.publishing.is_blocked_between(local.index, other)
 }

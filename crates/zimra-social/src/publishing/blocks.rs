@@ -73,12 +73,6 @@ impl Blocks {
         self.outgoing.range(select_keys(index)).map(|(&(_, target), &version)| (version, target))
     }
 
-    /// Returns whether the account `index` blocks any other, or is blocked by one.
-    pub fn has_block(&self, index: u32) -> bool {
-        self.list_blocked(index).next().is_some()
-            || self.incoming.range(select_keys(index)).any(|(_, block)| block.is_blocked)
-    }
-
     pub(super) fn is_blocking(&self, index: u32, other: AccountKey) -> bool {
         self.outgoing.contains_key(&(index, other))
     }

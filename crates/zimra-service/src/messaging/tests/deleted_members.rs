@@ -1,5 +1,7 @@
 //! Conversations that an account joins during or after its deletion.
 
+use zimra_protocol::api::AccountRequest;
+
 use super::*;
 use crate::testing::NetworkFaults;
 use crate::testing::user::{LIMA, PASSWORD};
@@ -60,5 +62,44 @@ fn first_message_to_a_deleted_account_is_refused() {
         cluster.advance_time(DELIVERY_TIME);
         let direct = sender.create_conversation(&[deleted], None).unwrap();
         assert_eq!(sender.send_text(direct, "text").map(drop), Err(ErrorCode::Blocked));
+    }
+}
+
+#[test]
+fn message_to_a_deleted_account_is_refused_in_a_conversation_that_a_recovery_lost() {
+    let errors = [(LAGOS, LAGOS), (LAGOS, DHAKA), (DHAKA, LAGOS)].map(|(home, deleted_home)| {
+        let cluster = create_cluster();
+        let sender = TestUser::sign_up(&cluster, "amara", home);
+        let deleted = TestUser::sign_up(&cluster, "bashir", deleted_home);
+        deleted.delete_account(PASSWORD).unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        let recoveries = [sender, deleted].map(|it| cluster.prepare_forced_recovery(it.key.cell));
+        let direct = sender.create_conversation(&[deleted], None).unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        recoveries.into_iter().for_each(|recover_cell| recover_cell());
+        cluster.advance_time(60 * DELIVERY_TIME);
+        sender.send_text(direct, "text").err()
+    });
+    assert_eq!(errors, [Some(ErrorCode::Blocked); 3]);
+}
+
+#[test]
+fn message_is_refused_once_its_sender_has_seen_the_deletion_of_the_peer() {
+    for home in [LAGOS, DHAKA] {
+        let cluster = create_cluster();
+        let deleted = TestUser::sign_up(&cluster, "amara", LAGOS);
+        let conversations = Vec::from_iter((0..200).map(|number| {
+            let sender = TestUser::sign_up(&cluster, &format!("sender{number}"), home);
+            cluster.advance_time(DELIVERY_TIME);
+            (sender, sender.create_conversation(&[deleted], None).unwrap())
+        }));
+        cluster.advance_time(DELIVERY_TIME);
+        deleted.delete_account(PASSWORD).unwrap();
+        // The erasure closes these last. With two cells, each is the home of one.
+        for &(sender, direct) in &conversations[198..] {
+            let read = AccountRequest::GetProfile { account_id: Some(deleted.id) };
+            assert_eq!(sender.execute(read), Err(ErrorCode::NotFound));
+            assert_eq!(sender.send_text(direct, "text").map(drop), Err(ErrorCode::Blocked));
+        }
     }
 }

@@ -7,6 +7,7 @@ mod events;
 mod exact_counts;
 mod groups;
 mod intents;
+mod late_calls;
 mod lists;
 mod model;
 mod monotonic_reads;

@@ -7,7 +7,7 @@ use zimra_social::messaging::{ChangeGroup, CreateGroup, GroupChange};
 
 use super::*;
 
-fn set_suspended(user: TestUser, is_suspended: bool) {
+pub(super) fn set_suspended(user: TestUser, is_suspended: bool) {
     let (service, account) = (user.cluster.get_access_service(), AccountSelector::Id(user.id));
     let suspension = service.suspend_account(account, is_suspended, [is_suspended.into(); 16]);
     user.cluster.block_on(suspension).unwrap();

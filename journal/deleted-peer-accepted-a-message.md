@@ -1,0 +1,17 @@
+# A message to a deleted account got 201
+
+history9-5, found by a model tester of request histories, and a lead of a model tester of the core. Both ran on real processes.
+
+**Symptom.** A sender read a deleted account's profile (404) and then sent it a message (201). The first message was also accepted, at any time, if `zimra recover` had lost the conversation.
+
+**Cause.** Only the block that closes a direct conversation refused the message. The erasure adds those 5 ms apart, and a recovery can lose one together with the row that would repeat it.
+
+**Fix.** The command refuses a message to a deleted account of its own cell. If the conversation's home is the sender's cell, that asks the peer's cell first whenever its copy of the peer's names is hidden or
+withdrawn, or it has neither names nor a row. A read commits those names before it shows a deletion.
+
+**What remains.** A sender in another cell that has not seen the deletion gets 201 until the names or the erasure arrive. So does one whose peer is hidden, in a conversation that is not yet closed, while the
+peer's cell is unreachable: a suspended account has the same names, and may be sent messages.
+
+**Tests.** `message_is_refused_once_its_sender_has_seen_the_deletion_of_the_peer` and `message_to_a_deleted_account_is_refused_in_a_conversation_that_a_recovery_lost` failed before.
+
+**Cost.** A message to a suspended account of another cell can take one more round trip, and 1.5 s if it is the first to find that cell unreachable.
