@@ -26,3 +26,12 @@ The same script showed the same delay for deletions, which cannot merge. A conve
 **Cost.** In a group with 1,000 members in one other cell, a sixth concurrent deletion gets a retry signal. While that cell is unreachable, such a group accepts five deletions in 10 s.
 
 **Tests.** `bursts_of_many_cells_follow_the_rate_of_a_slow_member_cell` and `deletions_of_many_cells_follow_the_rate_of_a_slow_member_cell` fail without the fixes.
+
+## With an erasure and crashes
+
+On real processes, one run each, at a load average of 90: 128 groups of 1,024 members had 500 role changes at once, while an account with 1,280 messages in them was deleted.
+
+| Member cells | Crashes | Deletions in each of two streams | Other sends | Longest event delay | Largest satellite: start, peak, end |
+|---|---|---|---|---|---|
+| 1 | 1 | All once, within 18 s | All 210 within 1.4 s | 6.0 s | 37, 117, 103 MiB |
+| 1,000 | 2 | All once, within 56 s | All 669 within 0.8 s | 8.2 s | 133, 266, 162 MiB |

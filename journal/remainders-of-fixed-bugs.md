@@ -10,7 +10,6 @@ Each test asserts the promise, and is expected to fail. No fix was built for any
 |---|---|---|---|
 | [A cell was created again](cell-created-again-after-directory-recovery.md) | With all its replicas and its entry lost, the next account gets the id of the first. | `cell_that_is_lost_with_its_directory_entry_is_not_created_again` | Nothing records the cell. Every cell that a recovered shard creates could skip a range of ids. |
 | [stress-4](unbounded-tail.md) | Small records from other cells grow a full tail. | `replies_from_another_cell_do_not_grow_a_full_tail` | Refusing notices, which also holds back the blocks and deletions in the same outbox |
-| [clients-5](slow-stream-never-opened.md) | A stream whose first batch outlasts the timeout never opens. | `stream_opens_although_its_first_batch_outlasts_the_timeout`, on a mock network | Reporting an expired cursor as an event instead of 410 |
 | [review 9](parse-errors-had-no-problem-document.md) | HTTP/2 sends an empty 431 above 256 KiB. | `headers_beyond_the_http2_decoder_limit_get_a_problem_document` | A hook in the h2 library |
 | [K17](mixed-form-password.md) | A mixed-form password matches only as typed until one sign-in. | `mixed_form_password_matches_in_every_form_before_a_sign_in` | No fix exists: the hash does not reveal the form. |
 

@@ -15,5 +15,14 @@ Through a terminal, whose reads have 4 s, a first batch of over 3 s still got 50
 ## The second was lost
 
 web5-7. A model tester found that one paused satellite takes a first batch beyond those 3 s. The client now keeps the first subscription when it starts another, and uses whichever
-answers first, so a batch has the whole timeout. In the script, the streams opened, at least one only at its third attempt. A batch that takes over 4 s still gets 503 through a terminal.
+answers first, so a batch has the whole timeout. In the script, the streams opened, at least one only at its third attempt.
 `first_batch_may_take_the_whole_timeout` fails without the fix.
+
+## A slow archive
+
+A stream whose archived positions took over 4 s to read still got 503. Now its first frame waits at most 1 s for them.
+
+**Cost.** In that case the read starts again, and an expired cursor is an `error` event instead of a 410.
+
+**Tests.** `stream_opens_before_a_slow_archive_has_returned_its_position` fails without the fix. It replaces the client's expected failure, whose mock satellite sent nothing for the whole timeout.
+No client can tell that from an outage, for which `outage_fails_opening_stream_but_not_open_one` requires an error.

@@ -12,4 +12,7 @@ With that change in `finish_send`, the list was answered, and such a send took 7
 65-68 ms instead of 54-60 ms ([send-intents.md](send-intents.md)), against the scenarios' limit of 60 ms. The change was not kept: it would miss that limit with no fault, to remove a
 documented retry signal that needs two cells to fail together.
 
+**No fix exists for the recount.** A client without `allow_unresolved` requires an integer. Two histories can leave the same row in the reader's cell and differ in whether a record is a live message.
+Only the unreachable cell tells them apart, so any integer is wrong for one of them, and omitting the row is wrong for both.
+
 **Test.** `default_list_is_answered_despite_an_unresolved_send` is expected to fail.

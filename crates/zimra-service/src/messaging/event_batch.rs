@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::pin::pin;
+use std::time::Duration;
 
+use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::api::{Event, EventBody, MessageRange};
@@ -27,6 +30,8 @@ use crate::accounts::check_session;
 pub(super) const MAX_BATCH_POSITIONS: usize = 200;
 /// A batch ends with the event that reaches this size, so a stream that is not read holds little.
 pub(super) const MAX_BATCH_BYTES: usize = 32 * 1024;
+/// A first batch waits this long for the archive, so that its stream opens within a call's timeout.
+const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
 
 /// An event stream's credential and progress.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -86,6 +91,23 @@ enum Lookup {
     Ready(Option<Record>),
     Missing,
     Unreachable,
+}
+
+/// Like [`read_batch`], for the batch that confirms `subscription`. If the archive is slow, a later
+/// batch finds out whether the cursor has expired.
+pub(super) async fn read_first_batch(
+    service: &Service,
+    subscription: &Subscription,
+) -> Result<EventBatch, Error> {
+    let batch = pin!(read_batch(service, subscription, true));
+    let Some(position) = subscription.position else { return batch.await };
+    let timeout = pin!(async { service.sleep_for(MAX_CONFIRMATION_WAIT).await });
+    if let Either::Left((result, _)) = select(batch, timeout).await {
+        return result;
+    }
+    let Subscription { session, ref token_hash, .. } = *subscription;
+    check_session(&*service.host.read_cell(session.account.cell)?, session, token_hash)?;
+    Ok(EventBatch::from_position(StreamPosition(position)))
 }
 
 /// Returns the next events, fetching their records if necessary. The position stays the same only if

@@ -15,7 +15,7 @@ use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Cursor, CursorKind, Error, ErrorCode, MonotonicTime, Token, codec};
 
 use super::event_batch::{
-    EventBatch, MAX_BATCH_BYTES, MAX_BATCH_POSITIONS, Subscription, read_batch,
+    EventBatch, MAX_BATCH_BYTES, MAX_BATCH_POSITIONS, Subscription, read_batch, read_first_batch,
 };
 use super::lists::encrypt_cursor;
 use crate::accounts::decrypt_session;
@@ -159,7 +159,10 @@ async fn run_stream(
 
 /// Reads the batch of `poll`. A stream beyond its account's limit fails before its first frame.
 async fn read_polled_batch(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
-    let batch = read_batch(service, &poll.subscription, poll.is_first).await?;
+    let batch = match poll.is_first {
+        true => Box::pin(read_first_batch(service, &poll.subscription)).await?,
+        false => read_batch(service, &poll.subscription, false).await?,
+    };
     if poll.is_first && !poll.is_resumed {
         service.messaging.waiters.check_capacity(poll.subscription.session.account)?;
     }

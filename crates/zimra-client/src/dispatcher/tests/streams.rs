@@ -153,18 +153,8 @@ fn stream_opens_although_every_satellite_confirms_slowly() {
 
 #[test]
 fn first_batch_may_take_the_whole_timeout() {
-    check_slow_first_batch(TIMEOUT.as_millis() as u64 - 100);
-}
-
-#[test]
-#[should_panic(expected = "the stream does not open")]
-fn stream_opens_although_its_first_batch_outlasts_the_timeout() {
-    check_slow_first_batch(TIMEOUT.as_millis() as u64 + 100);
-}
-
-fn check_slow_first_batch(batch_ms: u64) {
     let mut harness = Harness::start(0);
-    harness.get_network().batch_ms = batch_ms;
+    harness.get_network().batch_ms = TIMEOUT.as_millis() as u64 - 100;
     let mut reader = Reader::open(&mut harness, 0);
     harness.get_network().event_count += 1;
     harness.run_for(20_000);

@@ -142,3 +142,37 @@ fn ended_blocks_leave_their_cell() {
         "the cell keeps ended blocks: bytes_per_block is {bytes_per_block}"
     );
 }
+
+#[test]
+fn group_without_members_keeps_its_history_and_its_key() {
+    let cluster = create_cluster();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let (member_ids, title) = (Vec::new(), Some("Group".into()));
+    let creation =
+        user.build_request(ConversationRequest::CreateConversation { member_ids, title });
+    let create_group =
+        || to_conversation(cluster.execute_request(&creation).unwrap()).conversation_id;
+    let (conversation_id, account_id) = (create_group(), user.id);
+    user.send_text(conversation_id, "hello").unwrap();
+    user.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+    (0..4 * 48).for_each(|_| cluster.advance_time(Duration::from_secs(900)));
+    assert_eq!(user.list_history(conversation_id).len(), 2);
+    assert_eq!(create_group(), conversation_id);
+    assert_eq!(user.send_text(conversation_id, "again").map(drop), Err(ErrorCode::NotFound));
+}
+
+#[test]
+fn ended_block_ends_a_follow_that_a_forced_recovery_restores() {
+    let cluster = create_cluster();
+    let (blocker, follower, _) = create_far_pair(&cluster);
+    follower
+        .execute(PostRequest::SetFollowing { account_id: blocker.id, is_following: true })
+        .unwrap();
+    let recover_cell = cluster.prepare_forced_recovery(follower.key.cell);
+    [true, false].into_iter().for_each(|it| blocker.set_blocked(follower, it));
+    cluster.advance_time(Duration::from_secs(900));
+    recover_cell();
+    cluster.advance_time(Duration::from_secs(60));
+    let state = cluster.get_state(follower.key.cell);
+    assert!(!state.publishing.is_following(follower.key, blocker.key));
+}

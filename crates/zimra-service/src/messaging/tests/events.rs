@@ -258,3 +258,30 @@ fn stream_catches_up_while_another_member_keeps_deleting() {
     assert_eq!(early_count + select_messages(&stream.take_events()).len(), 320);
     assert!(early_count >= 20, "the deletions held back the older messages");
 }
+
+#[test]
+fn stream_opens_before_a_slow_archive_has_returned_its_position() {
+    let cluster = create_cluster();
+    let (near, far, direct_id) = create_far_pair(&cluster);
+    let ids = [direct_id, near.create_conversation(&[far], Some("Group")).unwrap()];
+    let live_stream = near.subscribe(None);
+    ids.into_iter().cycle().take(4000).for_each(|id| drop(near.send_text(id, "hello").unwrap()));
+    cluster.advance_time(Duration::from_secs(900));
+    let events = live_stream.take_events();
+    let jitter = Duration::from_millis(1000);
+    let mut late_count = 0;
+    for seed in 0..20 {
+        cluster.set_seed(seed);
+        cluster.set_network_faults(crate::testing::NetworkFaults { jitter, ..Default::default() });
+        let mut stream = near.subscribe(Some(events[0].cursor));
+        cluster.advance_time(Duration::from_millis(800));
+        late_count += usize::from(!stream.has_first_frame());
+        cluster.advance_time(Duration::from_millis(200));
+        assert!(stream.has_first_frame(), "seed {seed}: the stream does not open");
+        cluster.set_network_faults(Default::default());
+        cluster.advance_time(Duration::from_secs(30));
+        assert_eq!(stream.take_error(), None);
+        assert!(stream.take_events() == events[1..]);
+    }
+    assert!(late_count > 0);
+}
