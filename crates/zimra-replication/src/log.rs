@@ -187,14 +187,19 @@ impl Log {
     /// removed only from the first conflict on.
     pub(crate) fn merge(&mut self, previous_index: u64, entries: Vec<Entry>) {
         if let Some(index) = self.find_conflict(previous_index, &entries) {
-            self.end_offset_bytes -= self.count_bytes_after(index - 1);
-            self.slots.truncate((index - 1 - self.start.index) as usize);
-            self.membership_changes.retain(|(position, _)| position.index < index);
+            self.truncate(index);
         }
         let known_count = (self.get_last().index - previous_index) as usize;
         for entry in entries.into_iter().skip(known_count) {
             self.push(entry);
         }
+    }
+
+    /// Removes the entries from `index` on, which must be in the log.
+    pub(crate) fn truncate(&mut self, index: u64) {
+        self.end_offset_bytes -= self.count_bytes_after(index - 1);
+        self.slots.truncate((index - 1 - self.start.index) as usize);
+        self.membership_changes.retain(|(position, _)| position.index < index);
     }
 
     /// Discards the entries up to `unneeded_index`, and further ones while the log exceeds

@@ -37,6 +37,8 @@ pub(crate) enum Record {
         term: Term,
         history: History,
     },
+    /// The first of the entries that a forced recovery omits.
+    MinoritySuffix(Position),
 }
 
 impl Record {
@@ -64,6 +66,7 @@ pub(crate) struct StoredReplica<M> {
     pub(crate) state: M,
     pub(crate) log: Log,
     pub(crate) commit_index: u64,
+    pub(crate) minority_suffix_start: Option<Position>,
     pub(crate) checkpoint_bytes: u64,
 }
 
@@ -109,7 +112,7 @@ pub(crate) fn replay<M: StateMachine>(
                 highest_term = highest_term.max(*term);
                 base_index = Some(index);
             }
-            Record::Entries { .. } | Record::CheckpointChunk(_) => {}
+            Record::Entries { .. } | Record::CheckpointChunk(_) | Record::MinoritySuffix(_) => {}
         }
     }
 
@@ -151,6 +154,7 @@ fn load_replica<M: StateMachine>(
         state: M::new(group),
         log: Log::new(header.position, header.membership),
         commit_index: header.position.index,
+        minority_suffix_start: None,
         checkpoint_bytes: 0,
     });
     // Chunks after the end belong to a later checkpoint, which is incomplete.
@@ -162,6 +166,7 @@ fn load_replica<M: StateMachine>(
                 replica.checkpoint_bytes += chunk.len() as u64;
             }
             Record::CheckpointEnd { .. } => has_ended = true,
+            Record::MinoritySuffix(start) => replica.minority_suffix_start = Some(start),
             Record::Entries { previous, entries, commit_index }
                 if replica.log.contains(previous) =>
             {

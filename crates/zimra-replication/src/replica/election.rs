@@ -538,6 +538,7 @@ impl<M: StateMachine> Replica<M> {
 
     fn become_single_voter(&mut self, context: &mut Context<M>, highest_term: Term) {
         tracing::warn!(group = ?self.group, "forced recovery: acknowledged writes may be lost");
+        self.discard_minority_suffix(context);
         self.commit_through(context, self.log.get_last().index);
         let loss_count = self.state.as_ref().map_or(0, M::count_data_losses);
         let recovery_count = 1 + loss_count.max(count_recoveries(highest_term.max(self.term)));

@@ -7,6 +7,7 @@ mod election;
 mod follower;
 mod install;
 mod leader;
+mod minority_suffix;
 mod placement;
 mod prefetch;
 mod progress;
@@ -76,6 +77,8 @@ pub(crate) struct Replica<M> {
     log: Log,
     /// The last committed entry. Entries are applied as soon as they are committed.
     commit: Position,
+    /// The first entry that a quorum may have lacked when the replica last lost its leader.
+    minority_suffix_start: Option<Position>,
     /// The last entry whose command was prefetched.
     prefetched_index: Cell<u64>,
     /// The satellites known to have synced `commit`.
@@ -114,6 +117,7 @@ impl<M: StateMachine> Replica<M> {
             contacted_at: context.now,
             log: Log::new(Position::default(), Membership::default()),
             commit: Position::default(),
+            minority_suffix_start: None,
             prefetched_index: Cell::new(0),
             stored_on: SmallVec::new(),
             state: None,
@@ -151,6 +155,7 @@ impl<M: StateMachine> Replica<M> {
         replica.is_from_disk = true;
         replica.storage = Storage::from_disk(&stored);
         replica.commit = stored.log.get_start();
+        replica.minority_suffix_start = stored.minority_suffix_start;
         replica.log = stored.log;
         replica.state = Some(stored.state);
         replica.commit_through(context, stored.commit_index);
@@ -388,6 +393,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(crate) fn become_leaderless(&mut self, context: &mut Context<M>) {
+        self.mark_minority_suffix(context);
         self.set_role(context, RoleState::Leaderless(Election::new(context.now)));
     }
 

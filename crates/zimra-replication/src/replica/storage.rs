@@ -181,6 +181,7 @@ impl<M: StateMachine> Replica<M> {
             // The records of the uncommitted entries precede the mark, and will be discarded.
             self.storage.written_index = self.commit.index;
             self.write_entries(context);
+            self.write_minority_suffix(context);
         }
         match self.storage.chunks.as_mut().map(Iterator::next) {
             Some(Some(chunk)) => {

@@ -229,3 +229,62 @@ fn fixed_group_on_three_empty_disks_waits_for_a_forced_recovery() {
     assert_eq!(cluster.get_status(0).unwrap().waiting_for, [0, 1, 2].map(SatelliteId));
     recover_group(&mut cluster, 2, [0, 1, 2], 1);
 }
+
+/// Cuts the holder and its learner off with a command that the other voters replace. Returns how many
+/// commands a recovery from `survivor` adds.
+fn count_replaced_commands(survivor: usize, interrupt_survivor: fn(&mut Cluster, usize)) -> usize {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    let committed_count = cluster.count_commands(0).unwrap();
+    for node in [0, 3] {
+        let others = [1, 2, 4, 5, 6].into_iter();
+        cluster.cut_links.extend(others.flat_map(|other| [(node, other), (other, node)]));
+    }
+    cluster.propose(0, 0).unwrap();
+    cluster.run_for(from_ms(100));
+    interrupt_survivor(&mut cluster, survivor);
+    cluster.run_for(from_ms(1500));
+    cluster.write(cluster.find_readable().unwrap(), 0);
+    (0..4).filter(|&node| node != survivor).for_each(|node| cluster.crash(node));
+    cluster.cut_links.clear();
+    recover_group(&mut cluster, survivor, [survivor, 4, 5], 0);
+    cluster.count_commands(survivor).unwrap() - committed_count
+}
+
+#[test]
+fn recovery_omits_commands_that_a_cutoff_kept_from_the_other_voters() {
+    for survivor in [0, 3] {
+        assert_eq!(count_replaced_commands(survivor, |_, _| ()), 0);
+        let restart_later = |cluster: &mut Cluster, node| {
+            cluster.run_for(from_ms(1500));
+            cluster.restart(node);
+        };
+        assert_eq!(count_replaced_commands(survivor, restart_later), 0);
+    }
+}
+
+/// Its disk equals that of the holder in `recovery_keeps_the_last_write_of_a_restarted_voter`.
+#[test]
+#[should_panic(expected = "the replaced command is committed")]
+fn recovery_omits_commands_that_a_crash_kept_from_the_other_voters() {
+    assert_eq!(
+        count_replaced_commands(0, Cluster::restart),
+        0,
+        "the replaced command is committed"
+    );
+}
+
+#[test]
+fn recovery_keeps_the_last_write_of_a_restarted_voter() {
+    for survivor in [0, 1] {
+        let mut cluster = Cluster::start();
+        cluster.write(0, 0);
+        cluster.run_for(from_ms(1000));
+        let committed_count = cluster.count_commands(0).unwrap();
+        (0..3).for_each(|node| cluster.crash(node));
+        cluster.restart(survivor);
+        recover_group(&mut cluster, survivor, [survivor, 4, 5], 0);
+        assert_eq!(cluster.count_commands(survivor), Some(committed_count));
+    }
+}
