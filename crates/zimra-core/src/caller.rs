@@ -13,7 +13,7 @@ use zimra_protocol::{
 use zimra_service::{CallOptions, WorkerCall};
 
 use crate::calls::{Calls, Context, Destination, NewCall};
-use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryKey};
+use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryKey, DirectoryReply};
 use crate::groups::Groups;
 use crate::handlers::Handlers;
 use crate::scheduler::Scheduler;
@@ -124,10 +124,18 @@ impl CallSender {
         key: DirectoryKey,
         claim: Option<DirectoryEntry>,
     ) -> Result<Option<DirectoryEntry>, Error> {
+        Ok(self.fetch_directory_reply(key, claim).await?.entry)
+    }
+
+    pub(crate) async fn fetch_directory_reply(
+        &self,
+        key: DirectoryKey,
+        claim: Option<DirectoryEntry>,
+    ) -> Result<DirectoryReply, Error> {
         let target = Target::Directory(key.select_shard(self.worker.cluster.directory_shard_count));
         let call = HolderCall::Directory(DirectoryCall { key, claim });
         match self.call_holder(target, &call, CallOptions::default()).await? {
-            Reply::Directory(entry) => Ok(entry),
+            Reply::Directory(reply) => Ok(reply),
             _ => Err(ErrorCode::Internal.into()),
         }
     }

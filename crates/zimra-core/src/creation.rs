@@ -4,13 +4,16 @@
 //! then claims the cell in the directory, and serves only after the directory has named it. The
 //! claim never changes and its group is durable before it, so a cell is never created again, empty.
 //! A forced recovery of the directory can lose claims, so the shard then refuses new ones until the
-//! existing cells are registered again.
+//! existing cells are registered again. A cell may have been lost with its claim, so every cell that such
+//! a shard admits skips a range of ids.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use zimra_protocol::{CellId, Error, ErrorCode, GroupId, Priority};
+use zimra_protocol::{CellId, Error, ErrorCode, GroupId, Priority, codec};
 use zimra_service::{CallOptions, RETRY_DELAY};
+use zimra_social::Command;
+use zimra_social::recovery::SkipLostCell;
 
 use crate::caller::CallSender;
 use crate::directory::{DirectoryEntry, DirectoryKey};
@@ -65,15 +68,17 @@ impl Creation {
                 self.groups.replica_changed.listen().await;
                 continue;
             }
-            match self.sender.call_directory(DirectoryKey::Cell(cell), Some(claim)).await {
-                Ok(Some(entry)) if entry == claim => {
-                    _ = self
-                        .groups
-                        .propose_command(group, ACTIVATE_COMMAND, Priority::Interactive)
-                        .await
+            match self.sender.fetch_directory_reply(DirectoryKey::Cell(cell), Some(claim)).await {
+                Ok(reply) if reply.entry == Some(claim) => {
+                    let command = if reply.is_recovered {
+                        codec::encode(&Command::from(SkipLostCell))
+                    } else {
+                        ACTIVATE_COMMAND
+                    };
+                    _ = self.groups.propose_command(group, command, Priority::Interactive).await
                 }
-                Ok(Some(_)) => return false,
-                Ok(None) | Err(_) => {}
+                Ok(reply) if reply.entry.is_some() => return false,
+                Ok(_) | Err(_) => {}
             }
             self.worker.timers.sleep_until(self.worker.get_time().monotonic + RETRY_DELAY).await;
         }

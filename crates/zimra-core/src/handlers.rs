@@ -8,7 +8,7 @@ use futures::future::join;
 use zimra_protocol::{Error, ErrorCode, GroupId, Priority};
 use zimra_service::Service;
 
-use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryState};
+use crate::directory::{DirectoryCall, DirectoryReply, DirectoryState};
 use crate::group_state::GroupState;
 use crate::groups::Groups;
 use crate::proposals::ProposalResult;
@@ -121,25 +121,27 @@ impl Handlers {
         &self,
         group: GroupId,
         call: &DirectoryCall,
-    ) -> Result<Option<DirectoryEntry>, Error> {
+    ) -> Result<DirectoryReply, Error> {
         let now = self.worker.get_time().monotonic;
-        let existing = match self.groups.engine.borrow().read_state(now, group) {
+        let (existing, is_recovered) = match self.groups.engine.borrow().read_state(now, group) {
             Some(GroupState::Directory(state)) => match state.get_entry(&call.key) {
                 None if state.may_have_lost(&call.key) => {
                     let detail =
                         "the directory shard has not registered its cells after a recovery";
                     return Err(Error::new(ErrorCode::Unavailable, detail));
                 }
-                entry => entry,
+                entry => (entry, state.is_recovered()),
             },
             _ => return Err(ErrorCode::NotHolder.into()),
         };
         let (None, Some(claim)) = (existing, call.claim) else {
-            return Ok(existing);
+            return Ok(DirectoryReply { entry: existing, is_recovered });
         };
         let command = DirectoryState::encode_claim(&call.key, claim);
         match self.groups.propose_command(group, command, Priority::Interactive).await? {
-            ProposalResult::Directory(entry) => Ok(Some(entry)),
+            ProposalResult::Directory(entry) => {
+                Ok(DirectoryReply { entry: Some(entry), is_recovered })
+            }
             _ => Err(ErrorCode::Internal.into()),
         }
     }

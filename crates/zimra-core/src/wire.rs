@@ -10,7 +10,7 @@ use zimra_protocol::{
 };
 use zimra_service::{CellCall, CellReply, WorkerReply};
 
-use crate::directory::{DirectoryCall, DirectoryEntry};
+use crate::directory::{DirectoryCall, DirectoryReply};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerMessage<'a> {
@@ -241,7 +241,7 @@ impl From<Result<Reply, Error>> for Answer {
 pub(crate) enum Reply {
     Client(Response),
     Cell(CellReply),
-    Directory(Option<DirectoryEntry>),
+    Directory(DirectoryReply),
     CellCreated,
     Worker(WorkerReply),
     Cells(Vec<GroupId>),

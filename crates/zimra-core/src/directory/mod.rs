@@ -16,3 +16,11 @@ pub(crate) struct DirectoryCall {
     pub(crate) key: DirectoryKey,
     pub(crate) claim: Option<DirectoryEntry>,
 }
+
+/// The result of a [`DirectoryCall`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DirectoryReply {
+    pub(crate) entry: Option<DirectoryEntry>,
+    /// Whether the shard has ever had a forced recovery.
+    pub(crate) is_recovered: bool,
+}

@@ -47,6 +47,10 @@ impl DirectoryState {
         self.entries.get(key).copied()
     }
 
+    pub(crate) fn is_recovered(&self) -> bool {
+        self.get_entry(&DirectoryKey::Registration).is_some()
+    }
+
     /// Returns whether a cell without an entry may exist.
     pub(crate) fn is_registration_pending(&self) -> bool {
         self.get_entry(&DirectoryKey::Registration)

@@ -40,7 +40,7 @@ impl Announcements {
     }
 
     /// Returns whether `notice` was new.
-    fn record_notice(&mut self, notice: RecoveryNotice) -> bool {
+    pub(super) fn record_notice(&mut self, notice: RecoveryNotice) -> bool {
         let is_new = self.is_new(notice);
         if is_new {
             self.recovery_counts.insert(notice.cell, notice.counts);

@@ -18,9 +18,11 @@ pub(crate) use announcements::apply_notices;
 pub use announcements::{AnnounceRecovery, Announcements, RecoveryNotice};
 pub use lost_batches::{DeleteRecords, LostBatches, RepeatErasures};
 pub use lost_records::ReserveVersions;
+use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::publishing::{RecountPosts, recount_posts, start_post_recount};
+use crate::rules::{SetRules, set_rules};
 use crate::streams::{RecordId, StreamId, StreamKey};
 use crate::{CellState, Effects, Rules, Table, define_requests};
 
@@ -133,6 +135,17 @@ pub(crate) fn complete_earlier_recovery(state: &mut CellState) {
     }
 }
 
+/// The first command of a new cell that may have existed before, and was lost with its directory entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipLostCell;
+
+/// Almost every such cell is new, so it does not make all others visit their state.
+fn skip_lost_cell(state: &mut CellState, effects: &mut Effects) {
+    set_rules(state, SetRules(Rules::V0_5), effects);
+    skip_lost_numbers(state);
+    state.announcements.record_notice(RecoveryNotice::from_state(state));
+}
+
 define_requests! {
     Recovery: Command -> Outcome {
         RepeatErasures -> (),
@@ -140,6 +153,7 @@ define_requests! {
         ReserveVersions -> Option<RangeInclusive<u64>>,
         DeleteRecords -> (),
         RecountPosts -> (),
+        SkipLostCell -> (),
     }
 }
 
@@ -163,6 +177,10 @@ pub(crate) fn apply_command(
         Command::DeleteRecords(command) => {
             lost_batches::delete_records(state, command, effects);
             Outcome::DeleteRecords(())
+        }
+        Command::SkipLostCell(SkipLostCell) => {
+            skip_lost_cell(state, effects);
+            Outcome::SkipLostCell(())
         }
         Command::RecountPosts(command) => {
             recount_posts(state, command);

@@ -104,14 +104,20 @@ fn recovered_directory_shard_has_the_cell_that_its_voter_missed() {
 fn recovered_directory_shard_gives_nobody_the_handle_that_its_voter_missed() {
     let cluster = LaggingDirectory::new();
     cluster.environment.expect_success(RECOVER_SHARD);
-    let stranger = User::sign_up_with_retries(&cluster.terminal, "rafi").with_token("");
+    let stranger = User::sign_up_with_retries(&cluster.terminal, "rafi");
+    assert_eq!(wait_for_sign_up_result(&stranger, "ada"), 409);
+}
+
+/// Returns the first status other than 503 of a sign-up at the terminal of `user`.
+fn wait_for_sign_up_result(user: &User, handle: &str) -> u16 {
+    let stranger = user.with_token("");
     let mut status = 503;
     wait_until("the sign-up has a result", || {
-        let body = json!({"handle": "ada", "password": "another password"});
+        let body = json!({"handle": handle, "password": "another password"});
         status = stranger.send_request("POST", "/v1/accounts", "", body).0;
         status != 503
     });
-    assert_eq!(status, 409);
+    status
 }
 
 #[test]
@@ -120,7 +126,6 @@ fn recovered_directory_shard_creates_no_cell_while_one_may_be_unreachable() {
 }
 
 #[test]
-#[should_panic(expected = "the cell was created again")]
 fn cell_that_is_lost_with_its_directory_entry_is_not_created_again() {
     check_sign_ups_after_directory_recovery(&["host-1", "host-2"]);
 }
@@ -154,6 +159,25 @@ fn check_sign_ups_after_directory_recovery(lost_directories: &[&str]) {
     let rafi = User::sign_up_with_retries(&third, "rafi");
     assert_ne!(rafi.account_id, ada.account_id, "the cell was created again");
     User::sign_up_with_retries(&environment.start_terminal(DHAKA), "chidi");
+}
+
+/// See journal/handle-had-two-owners.md.
+#[test]
+#[should_panic(expected = "the handle has a second owner")]
+fn handle_in_an_unreachable_cell_is_not_taken_after_a_directory_recovery() {
+    let environment = &create_three_host_cluster();
+    let [first, second, third] = start_healthy_hosts(environment);
+    User::sign_up_with_retries(&third, "chidi");
+    environment.expect_success("status --wait-healthy");
+    third.stop(Signal::TERM);
+    User::sign_up_with_retries(&environment.start_terminal(DHAKA), "ada");
+    [first, second].into_iter().for_each(|host| _ = host.stop(Signal::TERM));
+    let third = start_host(environment, 3);
+    for group in ["--directory-shard 0", "--directory-shard 1", &format!("--at {LAGOS}")] {
+        environment.expect_success(&format!("recover {group} --accept-data-loss"));
+    }
+    let stranger = User::sign_up_with_retries(&third, "rafi");
+    assert_eq!(wait_for_sign_up_result(&stranger, "ada"), 409, "the handle has a second owner");
 }
 
 /// The cell's replicas are absent from the registration, as if their disks had been lost.

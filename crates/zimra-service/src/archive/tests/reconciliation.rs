@@ -249,3 +249,24 @@ fn deletion_that_a_recovery_lost_reaches_the_holder_that_missed_it() {
     assert_eq!((chat.count_copies("secret"), chat.count_copies("kept")), (0, 3));
     assert!(!chat.get_partition().is_under_replicated);
 }
+
+#[test]
+fn spare_receives_erasures_after_a_recovery_has_lost_its_assignment() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["secret"]);
+    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.set_reachable_holders(&[1, 2]);
+    cluster.advance_time(4 * AUDIT_TIME);
+    let spare = PartitionId { cell: chat.user.key.cell, number: 0 }
+        .get_spare(&cluster.get_access_service(), 0);
+    let store = cluster.get_archive_store(spare.satellite);
+    let has_text =
+        || store.lock_entries().values().any(|it| String::from_utf8_lossy(it).contains("secret"));
+    assert!(has_text());
+    chat.set_reachable_holders(&[0, 1, 2]);
+    recover_cell();
+    chat.delete_message(1).unwrap();
+    chat.archive_texts(&[]);
+    assert!(!has_text());
+}
