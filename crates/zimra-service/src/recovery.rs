@@ -127,7 +127,10 @@ pub(crate) fn start_pending_work(service: &Service, cell: CellId) {
 }
 
 async fn announce_recovery(service: &Service, cell: CellId) -> Result<(), Error> {
-    service.propose_command(cell, AnnounceRecovery(service.host.list_cells().await?)).await
+    service.propose_command(cell, AnnounceRecovery(service.host.list_cells().await?)).await?;
+    // The command takes effect only after the upgrade of the rules, which makes the other jobs due.
+    start_pending_work(service, cell);
+    Ok(())
 }
 
 /// An author whose partition is unreadable holds back no other.
