@@ -22,7 +22,7 @@ other two, so the guard missed the usual case.
 
 **Cost.** One directory read for each replica at a start. A recovered shard permits no new cell until the lost satellites run again.
 
-**What remains.** A cell whose replicas were all lost, together with its entry, is created again, because nothing records that it existed.
+A cell whose replicas were all lost, together with its entry, is created again, but [with other ids](lost-cell-reused-its-ids.md).
 
 **Tests.** Each failed without its part of the fix: `recovered_directory_shard_has_the_cell_that_its_voter_missed`,
 `recovered_directory_shard_creates_no_cell_while_one_may_be_unreachable`, `cell_that_returns_after_the_registration_claims_its_entry_again`.

@@ -10,7 +10,10 @@
 
 **Cost.** Each recovered shard reads all handles once. Sign-ups, new cells and the announcements of recovered cells wait until those cells are available, after a `recover` if necessary.
 
-**Limits.** Waiting for all satellites would permit no sign-up while the lost hosts are down. So a handle can still be taken while every replica of its cell is unreachable too. That case has no test. The lost handle of a deleted account
-becomes free.
+**Open.** A handle can still be taken while every replica of its cell is unreachable too. `handle_in_an_unreachable_cell_is_not_taken_after_a_directory_recovery` shows it on real processes, and is expected to fail.
+The lost handle of a deleted account becomes free.
+
+No fix keeps sign-ups working after such a recovery. Stop host 3 of three. In one history, hosts 1 and 2 then create a cell with the handle `ada`; in the other, they do nothing. Both stop, and host 3 starts and is recovered.
+Its disk and inputs are the same in both, so it gives the same answer to a sign-up as `ada`, and the same holds for every other handle. It can only accept a taken handle, or refuse all until the lost hosts are replaced.
 
 **Test.** `recovered_directory_shard_gives_nobody_the_handle_that_its_voter_missed` failed without the fix.

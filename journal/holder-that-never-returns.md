@@ -20,8 +20,7 @@ erasures. A wrong guess came first: that the cell had to probe a failing spare. 
 **Found later** by a model reviewer: with three hosts, a third of the shards had their spare on the lost host. The spare now depends on the holder that is down, and the cell records that
 holder. `shard_gets_a_third_copy_whichever_of_three_hosts_is_lost` failed before. On three hosts a repair makes one further call.
 
-**Limits.** A spare that is down as well has no substitute. A forced recovery that loses the decision
-leaves the spare's copy without erasures until the outage is recorded again.
+**Limits.** A spare that is down as well has no substitute.
 
 **Tests.** `shard_gets_a_third_copy_although_a_holder_never_returns` failed without the fix. It used to assert that the partition is no longer reported; it now erases
 both remaining holders and reads the history. `short_outages_of_holders_use_no_spare` covers a rolling restart.

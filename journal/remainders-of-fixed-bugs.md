@@ -8,7 +8,6 @@ Each test asserts the promise, and is expected to fail. No fix was built for any
 
 | Bug | What remains | Test | What a fix needs |
 |---|---|---|---|
-| [A cell was created again](cell-created-again-after-directory-recovery.md) | With all its replicas and its entry lost, the next account gets the id of the first. | `cell_that_is_lost_with_its_directory_entry_is_not_created_again` | Nothing records the cell. Every cell that a recovered shard creates could skip a range of ids. |
 | [stress-4](unbounded-tail.md) | Small records from other cells grow a full tail. | `replies_from_another_cell_do_not_grow_a_full_tail` | Refusing notices, which also holds back the blocks and deletions in the same outbox |
 | [review 9](parse-errors-had-no-problem-document.md) | HTTP/2 sends an empty 431 above 256 KiB. | `headers_beyond_the_http2_decoder_limit_get_a_problem_document` | A hook in the h2 library |
 | [K17](mixed-form-password.md) | A mixed-form password matches only as typed until one sign-in. | `mixed_form_password_matches_in_every_form_before_a_sign_in` | No fix exists: the hash does not reveal the form. |

@@ -1,0 +1,18 @@
+# A cell that was lost with its directory entry reused its ids
+
+**Found by** a model reviewer, as a remainder of [an earlier bug](cell-created-again-after-directory-recovery.md).
+
+**Symptom.** After two of three hosts were lost and the directory was recovered, the first account of a new cell got the id of a lost one.
+
+**Cause.** Nothing recorded that the cell had existed.
+
+**Fix.** A shard that has ever had a forced recovery says so in its replies. Every cell that it admits starts as if it had been recovered once.
+
+**Rejected.** Announcing that like a recovery: almost all such cells are new, and each would make every other cell visit its whole state.
+
+**Cost.** One byte in each directory reply. Such a cell probes the holders of 32 archive partitions once. Its account indexes start at a million, so a bulk import that starts at 0 does not fit it.
+
+**Limits** (by reasoning). Other cells keep the lost cell's follower counts, and list its groups until they are opened. If the lost cell had itself skipped that range, the ids are
+[reused as by a second recovery](recovery-from-before-a-recovery.md).
+
+**Test.** `cell_that_is_lost_with_its_directory_entry_is_not_created_again`, on real processes, failed without the fix.
