@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use futures::future::{join, join3};
+use futures::future::{join, join4};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::admin::LeaseEvent;
@@ -230,8 +230,9 @@ impl Leases {
                         }
                     });
                     let placement = leases.placer.follow_schedule(group, cell, by_transfer);
-                    join3(placement, activation, leases.link_probes.check_owners(group, cell))
-                        .await;
+                    let owner_checks = leases.link_probes.check_owners(group, cell);
+                    let own_checks = leases.link_probes.request_own_checks(group);
+                    join4(placement, activation, owner_checks, own_checks).await;
                 }
                 GroupId::Directory(shard) => {
                     let Self { worker, groups, service, placer, .. } = &*leases;

@@ -5,12 +5,15 @@
 //! is late twice, while another voter's burst is in time, the cause is neither the holder nor a
 //! resource that all share. The next owner is told so, and accepts no replicas while that is repeated.
 //! Late turns delay a burst too, so a worker that has them neither makes nor accepts a report.
+//!
+//! A holder whose frames queue although it has CPU time asks a follower for a similar check.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use event_listener::Event;
+use futures::future::join;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, GroupId, MonotonicTime, Priority, SatelliteId};
 
@@ -18,7 +21,7 @@ use crate::caller::CallSender;
 use crate::calls::ATTEMPT_MARGIN;
 use crate::groups::Groups;
 use crate::scheduler::Scheduler;
-use crate::wire::PeerMessage;
+use crate::wire::{LinkCheck, PeerMessage};
 use crate::worker::Worker;
 
 /// Covers a check, and the heartbeat that returns its result, before the handoff.
@@ -46,6 +49,7 @@ pub(crate) struct LinkProbes {
     /// When the newest probe that each satellite has answered was sent.
     answered_times: RefCell<FxHashMap<SatelliteId, MonotonicTime>>,
     burst_received: Event,
+    link_congested: Event,
 }
 
 impl LinkProbes {
@@ -55,8 +59,17 @@ impl LinkProbes {
         scheduler: Rc<Scheduler>,
         sender: Rc<CallSender>,
     ) -> Self {
-        let (next_check_times, answered_times, burst_received) = Default::default();
-        Self { worker, groups, scheduler, sender, next_check_times, answered_times, burst_received }
+        let (next_check_times, answered_times, burst_received, link_congested) = Default::default();
+        Self {
+            worker,
+            groups,
+            scheduler,
+            sender,
+            next_check_times,
+            answered_times,
+            burst_received,
+            link_congested,
+        }
     }
 
     /// Checks each other satellite that is due to own the held `cell`. It runs until it is cancelled.
@@ -67,12 +80,34 @@ impl LinkProbes {
             let mut delay = tenure.end - CHECK_LEAD - now.wall;
             if tenure.owner != self.worker.address.satellite {
                 delay = delay.min(CHECK_INTERVAL);
-                if self.reserve_check(tenure.owner) && self.is_link_slow(group, tenure.owner).await
+                if self.reserve_check(tenure.owner)
+                    && let Some(check) = self.prepare_check(group, tenure.owner).await
                 {
-                    self.send_message(tenure.owner, &PeerMessage::SlowLink);
+                    self.check_successor(tenure.owner, check).await;
                 }
             }
             self.worker.timers.sleep_until(now.monotonic + delay.max(SAMPLE_DURATION)).await;
+        }
+    }
+
+    /// Makes one held cell request a check of this satellite's link, unless one was requested lately.
+    pub(crate) fn report_congestion(&self) {
+        if !self.is_worker_late() && self.reserve_check(self.worker.address.satellite) {
+            self.link_congested.notify(1);
+        }
+    }
+
+    /// Has a follower of the held `group` check each reported congestion, until it is cancelled.
+    pub(crate) async fn request_own_checks(&self, group: GroupId) {
+        loop {
+            self.link_congested.listen().await;
+            if let Some(follower) = self.find_follower(group, self.worker.address.satellite)
+                && let Some(check) = self.prepare_check(group, follower).await
+                // A burst at the limit would not prove that the reference has the faster link.
+                && check.size_bytes < MAX_BURST_BYTES
+            {
+                self.send_message(follower, &PeerMessage::CheckLink(check));
+            }
         }
     }
 
@@ -111,17 +146,46 @@ impl LinkProbes {
         !times.contains_key(&satellite) && times.insert(satellite, now + CHECK_INTERVAL).is_none()
     }
 
-    async fn is_link_slow(&self, group: GroupId, owner: SatelliteId) -> bool {
+    fn find_follower(&self, group: GroupId, excluded: SatelliteId) -> Option<SatelliteId> {
+        let is_other = |voter: &_| ![excluded, self.worker.address.satellite].contains(voter);
+        self.groups.get_status(group)?.voters.into_iter().find(is_other)
+    }
+
+    /// Returns the check of the link between this satellite and `peer`, if its traffic needs one.
+    async fn prepare_check(&self, group: GroupId, peer: SatelliteId) -> Option<LinkCheck> {
         let size_bytes = self.measure_burst_bytes().await;
-        let voters = self.groups.get_status(group).map(|status| status.voters).unwrap_or_default();
-        let is_other = |voter: &_| ![owner, self.worker.address.satellite].contains(voter);
-        let Some(reference) = voters.into_iter().find(is_other) else { return false };
-        size_bytes >= MIN_BURST_BYTES
-            && !self.is_worker_late()
-            && self.is_burst_late(owner, size_bytes).await
-            && self.is_burst_timely(reference, size_bytes).await
-            && self.is_burst_late(owner, size_bytes).await
-            && !self.is_worker_late()
+        let reference = self.find_follower(group, peer)?;
+        (size_bytes >= MIN_BURST_BYTES && !self.is_worker_late())
+            .then_some(LinkCheck { reference, size_bytes })
+    }
+
+    /// Tells `satellite` if its link is slow.
+    async fn check_successor(&self, satellite: SatelliteId, check: LinkCheck) {
+        if self.is_burst_late(satellite, check.size_bytes).await
+            && self.is_burst_timely(check.reference, check.size_bytes).await
+            && self.is_burst_late(satellite, check.size_bytes).await
+        {
+            self.report_slow_link(satellite);
+        }
+    }
+
+    /// Tells the congested `holder` if the cause is its own link. A queue that both share comes and
+    /// goes under overload, so their bursts are simultaneous, and the holder's is the smaller one.
+    pub(crate) async fn check_holder(&self, holder: SatelliteId, check: LinkCheck) {
+        for _ in 0..2 {
+            let is_late = self.is_burst_late(holder, check.size_bytes / 2);
+            let is_timely = self.is_burst_timely(check.reference, check.size_bytes);
+            if join(is_late, is_timely).await != (true, true) {
+                return;
+            }
+        }
+        self.report_slow_link(holder);
+    }
+
+    fn report_slow_link(&self, satellite: SatelliteId) {
+        if !self.is_worker_late() {
+            self.send_message(satellite, &PeerMessage::SlowLink);
+        }
     }
 
     /// All workers share the link, and each is assumed to send as much as this one.

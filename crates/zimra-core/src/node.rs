@@ -21,6 +21,7 @@ use zimra_replication::{Engine, GroupStatus};
 use zimra_service::{Service, SharedState};
 use zimra_social::CellState;
 
+use crate::admission::MAX_STANDING_DELAY;
 use crate::callee::Callee;
 use crate::caller::CallSender;
 use crate::clients::{Clients, RequestContext};
@@ -210,6 +211,9 @@ impl NodeCore {
         let lag = self.timeout.map_or(Duration::ZERO, |timeout| now.monotonic - timeout);
         let network_delay = self.groups.measure_network_delay();
         self.scheduler.admission.borrow_mut().begin_turn(now.monotonic, lag, network_delay);
+        if network_delay > MAX_STANDING_DELAY {
+            self.leases.link_probes.report_congestion();
+        }
         if self.groups.slow_link_expiry.get().is_some_and(|expiry| expiry <= now.monotonic) {
             self.groups.slow_link_expiry.set(None);
             self.update_replica_acceptance();
@@ -407,6 +411,11 @@ impl NodeCore {
                 }
                 PeerMessage::LinkBurst(sent_at, _) => {
                     self.leases.link_probes.handle_burst(from, sent_at)
+                }
+                PeerMessage::CheckLink(check) => {
+                    let leases = self.leases.clone();
+                    let task = async move { leases.link_probes.check_holder(from, check).await };
+                    self.worker.spawn_task(Box::pin(task));
                 }
                 PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
                 PeerMessage::SlowLink => {

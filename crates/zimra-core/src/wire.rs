@@ -39,6 +39,15 @@ pub(crate) enum PeerMessage<'a> {
     SlowLink,
     /// Precedes a `NotHolder` from a satellite that holders skip in their placements.
     DecliningReplicas,
+    /// Asks for a check of the sender's own link.
+    CheckLink(LinkCheck),
+}
+
+/// A comparison of a satellite's bursts with those of `reference`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LinkCheck {
+    pub(crate) reference: SatelliteId,
+    pub(crate) size_bytes: usize,
 }
 
 /// A satellite, and the lease that it is believed to hold. The greater one is newer.

@@ -109,7 +109,6 @@ fn successor_with_late_turns_is_not_taken_for_one_with_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "the throttled holder keeps its cell")]
 fn holder_whose_link_is_full_passes_its_cell_on() {
     for bytes_per_second in [125_000, 175_000, 200_000, 250_000, 300_000] {
         let outcome = run_handoff(bytes_per_second, Duration::ZERO);
