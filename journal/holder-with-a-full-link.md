@@ -16,4 +16,5 @@ so one burst can be in time between two late ones. A second version tested only 
 **Test.** `holder_whose_link_is_full_passes_its_cell_on` fails without the fix. On real processes, with 80 posts a second and a throttle to 125,000 bytes a second, the rate was back within 4 s, after 4 failed posts.
 Without the fix it stayed at a third, and 90 posts failed in 18 s (one run each).
 
-**Cost.** Writes still fail until the check ends: 45 to 101 in the test. A congested worker causes up to four bursts every 3 s. One that sends over 5 MB a second, divided by the number of workers, is not checked, because no burst could show a faster link.
+**Cost.** Writes still fail until the check ends: 45 to 101 in the test. A congested worker causes up to four bursts every 3 s. There is no check while a satellite sends over 5 MB a second, because no burst could show a faster link.
+In six simulations with links of 2.5 to 12 MB a second the cell still moved, after 686 to 5,324 failed writes.

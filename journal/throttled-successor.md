@@ -16,8 +16,7 @@ stress-6 and K31. Found in `handoff_sweep.toml` ([handoff-latency.md](handoff-la
 next replica, as for a successor that is down. It also tells its clients to leave, because forwarded feed pages would fill the same link. The script's sends now all succeed.
 
 **Cost.** Above about 10 KB a second, a worker causes one burst of up to 1 MiB every 3 s around handoffs. A link whose throttle has ended stays unused for up to 9 s.
-A burst proves at most 10 MB a second. A link that is throttled later than 2 s before the handoff is not detected, and its holder keeps the cell for the tenure.
-`holder_whose_link_is_full_passes_its_cell_on` shows that, and is expected to fail: 138 writes fail at 200,000 bytes a second.
+A burst proves at most 10 MB a second. A link that is throttled later than 2 s before the handoff is [detected afterwards](holder-with-a-full-link.md).
 
 **Test.** `throttled_successor_fails_no_write`. Its first form sent every write to the scheduled owner, which no fix can pass: forwarding and the replies alone
 exceed the link. It now follows the lease, as clients do, and has five rates. Without the fix, three of them fail 177, 87 and 8 writes.
