@@ -13,5 +13,5 @@ repeats its accounts' erasures there, and drops those previews and unread counts
 
 **Cost.** Every cell visits its state once, and the partition's posts are read once in the background. `post_count` is wrong until then. The lost deletion of a single message, or of an older post, stays undone: nothing else records it.
 
-**Tests.** `erasure_of_an_account_that_a_lost_batch_had_is_repeated`, `lost_erasure_of_an_account_of_the_same_cell_is_repeated`, `lost_messages_are_not_unread` and
+**Tests.** `erasure_of_an_account_that_a_lost_batch_had_is_repeated`, `lost_erasure_of_an_account_of_the_same_cell_is_repeated`, `lost_messages_are_not_unread`, `archive_recovery_is_announced_again_to_a_cell_that_lost_the_announcement` and
 `post_count_omits_lost_posts_and_includes_those_whose_deletion_is_undone` failed without the fix.

@@ -115,7 +115,7 @@ pub(crate) fn apply_notices(
     accounts::restart_erasures(state, |cell| cells.contains(&cell), effects);
     publishing::reconcile_with_cells(state, &cells);
     messaging::reconcile_with_cells(state, &cells);
-    if !state.streams.gaps.is_empty() {
+    if RecoveryNotice::from_state(state).counts != RecoveryCounts::default() {
         // Those cells may have lost this one's announcement.
         publish_notices(state, cells.into_iter());
     }

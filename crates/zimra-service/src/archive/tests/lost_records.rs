@@ -254,6 +254,26 @@ fn lost_erasure_of_an_account_of_the_same_cell_is_repeated() {
 }
 
 #[test]
+fn archive_recovery_is_announced_again_to_a_cell_that_lost_the_announcement() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    let sender = TestUser::sign_up(&cluster, "sender", DHAKA);
+    let group_id = chat.user.create_conversation(&[sender], Some("Group")).unwrap();
+    sender.send_text(group_id, "secret").unwrap();
+    chat.archive_texts(&[]);
+    chat.lose_batches(|| sender.delete_account(crate::testing::user::PASSWORD).unwrap());
+    let recover_sender_cell = cluster.prepare_forced_recovery(sender.key.cell);
+    chat.recover_archive().unwrap();
+    chat.set_reachable_holders(&[]);
+    cluster.advance_time(AUDIT_TIME);
+    recover_sender_cell();
+    cluster.advance_time(AUDIT_TIME);
+    chat.set_reachable_holders(&[0, 1, 2]);
+    cluster.advance_time(AUDIT_TIME);
+    assert_eq!(chat.count_copies("secret"), 0);
+}
+
+#[test]
 fn lost_messages_are_not_unread() {
     for location in [LAGOS, DHAKA] {
         let cluster = create_cluster();
