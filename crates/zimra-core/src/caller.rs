@@ -13,6 +13,7 @@ use zimra_protocol::{
 use zimra_service::{CallOptions, WorkerCall};
 
 use crate::calls::{Calls, Context, Destination, NewCall};
+use crate::detours::Detours;
 use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryKey, DirectoryReply};
 use crate::groups::Groups;
 use crate::handlers::Handlers;
@@ -195,7 +196,11 @@ impl Context for CallSender {
     }
 
     fn send_message(&self, to: WorkerAddress, priority: Priority, message: &PeerMessage) {
-        self.worker.send_message(to, priority, message);
+        Detours(&self.worker).send_message(to, priority, message);
+    }
+
+    fn probe_path(&self, to: WorkerAddress) {
+        Detours(&self.worker).probe_path(to);
     }
 }
 

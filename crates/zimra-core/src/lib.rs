@@ -28,6 +28,7 @@ mod caller;
 mod calls;
 mod clients;
 mod creation;
+mod detours;
 mod directory;
 mod failovers;
 mod group_state;

@@ -43,6 +43,8 @@ define_counters! {
     received_replies,
     /// Calls passed on to another satellite's replica.
     forwarded_calls,
+    /// Calls, answers and probes passed on between two other hosts.
+    relayed_messages,
     /// Calls that reached this worker as a holder whose lease was expired or superseded.
     stale_lease_refusals,
     /// Commands given to the replication engine.

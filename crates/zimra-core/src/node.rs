@@ -26,6 +26,7 @@ use crate::callee::Callee;
 use crate::caller::CallSender;
 use crate::clients::{Clients, RequestContext};
 use crate::creation::Creation;
+use crate::detours::Detours;
 use crate::groups::Groups;
 use crate::handlers::Handlers;
 use crate::host::WorkerHost;
@@ -333,7 +334,7 @@ impl NodeCore {
         let Self { worker, groups, .. } = &*self;
         match input {
             Input::PeerFrame { from, frame } => {
-                if let Err(error) = self.handle_peer_frame(from, &frame) {
+                if let Err(error) = self.handle_peer_frame(from, None, &frame) {
                     worker.counters.malformed_frames.increment();
                     tracing::warn!(%from, %error, "dropped the rest of a malformed frame");
                 }
@@ -370,16 +371,31 @@ impl NodeCore {
         }
     }
 
-    fn handle_peer_frame(&self, from: SatelliteId, frame: &Bytes) -> Result<(), DecodeError> {
-        let (now, mut calls) = (self.worker.get_time().monotonic, self.sender.calls.borrow_mut());
-        calls.router.peers.record_frame(now, from);
+    /// `relay` is the satellite through which `from` has sent `frame`, if any.
+    fn handle_peer_frame(
+        &self,
+        from: SatelliteId,
+        relay: Option<SatelliteId>,
+        frame: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let (now, calls) = (self.worker.get_time().monotonic, &self.sender.calls);
+        let detours = Detours(&self.worker);
+        // A relayed frame shows nothing about the direct path, which replication and bursts take.
+        if relay.is_none() {
+            calls.borrow_mut().router.peers.record_frame(now, from);
+        }
         let mut remainder = &frame[..];
         while !remainder.is_empty() {
             let message = codec::decode_next(&mut remainder)?;
             match message {
                 PeerMessage::HolderCall(..)
                 | PeerMessage::BackupCall(..)
-                | PeerMessage::WorkerCall(..) => self.worker.counters.received_calls.increment(),
+                | PeerMessage::WorkerCall(..) => {
+                    self.worker.counters.received_calls.increment();
+                    if let Some(relay) = relay {
+                        detours.record_relayed_call(from, relay);
+                    }
+                }
                 PeerMessage::Reply { .. } => self.worker.counters.received_replies.increment(),
                 _ => {}
             }
@@ -403,9 +419,11 @@ impl NodeCore {
                     self.callee.accept_worker_call(caller, timeout_ms, codec::decode(body)?);
                 }
                 PeerMessage::Reply { call_id, answer } => {
-                    calls.handle_answer(now, from, call_id, answer)
+                    calls.borrow_mut().handle_answer(now, from, call_id, answer)
                 }
-                PeerMessage::Elected(target, holder) => calls.handle_election(target, holder),
+                PeerMessage::Elected(target, holder) => {
+                    calls.borrow_mut().handle_election(target, holder)
+                }
                 PeerMessage::LinkProbe(sent_at, size_bytes) => {
                     self.leases.link_probes.answer_probe(from, sent_at, size_bytes)
                 }
@@ -417,15 +435,30 @@ impl NodeCore {
                     let task = async move { leases.link_probes.check_holder(from, check).await };
                     self.worker.spawn_task(Box::pin(task));
                 }
+                PeerMessage::Relay(to, priority, message) => {
+                    self.worker.counters.relayed_messages.increment();
+                    self.worker.send_message(to, priority, &PeerMessage::Relayed(from, message));
+                }
+                PeerMessage::Relayed(origin, message) => {
+                    self.handle_peer_frame(origin, Some(from), &frame.slice_ref(message))?
+                }
+                PeerMessage::Ping(address, sent_at) => detours.answer_ping(address, relay, sent_at),
+                PeerMessage::Pong(sent_at) => {
+                    if detours.handle_pong(from, relay, sent_at) {
+                        calls.borrow_mut().handle_detour(&*self.sender, from);
+                    }
+                }
                 PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
                 PeerMessage::SlowLink => {
                     self.groups.slow_link_expiry.set(Some(now + SLOW_LINK_DURATION));
                     self.update_replica_acceptance();
                     self.clients.announce_slow_link();
                 }
-                PeerMessage::DecliningReplicas => calls.router.peers.record_declining(now, from),
+                PeerMessage::DecliningReplicas => {
+                    calls.borrow_mut().router.peers.record_declining(now, from)
+                }
                 PeerMessage::ExpectedPeers(satellites) => {
-                    calls.router.expected_peers.extend(satellites)
+                    calls.borrow_mut().router.expected_peers.extend(satellites)
                 }
             }
         }

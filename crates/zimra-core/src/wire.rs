@@ -21,7 +21,7 @@ pub(crate) enum PeerMessage<'a> {
     /// An encoded `WorkerCall`, which the receiving worker executes itself within the given
     /// milliseconds.
     WorkerCall(Caller, u32, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// The answer to a call, sent straight to the caller by the worker that executed it.
+    /// The answer to a call, sent to the caller by the worker that executed it.
     Reply {
         call_id: u64,
         answer: Answer,
@@ -41,6 +41,13 @@ pub(crate) enum PeerMessage<'a> {
     DecliningReplicas,
     /// Asks for a check of the sender's own link.
     CheckLink(LinkCheck),
+    /// Asks the receiver to pass an encoded message on to the given worker, as [`Self::Relayed`].
+    Relay(WorkerAddress, Priority, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// An encoded message of the given satellite.
+    Relayed(SatelliteId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Asks for a [`Self::Pong`] to the given worker, with that worker's time.
+    Ping(WorkerAddress, MonotonicTime),
+    Pong(MonotonicTime),
 }
 
 /// A comparison of a satellite's bursts with those of `reference`.

@@ -19,6 +19,7 @@ use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
 use zimra_replication::ReadTicket;
 use zimra_service::Permit;
 
+use crate::detours::HostPaths;
 use crate::io::ConnectionId;
 use crate::jobs::Jobs;
 use crate::metrics::Counters;
@@ -37,6 +38,7 @@ pub(crate) struct Worker {
     pub(crate) random: RefCell<ChaCha12Rng>,
     pub(crate) jobs: RefCell<Jobs>,
     pub(crate) outgoing: RefCell<Outgoing>,
+    pub(crate) host_paths: HostPaths,
     /// The deadline of the request that the running task serves.
     task_deadline: Cell<MonotonicTime>,
     /// The permit of the client request that the running task serves.
@@ -79,6 +81,7 @@ impl Worker {
             random: random.into(),
             jobs: RefCell::default(),
             outgoing: RefCell::default(),
+            host_paths: RefCell::default(),
             task_deadline: Cell::new(MonotonicTime::NEVER),
             task_permit: Cell::default(),
             task_ticket: Cell::default(),

@@ -41,7 +41,7 @@ use crate::wire::{
 pub(crate) const ATTEMPT_MARGIN: Duration = Duration::from_millis(220);
 /// The delay after `NotHolder` grows by this with every failed attempt, up to `ATTEMPT_MARGIN`.
 const MISROUTE_BACKOFF_STEP: Duration = Duration::from_millis(10);
-const HOP_LIMIT: u8 = 3;
+pub(crate) const HOP_LIMIT: u8 = 3;
 
 /// What the state machine needs from its worker.
 pub(crate) trait Context {
@@ -51,6 +51,8 @@ pub(crate) trait Context {
     /// Returns the time that this worker's own congestion adds to a round trip.
     fn get_queue_delay(&self) -> Duration;
     fn send_message(&self, to: WorkerAddress, priority: Priority, message: &PeerMessage);
+    /// Tests whether messages to the host of `to` need a detour.
+    fn probe_path(&self, to: WorkerAddress);
 }
 
 #[derive(Clone, Copy)]
@@ -82,8 +84,8 @@ struct Call<T> {
     /// Until this time, a callee that answers other calls gets no further attempt.
     repeat_at: MonotonicTime,
     attempt_count: u8,
-    /// When each attempt was sent.
-    attempt_times: SmallVec<[MonotonicTime; 2]>,
+    /// Where and when each attempt was sent.
+    attempt_times: SmallVec<[(Holder, MonotonicTime); 2]>,
     /// The attempts that got neither a refusal nor `NotHolder`.
     open_attempt_count: u8,
     highest_lease_number: LeaseNumber,
@@ -115,6 +117,8 @@ pub(crate) struct Calls<T> {
     timers: BTreeSet<(MonotonicTime, u64)>,
     /// The elections since the last `advance`, which share one scan of `calls`.
     elections: FxHashMap<Target, Holder>,
+    /// By host index, when one of its satellites last answered a call that was sent to no other.
+    host_answer_times: FxHashMap<usize, MonotonicTime>,
     results: Vec<(T, Result<Reply, Error>)>,
     pub(crate) statistics: Statistics,
 }
@@ -139,6 +143,7 @@ impl<T> Calls<T> {
             calls: FxHashMap::default(),
             timers: BTreeSet::new(),
             elections: FxHashMap::default(),
+            host_answer_times: FxHashMap::default(),
             results: Vec::new(),
             statistics: Statistics::default(),
         }
@@ -178,7 +183,10 @@ impl<T> Calls<T> {
                     &PeerMessage::WorkerCall(caller, timeout_ms, body),
                 );
                 let holder = Holder { satellite: to.satellite, lease_number: 0 };
-                call.attempt = Some((holder, context.get_time().monotonic));
+                let now = context.get_time().monotonic;
+                call.attempt = Some((holder, now));
+                // A probe at this time ends before the call's task can repeat it.
+                call.wake_at = now + (deadline - now) * 3 / 4;
             }
         }
         self.insert_call(self.last_id, call);
@@ -213,6 +221,9 @@ impl<T> Calls<T> {
         }
         let Some(mut call) = self.remove_call(id) else { return };
         let Answer { lease_number, attempts, result } = answer;
+        if call.attempt_times.iter().all(|(to, _)| to.satellite == from) {
+            self.host_answer_times.insert(self.schedule.get_host(from), now);
+        }
         if let (Destination::Holder(target), Some(lease_number)) =
             (call.request.destination, lease_number)
         {
@@ -233,7 +244,7 @@ impl<T> Calls<T> {
         let final_error = match (error.code, call.request.destination) {
             (_, Destination::Worker(_)) => Some(error),
             (ErrorCode::NotHolder, _) => {
-                if let Some(&sent_at) =
+                if let Some(&(_, sent_at)) =
                     call.attempt_times.iter().take(attempts.newest.into()).next_back()
                 {
                     self.router.peers.record_receipt(from, sent_at);
@@ -271,6 +282,26 @@ impl<T> Calls<T> {
         self.elections.insert(target, holder);
     }
 
+    /// Repeats the attempts that went to the host of `satellite`, which has answered on a new path.
+    pub(crate) fn handle_detour(&mut self, context: &impl Context, satellite: SatelliteId) {
+        let (now, host) = (context.get_time().monotonic, self.schedule.get_host(satellite));
+        self.router.peers.record_reply(now, satellite);
+        let mut lost_calls = Vec::from_iter(self.calls.iter().filter_map(|(&id, call)| {
+            let Destination::Holder(target) = call.request.destination else { return None };
+            let mut holders = call.attempt_times.iter().map(|&(holder, _)| holder);
+            let holder = holders.find(|it| self.schedule.get_host(it.satellite) == host)?;
+            call.refusal.is_none().then_some((id, target, holder))
+        }));
+        lost_calls.sort_unstable_by_key(|(id, ..)| *id);
+        for (id, target, holder) in lost_calls {
+            let Some(mut call) = self.remove_call(id) else { continue };
+            if self.take_token(now, call.request.traits) {
+                self.send_attempt(context, id, &mut call, target, holder);
+            }
+            self.insert_call(id, call);
+        }
+    }
+
     /// Sends the attempts that are due, and ends the calls whose deadlines have passed.
     pub(crate) fn advance(&mut self, context: &impl Context) {
         self.follow_elections(context);
@@ -278,7 +309,12 @@ impl<T> Calls<T> {
         while let Some(&(_, id)) = self.timers.first().filter(|(time, _)| *time <= now)
             && let Some(mut call) = self.remove_call(id)
         {
+            self.probe_silent_host(context, &call);
             match call.request.destination {
+                Destination::Worker(_) if now < call.request.deadline => {
+                    call.wake_at = call.request.deadline;
+                    self.insert_call(id, call);
+                }
                 Destination::Holder(target) if now < call.request.deadline => {
                     self.handle_timeout(context, id, &mut call, target);
                     self.insert_call(id, call);
@@ -315,6 +351,18 @@ impl<T> Calls<T> {
         let call = self.calls.remove(&id)?;
         self.timers.remove(&(call.wake_at, id));
         Some(call)
+    }
+
+    /// Probes the host of the newest attempt of `call`, unless it has answered another call since.
+    fn probe_silent_host(&self, context: &impl Context, call: &Call<T>) {
+        let Some((Holder { satellite, .. }, sent_at)) = call.attempt else { return };
+        if self.host_answer_times.get(&self.schedule.get_host(satellite)) <= Some(&sent_at) {
+            let worker = match call.request.destination {
+                Destination::Holder(target) => target.to_group(0).select_worker(self.worker_layout),
+                Destination::Worker(to) => to.worker,
+            };
+            context.probe_path(WorkerAddress { satellite, worker });
+        }
     }
 
     fn follow_elections(&mut self, context: &impl Context) {
@@ -427,7 +475,7 @@ impl<T> Calls<T> {
         let round_trip = 2 * self.schedule.estimate_delay(self.address.satellite, holder.satellite);
         call.attempt = Some((holder, now));
         call.attempt_count = call.attempt_count.saturating_add(1);
-        call.attempt_times.push(now);
+        call.attempt_times.push((holder, now));
         call.open_attempt_count = call.open_attempt_count.saturating_add(1);
         call.highest_lease_number = call.highest_lease_number.max(holder.lease_number);
         call.wake_at = now + round_trip + handler_time + compute_margin(context);

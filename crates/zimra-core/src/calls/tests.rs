@@ -39,6 +39,8 @@ impl Context for MockContext {
         self.queue_delay.get()
     }
 
+    fn probe_path(&self, _: WorkerAddress) {}
+
     fn send_message(&self, to: WorkerAddress, _: Priority, message: &PeerMessage) {
         let (caller, route, is_backup) = match *message {
             PeerMessage::HolderCall(caller, route, _) => (caller, route, false),

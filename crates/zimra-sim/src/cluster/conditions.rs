@@ -23,6 +23,10 @@ pub(crate) enum Condition {
     LinkCut {
         peer: SatelliteId,
     },
+    /// Frames to the satellites of the host with this index are lost.
+    HostCut {
+        host: usize,
+    },
     LinkThrottle {
         bytes_per_second: u64,
     },

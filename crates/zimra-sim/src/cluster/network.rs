@@ -100,7 +100,10 @@ impl Cluster {
                     && !state.conditions.contains(Condition::LinkCut { peer })
             })
         };
-        is_open(from, Condition::OutboundCutoff, to) && is_open(to, Condition::InboundCutoff, from)
+        let host_cut = Condition::HostCut { host: self.schedule.get_host(to) };
+        self.satellites.get(&from).is_none_or(|state| !state.conditions.contains(host_cut))
+            && is_open(from, Condition::OutboundCutoff, to)
+            && is_open(to, Condition::InboundCutoff, from)
     }
 
     /// Queues a frame at the receiver if that is throttled, and otherwise at the sender. Returns

@@ -8,6 +8,7 @@ mod defects;
 mod failover;
 mod far_requests;
 mod headings;
+mod host_partitions;
 mod large_groups;
 mod large_hosts;
 mod requests;

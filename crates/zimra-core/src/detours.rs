@@ -1,0 +1,132 @@
+//! [`Detours`]: sends calls and answers through a third host while two hosts cannot reach each other.
+//!
+//! Each side of such a partition keeps its quorums with the third host, so no lease moves. A probe
+//! is one direct ping and one through a relay. The detour lasts while only the second is answered,
+//! so a peer that has failed or is slow gets none.
+
+use std::cell::{RefCell, RefMut};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zimra_protocol::{MonotonicTime, Priority, SatelliteId, WorkerAddress, codec};
+
+use crate::wire::PeerMessage;
+use crate::worker::Worker;
+
+/// The least time between a worker's probes of one host.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The number of relays through which unanswered probes rotate.
+const RELAY_COUNT: usize = 4;
+
+/// The path from this worker to one other host.
+#[derive(Default)]
+pub(crate) struct HostPath {
+    relay: Option<SatelliteId>,
+    /// When the newest direct ping that was answered was sent.
+    direct_ping_at: Option<MonotonicTime>,
+    next_probe_at: MonotonicTime,
+    relay_index: usize,
+    is_relayed_ping_pending: bool,
+}
+
+/// The paths by host index.
+pub(crate) type HostPaths = RefCell<FxHashMap<usize, HostPath>>;
+
+/// The operations on a worker's [`HostPaths`].
+pub(crate) struct Detours<'a>(pub(crate) &'a Worker);
+
+impl Detours<'_> {
+    pub(crate) fn find_relay(&self, satellite: SatelliteId) -> Option<SatelliteId> {
+        self.0.host_paths.borrow().get(&self.0.schedule.get_host(satellite))?.relay
+    }
+
+    /// Sends `message` on the current path to `to`. A detour is probed while it is in use.
+    pub(crate) fn send_message(
+        &self,
+        to: WorkerAddress,
+        priority: Priority,
+        message: &PeerMessage,
+    ) {
+        let relay = self.find_relay(to.satellite);
+        self.send_through(relay, to, priority, message);
+        if relay.is_some() {
+            self.probe_path(to);
+        }
+    }
+
+    /// Does nothing if `to` is on this host, or the cluster has no third host.
+    pub(crate) fn probe_path(&self, to: WorkerAddress) {
+        let Worker { address, cluster, schedule, .. } = self.0;
+        let hosts = [address.satellite, to.satellite].map(|it| schedule.get_host(it));
+        let (now, mut path) = (self.0.get_time().monotonic, self.get_path(to.satellite));
+        if hosts[0] == hosts[1] || cluster.hosts.len() < 3 || now < path.next_probe_at {
+            return;
+        }
+        path.next_probe_at = now + PROBE_INTERVAL;
+        if std::mem::replace(&mut path.is_relayed_ping_pending, true) {
+            path.relay_index = (path.relay_index + 1) % RELAY_COUNT;
+        }
+        // Satellites with consecutive ids are neighbours, so the relay adds little delay.
+        let satellites = Vec::from_iter(schedule.get_constellation().list_satellites());
+        let (lower, higher) = satellites.split_at(address.satellite.0.into());
+        let relays =
+            higher.iter().chain(lower).filter(|it| !hosts.contains(&schedule.get_host(**it)));
+        for relay in [None, relays.cycle().nth(path.relay_index).copied()] {
+            self.send_through(relay, to, Priority::Control, &PeerMessage::Ping(*address, now));
+        }
+    }
+
+    /// Answers through the `relay` that the ping has passed, so that a pong proves both directions.
+    pub(crate) fn answer_ping(
+        &self,
+        from: WorkerAddress,
+        relay: Option<SatelliteId>,
+        sent_at: MonotonicTime,
+    ) {
+        self.send_through(relay, from, Priority::Control, &PeerMessage::Pong(sent_at));
+    }
+
+    /// Returns whether the pong starts a detour, or changes its relay.
+    pub(crate) fn handle_pong(
+        &self,
+        from: SatelliteId,
+        relay: Option<SatelliteId>,
+        sent_at: MonotonicTime,
+    ) -> bool {
+        let mut path = self.get_path(from);
+        path.is_relayed_ping_pending &= relay.is_none();
+        if path.direct_ping_at >= Some(sent_at) {
+            return false;
+        }
+        if relay.is_none() {
+            path.direct_ping_at = Some(sent_at);
+        }
+        std::mem::replace(&mut path.relay, relay) != relay && relay.is_some()
+    }
+
+    /// Makes the answers to a call of `from` return through its `relay`. After a direct pong, the
+    /// caller first gets the time to probe, or two workers would renew each other's detours forever.
+    pub(crate) fn record_relayed_call(&self, from: SatelliteId, relay: SatelliteId) {
+        let (now, mut path) = (self.0.get_time().monotonic, self.get_path(from));
+        if path.direct_ping_at.is_none_or(|time| now - time > 3 * PROBE_INTERVAL) {
+            path.relay.get_or_insert(relay);
+        }
+    }
+
+    fn get_path(&self, satellite: SatelliteId) -> RefMut<'_, HostPath> {
+        let host = self.0.schedule.get_host(satellite);
+        RefMut::map(self.0.host_paths.borrow_mut(), |paths| paths.entry(host).or_default())
+    }
+
+    fn send_through(
+        &self,
+        relay: Option<SatelliteId>,
+        to: WorkerAddress,
+        priority: Priority,
+        message: &PeerMessage,
+    ) {
+        let Some(relay) = relay else { return self.0.send_message(to, priority, message) };
+        let request = PeerMessage::Relay(to, priority, &codec::encode(message));
+        self.0.send_message(self.0.get_peer_address(relay), priority, &request);
+    }
+}

@@ -1,0 +1,66 @@
+//! Two hosts lose the frames between them, and both still reach the others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::cluster::{Condition, NetworkQuality};
+use crate::parameters::{FaultMode, Parameters};
+use crate::random::Random;
+use crate::report::Report;
+use crate::scenario::run_scenario;
+use crate::simulation::{Simulation, run_simulation};
+
+const SEED_COUNT: u64 = 10;
+const PARTITION_START: Duration = Duration::from_secs(6);
+const PARTITION_DURATION: Duration = Duration::from_secs(25);
+/// The time after the start of the partition from which no request may get a retry signal.
+const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs a workload whose only fault drops the frames of `host_pairs`, each a source and a destination.
+fn simulate_partition(seed: u64, host_pairs: &'static [(usize, usize)]) -> Report {
+    let random = Random::new(seed);
+    let mut parameters = Parameters {
+        fault_mode: FaultMode::Single,
+        fault_steps: Vec::new(),
+        fault_phase_duration: PARTITION_START + PARTITION_DURATION,
+        network: NetworkQuality::default(),
+        ..Parameters::new(&random)
+    };
+    let config = Arc::make_mut(&mut parameters.config);
+    config.hosts = (0..3).map(|index| format!("host{index}")).collect();
+    let tenure_s = config.build_schedule().unwrap().get_tenure_length().as_secs_f64();
+    // An outbox converges only at a handoff, which must come within 30 s.
+    config.time_scale *= tenure_s / random.choose_item(&[10.0, 30.0]);
+    run_simulation(seed, parameters, random, async move |simulation| {
+        simulation
+            .spawn_task(async move |simulation| start_partition(&simulation, host_pairs).await);
+        run_scenario(&simulation).await
+    })
+}
+
+async fn start_partition(simulation: &Simulation, host_pairs: &[(usize, usize)]) {
+    simulation.sleep_for(PARTITION_START).await;
+    simulation.checks.borrow_mut().available_since = Some(simulation.get_time() + DETOUR_TIMEOUT);
+    let (schedule, mut cluster) = (&simulation.schedule, simulation.cluster.borrow_mut());
+    for satellite in schedule.get_constellation().list_satellites() {
+        for &(_, host) in host_pairs.iter().filter(|it| it.0 == schedule.get_host(satellite)) {
+            cluster.add_condition(satellite, Condition::HostCut { host }, PARTITION_DURATION);
+        }
+    }
+}
+
+fn assert_partition_is_masked(host_pairs: &'static [(usize, usize)]) {
+    for report in (0..SEED_COUNT).map(|seed| simulate_partition(seed, host_pairs)) {
+        assert!(report.violations.is_empty(), "{report}");
+    }
+}
+
+#[test]
+fn partition_between_two_of_three_hosts_breaks_no_promise() {
+    assert_partition_is_masked(&[(0, 1), (1, 0)]);
+}
+
+#[test]
+fn one_dropped_direction_between_two_of_three_hosts_breaks_no_promise() {
+    assert_partition_is_masked(&[(0, 1)]);
+}

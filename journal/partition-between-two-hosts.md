@@ -1,0 +1,24 @@
+# A partition between two of three hosts stopped the calls between their cells
+
+history9-1. Found by a model tester who checked clients' histories on hosts in network namespaces.
+
+**Symptom.** While packets between two hosts were dropped for 25 s, a post took 23 s to reach a feed on the other host, and every send to a group there got `outcome_unknown`.
+
+**Cause.** Each holder keeps its quorum with the third host, so no lease moves. Answers and calls to workers (the outbox, the archive) had only the direct path.
+
+| Option | Verdict |
+|---|---|
+| Return the answer of a forwarded call through its forwarder | Not built. Calls to workers have no forwarder. |
+| Move the leases to the third host | Not built. It would carry all cells, and archive holders cannot move. |
+| Relay calls and answers below the state machine of calls | Chosen. It covers cells, the directory, the outbox and the archive. |
+
+**Fix.** `zimra-core/src/detours.rs`. A worker whose call to a host is late pings it directly and through a third host, and uses the relay while only that ping is answered.
+The script's post now arrives after 2.8 s, and 30 of 30 sends succeed. The simulator found two mistakes in the first form:
+
+- Relayed frames counted as signs of a working link, so a successor that could not be reached was reported as slow.
+- A follower that heard its holder but could not reach it forwarded calls on the dropped path. It now probes too.
+
+**Cost.** With three or more hosts, up to two pings every 0.5 s from each worker to each host that is late or detoured. Relays carry the calls of a partition.
+Each worker finds its own detour, which delays its first call by 0.22 s and two round trips, and its first notices by about 2.4 s. Replication is not relayed.
+
+**Tests.** `partition_between_two_of_three_hosts_breaks_no_promise` and `one_dropped_direction_between_two_of_three_hosts_breaks_no_promise` in the simulator.
