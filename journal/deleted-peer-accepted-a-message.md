@@ -10,7 +10,8 @@ history9-5, found by a model tester of request histories, and a lead of a model 
 withdrawn, or it has neither names nor a row. A read commits those names before it shows a deletion.
 
 **What remains.** A sender in another cell that has not seen the deletion gets 201 until the names or the erasure arrive. So does one whose peer is hidden, in a conversation that is not yet closed, while the
-peer's cell is unreachable: a suspended account has the same names, and may be sent messages.
+peer's cell is unreachable: a suspended account has the same names, and may be sent messages. `message_is_refused_before_its_cell_learns_of_the_deletion` is expected to fail. Across a
+partition, either the deletion or every send to the other cell would have to wait, and both are available there today. Neither was built.
 
 **Tests.** `message_is_refused_once_its_sender_has_seen_the_deletion_of_the_peer` and `message_to_a_deleted_account_is_refused_in_a_conversation_that_a_recovery_lost` failed before.
 

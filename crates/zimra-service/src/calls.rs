@@ -69,8 +69,11 @@ impl WorkerReply {
 impl CellCall {
     /// Returns whether this is a read that can precede a write, and has no effect.
     pub fn is_preliminary_read(&self) -> bool {
-        use publishing::CellCall::{FetchPosts, ReadHead};
-        matches!(self, Self::Publishing(FetchPosts(_) | ReadHead(_)) | Self::Archive(_))
+        use publishing::CellCall::{FetchPosts, PrepareFollow, ReadHead};
+        matches!(
+            self,
+            Self::Publishing(FetchPosts(_) | PrepareFollow(_) | ReadHead(_)) | Self::Archive(_)
+        )
     }
 
     /// Returns whether a copy of this call could be accepted after another was refused. A cell

@@ -47,7 +47,7 @@ pub(crate) use pending_follows::is_follow_pending;
 use posts::StorePost;
 pub(crate) use posts::settle_post;
 use readers::ActiveReaders;
-use relations::ReadHead;
+use relations::{PrepareFollow, ReadHead};
 use replies::{ReadReplyLinks, ReplyLinks};
 use warming::{Handoffs, WarmCache};
 pub(crate) use warming::{is_warming_successor, prepare_handoff};
@@ -152,6 +152,7 @@ define_requests! {
         CommitNotice -> (),
         CommitHeads -> (),
         StorePost -> Response,
+        PrepareFollow -> (AuthorHead, Option<Box<CommitNotice>>),
     }
 }
 
@@ -166,6 +167,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::ReadHead(ReadHead(author)) => {
             lists::read_head(service, *author).map(CellReply::ReadHead)
+        }
+        CellCall::PrepareFollow(call) => {
+            relations::prepare_follow(service, call).map(CellReply::PrepareFollow)
         }
         CellCall::ReadPostPage(call) => {
             lists::read_post_page(service, call).await.map(CellReply::ReadPostPage)

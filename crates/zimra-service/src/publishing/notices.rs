@@ -99,7 +99,7 @@ pub(crate) fn accept_attachment(service: &Service, bodies: &Bodies, destinations
 
 /// Commits a notice in the called cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommitNotice(Notice);
+pub struct CommitNotice(pub(super) Notice);
 
 /// Commits the current notice of `topic` at its destination, ahead of the outbox of `cell`. The
 /// write that published `topic` is already stored, so no failure is reported as a refusal.

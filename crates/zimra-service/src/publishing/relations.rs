@@ -8,9 +8,11 @@ use futures::future::select;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, Page, PageQuery, Request};
 use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
-use zimra_social::publishing::{SetBlocked, SetFollowing, Topic};
+use zimra_social::outbox;
+use zimra_social::publishing::{AuthorHead, SetBlocked, SetFollowing, Topic, build_notice};
 
-use super::{feed, notices};
+use super::notices::CommitNotice;
+use super::{feed, lists, notices};
 use crate::Service;
 use crate::results::{KeyScope, WriteRequest};
 use crate::validation::{check_limit, create_field_error, decrypt_cursor};
@@ -21,6 +23,24 @@ const FOLLOWER_COUNT_TIMEOUT: Duration = Duration::from_millis(400);
 /// Returns the head of an account of the called cell, or `NotFound`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadHead(pub(super) AccountKey);
+
+/// Like [`ReadHead`], with the block or unblock by `author` that the cell of `follower` may lack.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrepareFollow {
+    author: AccountKey,
+    follower: AccountKey,
+}
+
+pub(super) fn prepare_follow(
+    service: &Service,
+    &PrepareFollow { author, follower }: &PrepareFollow,
+) -> Result<(AuthorHead, Option<Box<CommitNotice>>), Error> {
+    let state = service.host.read_cell(author.cell)?;
+    let topic = Topic::Block { blocker_index: author.index, target: follower };
+    let is_pending = !state.outbox.is_delivered(outbox::Topic::Publishing(topic), follower.cell);
+    let notice = is_pending.then(|| Box::new(CommitNotice(build_notice(&state, topic, 0).0)));
+    Ok((lists::read_head(service, author)?, notice))
+}
 
 /// Returns the other account of a relation, or `None` for removing one with the caller itself.
 fn resolve_target(
@@ -47,9 +67,16 @@ pub(super) async fn set_following(
         return Ok(());
     };
     let pending_follow = service.publishing.pending_follows.begin_follow((follower, author));
-    let head = match is_following {
-        true => Some(service.call_cell(author.cell, ReadHead(author)).await?),
-        false => None,
+    let head = if is_following {
+        let (head, notice) =
+            service.call_cell(author.cell, PrepareFollow { author, follower }).await?;
+        if let Some(notice) = notice {
+            // If it arrived after the follow, the notice of an earlier block would end that.
+            notices::commit_notice(service, follower.cell, &notice).await?;
+        }
+        Some(head)
+    } else {
+        None
     };
     let fingerprint = (request.idempotency_key.as_ref())
         .map(|key| KeyScope::Follow(author).build_fingerprint(key, &is_following));

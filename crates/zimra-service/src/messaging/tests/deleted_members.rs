@@ -103,3 +103,13 @@ fn message_is_refused_once_its_sender_has_seen_the_deletion_of_the_peer() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the deleted account accepted a message")]
+fn message_is_refused_before_its_cell_learns_of_the_deletion() {
+    let cluster = create_cluster();
+    let (sender, deleted, direct) = create_far_pair(&cluster);
+    deleted.set_cell_reachable(false);
+    deleted.delete_account(PASSWORD).unwrap();
+    assert!(sender.send_text(direct, "text").is_err(), "the deleted account accepted a message");
+}

@@ -287,3 +287,17 @@ fn r25_late_copy_of_a_refused_follow_undoes_no_unfollow() {
     [true, false].into_iter().for_each(|value| set_following(bob, alice, value).unwrap());
     assert_eq!((execute_follow(), get_profile(bob).following_count), (Err(ErrorCode::Blocked), 0));
 }
+
+#[test]
+fn undelivered_block_and_unblock_do_not_end_a_later_follow() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    bob.set_cell_reachable(false);
+    for is_blocked in [true, false] {
+        assert_eq!(set_blocked(alice, bob, is_blocked), Err(ErrorCode::OutcomeUnknown));
+    }
+    bob.set_cell_reachable(true);
+    set_following(bob, alice, true).unwrap();
+    wait_for_delivery(&cluster);
+    assert_eq!((get_profile(bob).following_count, get_profile(alice).follower_count), (1, 1));
+}
