@@ -22,3 +22,7 @@ The script's post now arrives after 2.8 s, and 30 of 30 sends succeed. The simul
 Each worker finds its own detour, which delays its first call by 0.22 s and two round trips, and its first notices by about 2.4 s. Replication is not relayed.
 
 **Tests.** `partition_between_two_of_three_hosts_breaks_no_promise` and `one_dropped_direction_between_two_of_three_hosts_breaks_no_promise` in the simulator.
+Both fail without probes. `pong_for_a_ping_before_a_reboot_prevents_no_detour` covers a third mistake, which I found by reading.
+
+**Open.** Of 250 simulated runs with one direction dropped, one gave a feed load a retry signal 11 s into the partition. All 250 with both directions dropped passed.
+Its trace showed no call to a holder that was resent and stayed unanswered, and I did not find the cause. `one_dropped_direction_fails_no_request_in_any_seed` is expected to fail.

@@ -95,7 +95,8 @@ impl Detours<'_> {
     ) -> bool {
         let mut path = self.get_path(from);
         path.is_relayed_ping_pending &= relay.is_none();
-        if path.direct_ping_at >= Some(sent_at) {
+        // A `sent_at` in the future is from before a reboot.
+        if path.direct_ping_at >= Some(sent_at) || sent_at > self.0.get_time().monotonic {
             return false;
         }
         if relay.is_none() {
@@ -128,5 +129,48 @@ impl Detours<'_> {
         let Some(relay) = relay else { return self.0.send_message(to, priority, message) };
         let request = PeerMessage::Relay(to, priority, &codec::encode(message));
         self.0.send_message(self.0.get_peer_address(relay), priority, &request);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::LocalPool;
+    use rand::SeedableRng;
+    use zimra_config::ClusterConfig;
+    use zimra_protocol::Now;
+
+    use super::*;
+
+    const PEER: SatelliteId = SatelliteId(1);
+    const RELAY: Option<SatelliteId> = Some(SatelliteId(2));
+    const NOW_US: u64 = 10;
+
+    fn create_worker() -> Worker {
+        let hosts = (0..3).map(|index| format!("host{index}")).collect();
+        let cluster = ClusterConfig { hosts, ..ClusterConfig::load_dev() };
+        let schedule = cluster.build_schedule().unwrap().into();
+        let address = WorkerAddress { satellite: SatelliteId(0), worker: 0 };
+        let (random, spawner) = (SeedableRng::seed_from_u64(0), LocalPool::new().spawner());
+        let worker = Worker::new(address, cluster.into(), schedule, random, spawner);
+        worker.timers.set_time(Now { monotonic: MonotonicTime(NOW_US), ..Now::default() });
+        worker
+    }
+
+    #[test]
+    fn direct_pong_ends_a_detour_despite_relayed_messages_in_flight() {
+        let detours = Detours(&create_worker());
+        assert!(detours.handle_pong(PEER, RELAY, MonotonicTime(1)));
+        detours.handle_pong(PEER, None, MonotonicTime(2));
+        detours.handle_pong(PEER, RELAY, MonotonicTime(2));
+        detours.record_relayed_call(PEER, RELAY.unwrap());
+        assert_eq!(detours.find_relay(PEER), None);
+    }
+
+    #[test]
+    fn pong_for_a_ping_before_a_reboot_prevents_no_detour() {
+        let detours = Detours(&create_worker());
+        detours.handle_pong(PEER, None, MonotonicTime(1000 * NOW_US));
+        detours.handle_pong(PEER, RELAY, MonotonicTime(NOW_US));
+        assert_eq!(detours.find_relay(PEER), RELAY);
     }
 }

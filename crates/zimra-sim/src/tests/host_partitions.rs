@@ -17,7 +17,7 @@ const PARTITION_DURATION: Duration = Duration::from_secs(25);
 const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs a workload whose only fault drops the frames of `host_pairs`, each a source and a destination.
-fn simulate_partition(seed: u64, host_pairs: &'static [(usize, usize)]) -> Report {
+fn simulate_partition(seed: u64, start: Duration, host_pairs: &'static [(usize, usize)]) -> Report {
     let random = Random::new(seed);
     let mut parameters = Parameters {
         fault_mode: FaultMode::Single,
@@ -32,14 +32,15 @@ fn simulate_partition(seed: u64, host_pairs: &'static [(usize, usize)]) -> Repor
     // An outbox converges only at a handoff, which must come within 30 s.
     config.time_scale *= tenure_s / random.choose_item(&[10.0, 30.0]);
     run_simulation(seed, parameters, random, async move |simulation| {
-        simulation
-            .spawn_task(async move |simulation| start_partition(&simulation, host_pairs).await);
+        simulation.spawn_task(async move |simulation| {
+            simulation.sleep_for(start).await;
+            start_partition(&simulation, host_pairs)
+        });
         run_scenario(&simulation).await
     })
 }
 
-async fn start_partition(simulation: &Simulation, host_pairs: &[(usize, usize)]) {
-    simulation.sleep_for(PARTITION_START).await;
+fn start_partition(simulation: &Simulation, host_pairs: &[(usize, usize)]) {
     simulation.checks.borrow_mut().available_since = Some(simulation.get_time() + DETOUR_TIMEOUT);
     let (schedule, mut cluster) = (&simulation.schedule, simulation.cluster.borrow_mut());
     for satellite in schedule.get_constellation().list_satellites() {
@@ -50,7 +51,8 @@ async fn start_partition(simulation: &Simulation, host_pairs: &[(usize, usize)])
 }
 
 fn assert_partition_is_masked(host_pairs: &'static [(usize, usize)]) {
-    for report in (0..SEED_COUNT).map(|seed| simulate_partition(seed, host_pairs)) {
+    for report in (0..SEED_COUNT).map(|seed| simulate_partition(seed, PARTITION_START, host_pairs))
+    {
         assert!(report.violations.is_empty(), "{report}");
     }
 }
@@ -63,4 +65,13 @@ fn partition_between_two_of_three_hosts_breaks_no_promise() {
 #[test]
 fn one_dropped_direction_between_two_of_three_hosts_breaks_no_promise() {
     assert_partition_is_masked(&[(0, 1)]);
+}
+
+#[test]
+#[ignore = "takes minutes: cargo test -p zimra-sim no_request_in_any_seed -- --ignored"]
+#[should_panic(expected = "a retry signal that no fault explains")]
+fn one_dropped_direction_fails_no_request_in_any_seed() {
+    for report in (0..1000).map(|seed| simulate_partition(seed, Duration::ZERO, &[(0, 1)])) {
+        assert!(report.violations.is_empty(), "{report}");
+    }
 }
