@@ -10,8 +10,8 @@ In a directory shard, handles named accounts whose sign-up had failed.
 **Fix.** A replica that loses its leader records its first uncommitted entry of that term, if the other voters are a quorum without it and that leader. That is so for the leader itself, and for a learner.
 A forced recovery omits those entries, unless a leader has continued them.
 
-**Rejected.** Omitting all uncommitted entries loses the last acknowledged write of every restarted survivor, because a commit index reaches the disk only with the next entry. Skipping the numbers first makes later
-entries name the wrong records.
+**Failed attempt.** Omitting all uncommitted entries of a restarted survivor also fixed the open case below. But it lost the last acknowledged write in three tests, because a commit index reaches the disk only with the next entry.
+Skipping the numbers first was not tried: later entries would name the wrong records.
 
 **Cost.** One small log record at such a loss. A write that was in flight then is lost, even if a successor acknowledged its retry.
 

@@ -75,6 +75,17 @@ impl ClusterStatus {
         self.unreachable.is_empty() && self.unavailable.is_empty()
     }
 
+    fn is_healthy(&self) -> bool {
+        self.unreachable.is_empty()
+            && self.misconfigured.is_empty()
+            && self.unavailable.is_empty()
+            && self.unregistered.is_empty()
+            && self.under_replicated.is_empty()
+            && self.under_replicated_archive_shards.is_empty()
+            && self.faults.is_empty()
+            && self.outbox_age_ms <= MAX_HEALTHY_OUTBOX_AGE_MS
+    }
+
     /// Returns the status of the group `name`.
     pub fn find_group(&self, name: GroupName) -> Option<&GroupStatus> {
         let index = self.groups.binary_search_by_key(&name, |group| group.name).ok()?;
@@ -112,16 +123,9 @@ impl AdminClient {
         let outbox_age_ms = groups.iter().map(|group| group.outbox_age_ms).max().unwrap_or(0);
         let metrics = sum_metrics(&reports);
         let get_metric = |name| metrics.get(name).copied().unwrap_or(0);
-        ClusterStatus {
+        let status = ClusterStatus {
             cluster_id: self.cluster.config.cluster_id.clone(),
-            healthy: unreachable.is_empty()
-                && misconfigured.is_empty()
-                && unavailable.is_empty()
-                && unregistered.is_empty()
-                && under_replicated.is_empty()
-                && under_replicated_archive_shards.is_empty()
-                && faults.is_empty()
-                && outbox_age_ms <= MAX_HEALTHY_OUTBOX_AGE_MS,
+            healthy: false,
             cell_count: groups
                 .iter()
                 .filter(|group| matches!(group.name, GroupName::Cell(_)))
@@ -142,7 +146,8 @@ impl AdminClient {
             satellites,
             groups,
             archive_shards,
-        }
+        };
+        ClusterStatus { healthy: status.is_healthy(), ..status }
     }
 
     /// Counts the hosts that are not draining, up to three. Draining cannot make one host enough
@@ -243,4 +248,16 @@ fn sum_metrics(reports: &Reports) -> BTreeMap<String, u64> {
         *sum = sum.saturating_add(*value);
     }
     sums
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn outbox_entry_older_than_10_s_is_unhealthy_without_another_fault() {
+        let build_status = |outbox_age_ms| ClusterStatus { outbox_age_ms, ..Default::default() };
+        assert!(build_status(10_000).is_healthy());
+        assert!(!build_status(10_001).is_healthy());
+    }
 }

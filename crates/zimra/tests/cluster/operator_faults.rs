@@ -272,6 +272,30 @@ fn block_that_a_recovery_lost_ends_in_the_other_cell() {
 }
 
 #[test]
+fn status_reports_a_stuck_outbox_until_it_is_delivered() {
+    let environment = &Environment::new();
+    let server = environment.start_cluster("--time-scale 0.001");
+    let terminal = environment.start_terminal(DHAKA);
+    let ada = User::sign_up_with_retries(&server, "ada");
+    let rafi = User::sign_up_with_retries(&terminal, "rafi");
+    let follow_path = format!("/v1/following/{}", rafi.account_id);
+    wait_until("the follow is stored", || {
+        ada.send_request("PUT", &follow_path, "", Value::Null).0 == 204
+    });
+    environment.expect_success("status --wait-healthy");
+    let lost = list_replica_ids(&environment.get_lagos_status());
+    kill_satellites(environment, &lost, UNLIMITED_MS);
+    wait_until("the post is stored", || {
+        rafi.send_request("POST", "/v1/posts", "key", json!({"text": "text"})).0 == 201
+    });
+    let is_stuck = || environment.get_status("")["outbox_age_ms"].as_u64().unwrap() > 10_000;
+    wait_until("the outbox is reported as stuck", is_stuck);
+    kill_satellites(environment, &lost, 1);
+    environment.expect_success("status --wait-healthy");
+    assert!(!is_stuck());
+}
+
+#[test]
 fn concurrent_drains_leave_at_most_one_of_three_hosts_draining() {
     let environment = &create_three_host_cluster();
     let hosts = start_healthy_hosts::<3>(environment);
