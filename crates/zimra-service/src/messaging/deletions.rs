@@ -8,7 +8,7 @@ use zimra_social::accounts::RefuseWrite;
 use zimra_social::messaging::{
     Content, EraseMessage, RequireMessage, decode_content, require_message,
 };
-use zimra_social::streams::StreamKey;
+use zimra_social::streams::{ResultKind, StreamKey};
 
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
@@ -51,9 +51,19 @@ pub(super) async fn settle_deletion(
     call: &SettleDeletion,
 ) -> Result<bool, Error> {
     let request = call.0.to_write_request();
-    // The repeat of an accepted deletion finds a tombstone, so it does not look for this refusal.
     is_accepted(service.propose_write(request, RefuseWrite).await)?;
     service.has_success(request).await
+}
+
+/// Returns the stored refusal of `call`, unless [`settle_deletion`] added that after its success.
+async fn check_earlier_refusal(service: &Service, call: &DeleteMessage) -> Result<(), Error> {
+    let request = call.to_write_request();
+    let Some(mut query) = request.to_query(service, ResultKind::Refusals) else { return Ok(()) };
+    service.search_result(&mut query).await?;
+    match query.get_search_result() {
+        Some(result) if !service.has_success(request).await? => result.check_refusal(),
+        _ => Ok(()),
+    }
 }
 
 pub(super) async fn delete_message(
@@ -86,7 +96,10 @@ pub(super) async fn erase_message(
         return Err(Error::new(ErrorCode::Forbidden, "only its sender can delete a message"));
     }
     match decode_content(&record)? {
-        Content::Deleted => service.propose_success(request, Command::NoOperation).await?,
+        Content::Deleted => {
+            check_earlier_refusal(service, call).await?;
+            service.propose_success(request, Command::NoOperation).await?;
+        }
         Content::Text(_) => {
             admit_deletion(service, conversation, sequence)?;
             let now = service.host.get_time().wall;

@@ -19,7 +19,14 @@ pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellI
     }
 
     let groups = state.messaging.conversations.groups.iter().map(|(group, _)| *group);
-    let conversations = BTreeSet::from_iter(groups.chain(state.streams.list_conversations()));
+    // A direct conversation without a message has only its rows.
+    let owners = state.accounts.list_indexes().map(|index| AccountKey { cell: state.cell, index });
+    let listed = owners.flat_map(|owner| state.messaging.inboxes.list_conversations(owner));
+    let listed = listed.filter(|it| {
+        it.get_home_cell() == state.cell && state.streams.get_last_sequence((*it).into()) == 0
+    });
+    let conversations =
+        BTreeSet::from_iter(groups.chain(state.streams.list_conversations()).chain(listed));
     let mut topics =
         Vec::from_iter(conversations.into_iter().flat_map(|it| list_topics(state, it, cells)));
     for index in state.accounts.list_indexes() {

@@ -113,3 +113,21 @@ fn message_is_refused_before_its_cell_learns_of_the_deletion() {
     deleted.delete_account(PASSWORD).unwrap();
     assert!(sender.send_text(direct, "text").is_err(), "the deleted account accepted a message");
 }
+
+#[test]
+fn recovered_cell_regains_an_empty_direct_conversation_and_closes_it_at_the_deletion() {
+    let errors = [(LAGOS, DHAKA), (DHAKA, LAGOS)].map(|(home, deleted_home)| {
+        let cluster = create_cluster();
+        let sender = TestUser::sign_up(&cluster, "amara", home);
+        let deleted = TestUser::sign_up(&cluster, "bashir", deleted_home);
+        let recover_cell = cluster.prepare_forced_recovery(deleted.key.cell);
+        let direct = sender.create_conversation(&[deleted], None).unwrap();
+        cluster.advance_time(60 * DELIVERY_TIME);
+        recover_cell();
+        cluster.advance_time(60 * DELIVERY_TIME);
+        deleted.delete_account(PASSWORD).unwrap();
+        cluster.advance_time(60 * DELIVERY_TIME);
+        sender.send_text(direct, "text").err()
+    });
+    assert_eq!(errors, [Some(ErrorCode::Blocked); 2]);
+}

@@ -112,3 +112,14 @@ fn block_stops_messages_in_a_group_whose_home_is_a_third_cell() {
         blocker.set_blocked(sender, false)
     });
 }
+
+#[test]
+fn refused_deletion_stays_refused_after_another_key_deletes_the_message() {
+    let cluster = create_cluster();
+    let (_, user, conversation_id) = create_far_pair(&cluster);
+    let deletion = ConversationRequest::DeleteMessage { conversation_id, sequence: 1 };
+    check_repeated_refusals(user, vec![(deletion.clone(), ErrorCode::NotFound)], || {
+        user.send_text(conversation_id, "hello").unwrap();
+        user.execute(deletion).unwrap();
+    });
+}
