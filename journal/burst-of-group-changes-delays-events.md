@@ -18,8 +18,15 @@ The same script showed the same delay for deletions, which cannot merge. A conve
 | Before | 8,000 changes | 30 | 25.5 s | 36 of 399 |
 | Only merged retries | The same | 140 | 9.4 s | 21 of 183 |
 | The fix | The same | 270 | 6.9 s | 0 of 183 |
+| The fix, later | The same | 140, 150 | 9.8 s, 13.2 s | 6 of 195, 8 of 372 |
 | Without the window | 8,000 deletions | 120 | 25.6 s | 3 of 774 |
 | The fix | 8,064 deletions | 150 | 16.9 s | 31 of 498 |
+| The fix, later | The same | 130 | 42.9 s | 39 of 669 |
+
+The load average hides how much of the other work had a low priority, so these runs compare poorly. The window showed no gain on real processes, and no run had an idle machine.
+
+**Open.** The member cell accepts 512 KiB of uncommitted notices, or 100,000 inbox updates, however slowly it commits. Its users' writes wait behind them, and senders time out and repeat their work.
+That bound should follow the cell's commit rate; there was no time to try it. `write_of_a_saturated_member_cell_does_not_wait_for_its_notices` is expected to fail.
 
 **Rejected.** Deferring every change and deletion at once while the cell has an entry: a new deletion would wait behind a whole erasure.
 

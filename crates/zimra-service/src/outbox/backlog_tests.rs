@@ -463,3 +463,25 @@ fn bursts_of_many_cells_follow_the_rate_of_a_slow_member_cell() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a write took over 2 s after 62 changes per group")]
+fn write_of_a_saturated_member_cell_does_not_wait_for_its_notices() {
+    let cluster = create_cluster();
+    let members = create_members(&cluster, 1);
+    let own_group = create_group(members[0], &[]);
+    let sign_up = |it| TestUser::sign_up(&cluster, &format!("admin{it}"), locate_cell(it));
+    let groups = Vec::from_iter((1..=8).map(sign_up).map(|it| (it, create_group(it, &members))));
+    cluster.set_commit_rate(members[0].key.cell, 150_000);
+    // The first count is the control.
+    for change_count in [1, 62] {
+        rename_groups(&groups, change_count).unwrap();
+        cluster.advance_time(Duration::from_millis(200));
+        let start = cluster.get_time().monotonic;
+        assert!(
+            members[0].send_text(own_group, "text").is_ok()
+                && cluster.get_time().monotonic - start < Duration::from_secs(2),
+            "a write took over 2 s after {change_count} changes per group"
+        );
+    }
+}
