@@ -9,6 +9,7 @@ In a directory shard, handles named accounts whose sign-up had failed.
 
 **Fix.** A replica that loses its leader records its first uncommitted entry of that term, if the other voters are a quorum without it and that leader. That is so for the leader itself, and for a learner.
 A forced recovery omits those entries, unless a leader has continued them.
+The first version missed a holder that hears its successor before it resigns, so the script of core9-7 still failed.
 
 **Failed attempt.** Omitting all uncommitted entries of a restarted survivor also fixed the open case below. But it lost the last acknowledged write in three tests, because a commit index reaches the disk only with the next entry.
 Skipping the numbers first was not tried: later entries would name the wrong records.
@@ -19,4 +20,4 @@ Skipping the numbers first was not tried: later entries would name the wrong rec
 reuses ids or loses an acknowledged write that the survivor has. Telling them apart needs a second sync before each acknowledgement, which was not built.
 `recovery_omits_commands_that_a_crash_kept_from_the_other_voters` is expected to fail, and `recovery_keeps_the_last_write_of_a_restarted_voter` has the other history.
 
-**Test.** `recovery_omits_commands_that_a_cutoff_kept_from_the_other_voters` failed without the fix.
+**Tests.** `recovery_omits_commands_that_a_cutoff_kept_from_the_other_voters` and `..._an_outbound_cutoff_...` failed without their parts of the fix.

@@ -26,6 +26,9 @@ impl<M: StateMachine> Replica<M> {
                 return context.outbox.send_to_group(from.satellite, self.group, message);
             }
         }
+        if term > self.term {
+            self.mark_minority_suffix(context);
+        }
         self.set_role(context, RoleState::Follower { leader: from });
         self.raise_term(context, term);
         let outcome = self.accept_entries(context, append);

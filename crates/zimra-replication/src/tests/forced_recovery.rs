@@ -264,6 +264,21 @@ fn recovery_omits_commands_that_a_cutoff_kept_from_the_other_voters() {
     }
 }
 
+/// The holder hears the others, so it follows its successor without having resigned.
+#[test]
+fn recovery_omits_commands_that_an_outbound_cutoff_kept_from_the_other_voters() {
+    let mut cluster = Cluster::start();
+    let committed_count = cluster.count_commands(0);
+    cluster.cut_links.extend((1..7).map(|other| (0, other)));
+    cluster.propose(0, 0).unwrap();
+    cluster.run_for(from_ms(1500));
+    (1..3).for_each(|node| cluster.crash(node));
+    cluster.run_for(from_ms(1500));
+    cluster.cut_links.clear();
+    recover_group(&mut cluster, 0, [0, 4, 5], 0);
+    assert_eq!(cluster.count_commands(0), committed_count);
+}
+
 /// Its disk equals that of the holder in `recovery_keeps_the_last_write_of_a_restarted_voter`.
 #[test]
 #[should_panic(expected = "the replaced command is committed")]
