@@ -11,16 +11,16 @@ use zimra_protocol::{
     AccountKey, CellId, Error, ErrorCode, IdempotencyKey, SessionId, SessionKey, Token,
 };
 use zimra_social::accounts::{
-    CreateAccount, NormalizePassword, OpenSession, OpenSessionV1, PasswordCheck, PasswordHash,
-    RevokeSession, SourceHash,
+    AccountLimit, CreateAccount, NormalizePassword, OpenSession, OpenSessionV1, PasswordCheck,
+    PasswordHash, RevokeSession, SourceHash,
 };
 use zimra_social::streams::ResultKind;
 use zimra_social::{Command, TypedRequest};
 
-use super::GetPasswordHash;
 use super::authentication::{admit_request, authenticate_revocation_token};
 use super::passwords::{create_check, hash_password, normalize_new_password, verify_password};
 use super::sign_up_limit::admit_sign_up;
+use super::{GetPasswordHash, take_account_token};
 use crate::Service;
 use crate::results::{WriteRequest, to_write_request};
 use crate::service::require_output;
@@ -219,5 +219,17 @@ pub(super) async fn revoke_session(
         .or_else(|| service.shared.cipher.decrypt_current_session(session_id))
         .filter(|session| session.account == caller.account)
         .ok_or_else(|| Error::new(ErrorCode::NotFound, "the session does not exist"))?;
+    let AccountKey { cell, index } = caller.account;
+    if service
+        .host
+        .read_cell(cell)?
+        .accounts
+        .require_account(index)?
+        .get_session(session.number)
+        .is_none()
+    {
+        // `admit_request` exempts revocations, but one without effect stores a result too.
+        take_account_token(service, caller.account, AccountLimit::Writes)?;
+    }
     service.propose_success(to_write_request(caller.account, request), build_command(session)).await
 }

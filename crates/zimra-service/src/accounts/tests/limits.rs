@@ -83,3 +83,15 @@ fn coverage_ends_at_the_configured_latitude() {
         assert_eq!(errors, expected, "the limit does not apply to the latitude");
     }
 }
+
+#[test]
+fn write_limit_exempts_only_the_revocation_of_an_open_session() {
+    let cluster = TestCluster::with_config(|config| {
+        config.limits.account_writes = zimra_config::RateLimit { per_second: 0.01, burst: 1 };
+    });
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let [first, second] = [(); 2].map(|()| sign_in(&cluster, PASSWORD).unwrap().token.session_id);
+    let errors = [first, first, first, second]
+        .map(|session_id| user.execute(AccountRequest::RevokeSession { session_id }).err());
+    assert_eq!(errors, [None, None, Some(ErrorCode::RateLimited), None]);
+}
