@@ -235,3 +235,21 @@ fn concurrent_copies_of_a_group_creation_take_one_token_of_the_rate_limit() {
     assert!(results[0].is_ok());
     assert_eq!(results[1], results[0], "a copy of the stored creation was refused");
 }
+
+#[test]
+#[should_panic(expected = "the repeat of the applied write was refused")]
+fn write_without_a_stored_success_is_recognized_after_a_suspension() {
+    let cluster = create_cluster();
+    let [user, peer] = ["amara", "bola"].map(|handle| TestUser::sign_up(&cluster, handle, LAGOS));
+    // Version 0.4.0 stored nothing of the key of an accepted `OpenDirect`.
+    let (cell, index, now) = (user.key.cell, user.key.index, cluster.get_time().wall);
+    let command = zimra_social::messaging::OpenDirect { index, peer: peer.key, now };
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, command)).unwrap();
+    let (member_ids, title) = (vec![peer.id], None);
+    let repeat = user.build_request(ConversationRequest::CreateConversation { member_ids, title });
+    let [_, result] = [true, false].map(|is_suspended| {
+        set_suspended(user, is_suspended);
+        cluster.execute_request(&repeat)
+    });
+    assert!(result.is_ok(), "the repeat of the applied write was refused");
+}
