@@ -11,4 +11,4 @@ still send events. The stream took 4.1 s on one connection, and the page was sen
 
 **Tests.** `stream_delivers_an_event_that_takes_longer_than_the_ping_timeout` timed out before. `events_that_span_two_reads_keep_no_write_on_a_satellite_that_is_cut_off` guards the failover.
 
-**Cost.** If only one satellite's connection is slow, the client no longer leaves it after 600 ms. The requests behind the frame [are hedged](write-waited-behind-a-page.md) after half of their timeout.
+**Cost.** If only one satellite's connection is slow, the client [leaves it](slow-frames-suppressed-hedges.md) only after a hedge has brought a large reply, instead of after 600 ms. The requests behind the frame [are hedged](write-waited-behind-a-page.md) after half of their timeout.

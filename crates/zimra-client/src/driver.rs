@@ -82,7 +82,9 @@ impl Driver {
         while let Poll::Ready((satellite, event)) = dispatcher.get_network().poll_event(context) {
             match event {
                 Ok(SocketEvent::Established) => dispatcher.handle_connected(satellite),
-                Ok(SocketEvent::PartialReply) => dispatcher.handle_partial_reply(satellite),
+                Ok(SocketEvent::PartialReply { buffered_bytes }) => {
+                    dispatcher.handle_partial_reply(satellite, buffered_bytes)
+                }
                 Ok(SocketEvent::Frame(frame)) => dispatcher.handle_frame(satellite, frame),
                 Err(error) => {
                     tracing::debug!(%satellite, %error, "connection ended");

@@ -17,7 +17,9 @@ use crate::dispatcher::Network;
 pub(crate) enum SocketEvent {
     Established,
     /// More bytes of an incomplete frame were read.
-    PartialReply,
+    PartialReply {
+        buffered_bytes: usize,
+    },
     Frame(ServerFrame),
 }
 
@@ -41,11 +43,12 @@ impl Socket {
             Self::Established(connection) => {
                 let previous_bytes = connection.count_buffered_bytes();
                 let poll = connection.poll_frame(context);
+                let buffered_bytes = connection.count_buffered_bytes();
                 if poll.is_pending()
-                    && connection.count_buffered_bytes() != previous_bytes
+                    && buffered_bytes != previous_bytes
                     && connection.has_partial_frame()
                 {
-                    return Poll::Ready(Ok(SocketEvent::PartialReply));
+                    return Poll::Ready(Ok(SocketEvent::PartialReply { buffered_bytes }));
                 }
                 poll.map_ok(SocketEvent::Frame)
             }

@@ -238,8 +238,12 @@ impl<N: Network> Dispatcher<N> {
     }
 
     /// Handles the arrival of a further part of a frame, behind which all others wait.
-    pub fn handle_partial_reply(&mut self, satellite: SatelliteId) {
-        self.context.pool.record_partial_reply(satellite, self.context.now.monotonic);
+    pub fn handle_partial_reply(&mut self, satellite: SatelliteId, buffered_bytes: usize) {
+        self.context.pool.record_partial_reply(
+            satellite,
+            buffered_bytes,
+            self.context.now.monotonic,
+        );
     }
 
     pub fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {

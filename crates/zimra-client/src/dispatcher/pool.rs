@@ -53,6 +53,14 @@ enum State {
     },
 }
 
+/// The arrival of a part of a frame that has taken [`SLOW_FRAME_THRESHOLD`] or longer.
+#[derive(Clone, Copy)]
+struct SlowPart {
+    received_at: MonotonicTime,
+    /// The rate of its frame so far.
+    bytes_per_second: f64,
+}
+
 struct Connection {
     satellite: SatelliteId,
     state: State,
@@ -65,6 +73,8 @@ struct Connection {
     is_link_slow: bool,
     /// When the first part of the reply that is still incomplete arrived.
     partial_reply_start: Option<MonotonicTime>,
+    last_slow_part: Option<SlowPart>,
+    is_unresponsive: bool,
     used_at: MonotonicTime,
     /// The last proof of service in a response.
     responded_at: Option<MonotonicTime>,
@@ -251,7 +261,12 @@ impl<N: Network> Pool<N> {
 
     /// Each part of a frame counts as a pong. The answer to a probe cannot pass a slow frame, so its parts
     /// count as that too.
-    pub(super) fn record_partial_reply(&mut self, satellite: SatelliteId, now: MonotonicTime) {
+    pub(super) fn record_partial_reply(
+        &mut self,
+        satellite: SatelliteId,
+        buffered_bytes: usize,
+        now: MonotonicTime,
+    ) {
         let start = self.request_connection(satellite, now).partial_reply_start.unwrap_or(now);
         let is_slow = now - start >= SLOW_FRAME_THRESHOLD;
         self.record_frame(
@@ -259,16 +274,23 @@ impl<N: Network> Pool<N> {
             &if is_slow { ServerFrame::Serving } else { ServerFrame::Pong },
             now,
         );
-        self.request_connection(satellite, now).partial_reply_start = Some(start);
+        let connection = self.request_connection(satellite, now);
+        connection.partial_reply_start = Some(start);
+        if is_slow {
+            let bytes_per_second = buffered_bytes as f64 / (now - start).as_secs_f64();
+            connection.last_slow_part = Some(SlowPart { received_at: now, bytes_per_second });
+        }
     }
 
-    /// Returns for how long the frame that `satellite` is still sending has held back all others.
-    pub(super) fn get_blocked_time(
-        &self,
-        satellite: SatelliteId,
-        now: MonotonicTime,
-    ) -> Option<Duration> {
-        Some(now - self.connections[self.find_index(satellite)?].partial_reply_start?)
+    pub(super) fn has_partial_reply(&self, satellite: SatelliteId) -> bool {
+        self.find_index(satellite)
+            .is_some_and(|it| self.connections[it].partial_reply_start.is_some())
+    }
+
+    /// Returns the bytes a second of `satellite`, while its slow frames keep it from counting as stalled.
+    pub(super) fn get_slow_rate(&self, satellite: SatelliteId, now: MonotonicTime) -> Option<f64> {
+        let part = self.connections[self.find_index(satellite)?].last_slow_part?;
+        (now - part.received_at < STALL_THRESHOLD).then_some(part.bytes_per_second)
     }
 
     pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
@@ -277,9 +299,17 @@ impl<N: Network> Pool<N> {
         self.status.lock().is_connected = self.connections.iter().any(Connection::is_established);
     }
 
-    /// Returns a satellite whose handshake or ping has timed out.
+    /// Has the connection closed as if its ping had timed out, which discards the replies that it has queued.
+    pub(super) fn mark_unresponsive(&mut self, satellite: SatelliteId) {
+        if let Some(index) = self.find_index(satellite) {
+            self.connections[index].is_unresponsive = true;
+        }
+    }
+
+    /// Returns a satellite whose handshake or ping has timed out, or that was marked.
     pub(super) fn find_unresponsive(&self, now: MonotonicTime) -> Option<SatelliteId> {
         self.connections.iter().find_map(|connection| match connection.state {
+            _ if connection.is_unresponsive => Some(connection.satellite),
             State::Connecting { deadline } | State::AwaitingPong { deadline, .. } => {
                 (now >= deadline).then_some(connection.satellite)
             }
@@ -341,6 +371,8 @@ impl<N: Network> Pool<N> {
                 round_trip: Duration::ZERO,
                 is_link_slow: false,
                 partial_reply_start: None,
+                last_slow_part: None,
+                is_unresponsive: false,
                 used_at: now,
                 responded_at: None,
                 succeeded_at: None,

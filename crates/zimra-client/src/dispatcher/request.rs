@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use zimra_protocol::api::{ClientFrame, Request, Response};
-use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token};
+use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token, codec};
 
 use super::pool::{STALL_THRESHOLD, Work};
 use super::{Context, Network, RECONNECT_DELAY, ReplySender, backoff};
 use crate::RetryTrace;
 
+/// Connections that share one slow link differ by less than this factor.
+const SLOW_CONNECTION_FACTOR: u32 = 4;
 /// Longer than a round trip over the longest route. With `PROBE_TIMEOUT`, shorter than an election.
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// The time for which a request's first hedge waits for the answer to a probe.
@@ -47,6 +49,8 @@ enum AttemptState {
 struct Attempt {
     satellite: SatelliteId,
     state: AttemptState,
+    /// The time of its transmission, or until then of its creation.
+    started_at: MonotonicTime,
 }
 
 pub(super) struct PendingRequest {
@@ -133,8 +137,7 @@ impl PendingRequest {
     /// That frame can be a read's own answer, unless one was already arriving when the read was sent.
     pub(super) fn is_blocked<N: Network>(&self, context: &Context<N>) -> bool {
         let now = context.now.monotonic;
-        let is_slow =
-            |satellite| context.pool.get_blocked_time(satellite, now) >= Some(STALL_THRESHOLD);
+        let is_slow = |satellite| context.pool.get_slow_rate(satellite, now).is_some();
         (self.is_write || self.is_behind_partial_reply)
             && now - self.started_at >= self.deadline - now
             && self.list_active_satellites().all(is_slow)
@@ -166,7 +169,11 @@ impl PendingRequest {
             self.select_satellite(context)
         });
         if let Some(satellite) = satellite {
-            self.attempts.push(Attempt { satellite, state: AttemptState::AwaitingConnection });
+            self.attempts.push(Attempt {
+                satellite,
+                state: AttemptState::AwaitingConnection,
+                started_at: context.now.monotonic,
+            });
             self.transmit_attempt(satellite, context);
         }
         self.next_attempt_at = context.now.monotonic + self.get_hedge_delay();
@@ -220,8 +227,8 @@ impl PendingRequest {
         {
             self.attempts[index].state = AttemptState::Sent;
             self.transmission_count += 1;
-            self.is_behind_partial_reply =
-                context.pool.get_blocked_time(satellite, context.now.monotonic).is_some();
+            self.is_behind_partial_reply = context.pool.has_partial_reply(satellite);
+            self.attempts[index].started_at = context.now.monotonic;
             // A satellite that has just completed a slow handshake is alive.
             self.next_attempt_at =
                 self.next_attempt_at.max(context.now.monotonic + self.get_hedge_delay());
@@ -311,6 +318,16 @@ impl PendingRequest {
     ) {
         for earlier in self.attempts.iter().take_while(|attempt| attempt.satellite != satellite) {
             context.suspect_if_stalled(earlier.satellite, satellite, Work::Requests);
+            if let Some(rate) = context.pool.get_slow_rate(earlier.satellite, context.now.monotonic)
+                && let (Some(index), Ok(response)) = (self.find_attempt(satellite), &result)
+                && exceeds_rate(
+                    response,
+                    context.now.monotonic - self.attempts[index].started_at,
+                    rate,
+                )
+            {
+                context.pool.mark_unresponsive(earlier.satellite);
+            }
         }
         let is_ambiguous = self.may_be_saved_by_other_attempt();
         let result = result.map_err(|error| qualify_refusal(error, is_ambiguous));
@@ -355,6 +372,13 @@ impl PendingRequest {
         let active = self.attempts.iter().filter(|attempt| attempt.state != AttemptState::Failed);
         active.map(|attempt| attempt.satellite)
     }
+}
+
+/// Returns whether `response`, which took `duration`, cannot have shared a link with a connection of
+/// `bytes_per_second`. A small one proves nothing, because a link may permit a burst.
+fn exceeds_rate(response: &Response, duration: Duration, bytes_per_second: f64) -> bool {
+    let permitted_duration = SLOW_CONNECTION_FACTOR * duration + STALL_THRESHOLD;
+    codec::measure_size(response) as f64 > bytes_per_second * permitted_duration.as_secs_f64()
 }
 
 /// Returns the result of a write of which one attempt has failed with `error`. If `is_ambiguous`, another

@@ -272,6 +272,44 @@ fn read_is_hedged_only_behind_a_slow_frame_that_is_not_its_own_reply() {
 }
 
 #[test]
+fn burst_of_slow_events_fails_no_write() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(owner, Behaviour::Paused);
+    let mut receiver = harness.submit_write_with_timeout(crate::Client::DEFAULT_WRITE_TIMEOUT);
+    for part_index in 1..=30 {
+        harness.run_for(50);
+        harness.receive_partial_reply(owner);
+        if part_index % 3 == 0 {
+            let (events, cursor) = (Vec::new(), zimra_protocol::Cursor([0; 16]));
+            harness.receive_frame(
+                owner,
+                ServerFrame::Events { id: 0, events, cursor, account_id: None },
+            );
+        }
+    }
+    receiver.try_recv().expect("the write waits for the events").0.unwrap();
+    assert_eq!(harness.get_statistics().failover_count, 0);
+}
+
+#[test]
+fn slow_connection_is_left_only_if_another_carries_a_large_reply_faster() {
+    for (reply_bytes, expected_failover_count) in [(300, 0), (40_000, 1)] {
+        let mut harness = Harness::start(0);
+        let owner = harness.tenure.owner;
+        harness.get_network().set_behaviour(owner, Behaviour::Paused);
+        harness.get_network().reply_bytes = Some(reply_bytes);
+        harness.receive_partial_reply(owner);
+        let mut receiver = harness.submit_read();
+        while receiver.try_recv().is_err() {
+            harness.run_for(50);
+            harness.receive_partial_reply(owner);
+        }
+        assert_eq!(harness.get_statistics().failover_count, expected_failover_count);
+    }
+}
+
+#[test]
 fn events_that_span_two_reads_keep_no_write_on_a_satellite_that_is_cut_off() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;

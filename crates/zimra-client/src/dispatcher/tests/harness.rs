@@ -91,7 +91,7 @@ impl Harness {
     }
 
     pub(super) fn receive_partial_reply(&mut self, satellite: SatelliteId) {
-        self.run_turn(|dispatcher| dispatcher.handle_partial_reply(satellite));
+        self.run_turn(|dispatcher| dispatcher.handle_partial_reply(satellite, 16_000));
     }
 
     pub(super) fn receive_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {

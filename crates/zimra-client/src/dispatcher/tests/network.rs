@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zimra_protocol::api::{ClientFrame, Event, EventBody, Request, Response, ServerFrame};
+use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountId, ConversationId, Cursor, Error, ErrorCode, SatelliteId};
 
 use crate::dispatcher::Network;
@@ -53,6 +54,8 @@ pub(super) struct MockNetwork {
     pub(super) commit_ms: u64,
     /// The further time that a batch of events takes.
     pub(super) batch_ms: u64,
+    /// The size of a successful reply, if it is not empty.
+    pub(super) reply_bytes: Option<usize>,
     pub(super) event_count: u64,
     pub(super) default_behaviour: Behaviour,
     pub(super) connections: BTreeSet<SatelliteId>,
@@ -141,7 +144,14 @@ impl MockNetwork {
         let processing_ms = self.processing_ms + if is_write { self.commit_ms } else { 0 };
         let election_ms = self.elected_at_ms.saturating_sub(self.now_ms);
         let (delay_ms, result) = match self.get_behaviour(satellite) {
-            Behaviour::Healthy => (election_ms + processing_ms, Ok(Response::Done)),
+            Behaviour::Healthy => {
+                let build_post =
+                    |size| Response::Post(Encoded::from_bytes(vec![0; size].into()), None);
+                (
+                    election_ms + processing_ms,
+                    Ok(self.reply_bytes.map_or(Response::Done, build_post)),
+                )
+            }
             Behaviour::CutOff | Behaviour::OutboundCutOff => {
                 (SERVER_TIMEOUT_MS, Err(ErrorCode::OutcomeUnknown.into()))
             }
