@@ -112,7 +112,9 @@ impl GroupStatus {
         };
         let awaited = awaited.into_iter().filter(|id| !replica.voters.contains(id));
         // What a holder knows of a voter can be older than that satellite's restart.
-        let is_group_voter = |it: &ReplicaStatus| it.group == replica.group && it.is_voter;
+        let is_group_voter = |it: &ReplicaStatus| {
+            it.group == replica.group && (it.is_voter || is_changing_role(it, replica))
+        };
         let missing_voters = replica.voters.iter().filter(|voter| match reports.get(voter) {
             Some(Ok(status)) => replica.is_serving && !status.replicas.iter().any(is_group_voter),
             Some(Err(_)) => true,
@@ -139,6 +141,14 @@ impl GroupStatus {
             newest_replica: Some((satellite, replica.group)),
         }
     }
+}
+
+/// Returns whether `holder` is changing its voters, and `follower` has an entry of that lease and
+/// follows it. A new voter learns of its promotion later than the holder.
+fn is_changing_role(follower: &ReplicaStatus, holder: &ReplicaStatus) -> bool {
+    holder.voters.len() > COPY_COUNT
+        && follower.holder == holder.holder
+        && follower.last_position.is_some_and(|(number, _)| number == holder.lease_number)
 }
 
 /// Returns whether `voter` is draining, and follows the lease of the serving `replica`.
@@ -233,6 +243,19 @@ mod tests {
             let group = summarize_reports(&reports);
             assert_eq!(group.unreachable, voters[2..]);
             assert!(group.lacks_copies(1));
+        }
+    }
+
+    #[test]
+    fn current_learner_is_a_copy_while_its_promotion_is_in_flight() {
+        let voters = [0, 1, 2, 3].map(SatelliteId);
+        let cases = [(Some(voters[0]), 2, false), (None, 2, true), (Some(voters[0]), 1, true)];
+        for (holder, last_lease_number, lacks_copies) in cases {
+            let mut reports = create_reports(&voters, &[]);
+            let learner = &mut reports.get_mut(&voters[3]).unwrap().as_mut().unwrap().replicas[0];
+            (learner.is_voter, learner.holder) = (false, holder);
+            learner.last_position = Some((last_lease_number, 1));
+            assert_eq!(summarize_reports(&reports).lacks_copies(1), lacks_copies);
         }
     }
 
