@@ -107,7 +107,9 @@ impl Checks {
             return Ok(());
         };
         let older_count = holders.partition_point(|(time, _)| *time + FAILOVER_TIMEOUT <= start);
-        let recent_holders = holders[older_count.saturating_sub(1)..].iter().map(|(_, it)| *it);
+        // No event names a cell's creator.
+        let Some(first_index) = older_count.checked_sub(1) else { return Ok(()) };
+        let recent_holders = holders[first_index..].iter().map(|(_, it)| *it);
         if is_within_cell
             && self.other_cells_available_since.is_some_and(|time| time <= start)
             && recent_holders.chain([address.satellite]).all(|it| self.is_healthy(it, start))

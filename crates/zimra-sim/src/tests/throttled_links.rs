@@ -6,8 +6,11 @@ use zimra_protocol::api::{ClientFrame, PostRequest, Request, Response, ServerFra
 use zimra_protocol::{CellId, GroupId, IdempotencyKey, SatelliteId, WorkerAddress};
 use zimra_replication::Role;
 
+use super::assert_seeds_pass;
 use super::failover::{build_sign_up, run_for, start_cluster};
-use crate::cluster::{Cluster, Condition};
+use crate::FaultKind;
+use crate::cluster::{Cluster, Condition, NetworkQuality};
+use crate::parameters::FaultMode;
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(25);
 const TEXT_BYTES: usize = 2000;
@@ -115,4 +118,16 @@ fn holder_whose_link_is_full_passes_its_cell_on() {
         let is_served = outcome.failed_write_count == 0 || !outcome.is_successor_holder;
         assert!(is_served, "the throttled holder keeps its cell: {outcome:?}");
     }
+}
+
+#[test]
+#[ignore = "takes minutes: cargo test --release -p zimra-sim throttle_fails_no_write -- --ignored"]
+#[should_panic(expected = "a retry signal in a cell whose holders have no fault")]
+fn throttle_fails_no_write_in_the_cells_of_other_holders() {
+    use FaultKind::{CpuShortage, Kill, LinkThrottle};
+    assert_seeds_pass(10_000, |parameters| {
+        (parameters.fault_mode, parameters.network) =
+            (FaultMode::Single, NetworkQuality::default());
+        parameters.fault_kinds = vec![LinkThrottle, LinkThrottle, CpuShortage, Kill];
+    });
 }
