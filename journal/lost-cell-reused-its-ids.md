@@ -6,13 +6,14 @@
 
 **Cause.** Nothing recorded that the cell had existed.
 
-**Fix.** A shard that has ever had a forced recovery says so in its replies. Every cell that it admits starts as if it had been recovered once.
+**Fix.** A shard counts its forced recoveries, and every cell that it admits starts as if it had been recovered as often.
+The first version always skipped one range, and a model tester got the same id twice after a second recovery (state10-2). `new_cell_skips_one_range_for_each_recovery_of_its_shard` covers that.
 
 **Rejected.** Announcing that like a recovery: almost all such cells are new, and each would make every other cell visit its whole state.
 
 **Cost.** One byte in each directory reply. Such a cell probes the holders of 32 archive partitions once. Its account indexes start at a million, so a bulk import that starts at 0 does not fit it.
 
-**Limits** (by reasoning). Other cells keep the lost cell's follower counts, and list its groups until they are opened. If the lost cell had itself skipped that range, the ids are
+**Limits** (by reasoning). Other cells keep the lost cell's follower counts, and list its groups until they are opened. If a forced recovery of the lost cell itself had skipped to the same range, the ids are
 [reused as by a second recovery](recovery-from-before-a-recovery.md).
 
 **Test.** `cell_that_is_lost_with_its_directory_entry_is_not_created_again`, on real processes, failed without the fix.

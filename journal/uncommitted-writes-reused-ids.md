@@ -10,11 +10,13 @@ In a directory shard, handles named accounts whose sign-up had failed.
 **Fix.** A replica that loses its leader records its first uncommitted entry of that term, if the other voters are a quorum without it and that leader. That is so for the leader itself, and for a learner.
 A forced recovery omits those entries, unless a leader has continued them.
 The first version missed a holder that hears its successor before it resigns, so the script of core9-7 still failed.
+A model tester then found a regression (state10-1): a learner won the recovery with entries that it went on to omit, although a surviving voter had them. Replicas now compare only what they would keep
+(`recovery_keeps_the_last_write_of_a_voter_that_survives_with_a_learner`).
 
 **Failed attempt.** Omitting all uncommitted entries of a restarted survivor also fixed the open case below. But it lost the last acknowledged write in three tests, because a commit index reaches the disk only with the next entry.
 Skipping the numbers first was not tried: later entries would name the wrong records.
 
-**Cost.** One small log record at such a loss. A write that was in flight then is lost, even if a successor acknowledged its retry.
+**Cost.** One small log record at such a loss. A write that was in flight then is lost, even if a successor acknowledged its retry. A learner that survives alone loses the writes whose commit it had not yet heard of.
 
 **Open.** A holder that crashes after syncing entries, and before another voter receives them, records nothing. Its disk equals that of a holder that crashed after acknowledging them, so any rule either
 reuses ids or loses an acknowledged write that the survivor has. Telling them apart needs a second sync before each acknowledgement, which was not built.

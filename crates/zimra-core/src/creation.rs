@@ -70,8 +70,8 @@ impl Creation {
             }
             match self.sender.fetch_directory_reply(DirectoryKey::Cell(cell), Some(claim)).await {
                 Ok(reply) if reply.entry == Some(claim) => {
-                    let command = if reply.is_recovered {
-                        codec::encode(&Command::from(SkipLostCell))
+                    let command = if reply.recovery_count > 0 {
+                        codec::encode(&Command::from(SkipLostCell(reply.recovery_count)))
                     } else {
                         ACTIVATE_COMMAND
                     };

@@ -92,7 +92,11 @@ impl StateMachine for GroupState {
     }
 
     fn count_data_losses(&self) -> u64 {
-        self.as_cell().map_or(0, |state| state.streams.gaps.count_recoveries().into())
+        match self {
+            Self::InactiveCell(_) => 0,
+            Self::Cell(state) => state.streams.gaps.count_recoveries().into(),
+            Self::Directory(state) => state.count_recoveries().into(),
+        }
     }
 
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
@@ -153,6 +157,18 @@ mod tests {
     #[should_panic(expected = "does not decode")]
     fn committed_claim_that_does_not_decode_is_not_skipped() {
         GroupState::new(GroupId::Directory(0)).apply_command(&Bytes::from_static(&[0xff]));
+    }
+
+    #[test]
+    fn new_cell_skips_one_range_for_each_recovery_of_its_shard() {
+        let mut shard = GroupState::new(GroupId::Directory(0));
+        for recovery_count in 1..=3 {
+            shard.apply_command(&shard.encode_data_loss().unwrap());
+            let skip = zimra_social::recovery::SkipLostCell(shard.count_data_losses() as u8);
+            let mut cell = GroupState::new(GROUP);
+            cell.apply_command(&codec::encode(&Command::from(skip)));
+            assert_eq!(cell.count_data_losses(), recovery_count);
+        }
     }
 
     #[test]

@@ -123,24 +123,24 @@ impl Handlers {
         call: &DirectoryCall,
     ) -> Result<DirectoryReply, Error> {
         let now = self.worker.get_time().monotonic;
-        let (existing, is_recovered) = match self.groups.engine.borrow().read_state(now, group) {
+        let (existing, recovery_count) = match self.groups.engine.borrow().read_state(now, group) {
             Some(GroupState::Directory(state)) => match state.get_entry(&call.key) {
                 None if state.may_have_lost(&call.key) => {
                     let detail =
                         "the directory shard has not registered its cells after a recovery";
                     return Err(Error::new(ErrorCode::Unavailable, detail));
                 }
-                entry => (entry, state.is_recovered()),
+                entry => (entry, state.count_recoveries()),
             },
             _ => return Err(ErrorCode::NotHolder.into()),
         };
         let (None, Some(claim)) = (existing, call.claim) else {
-            return Ok(DirectoryReply { entry: existing, is_recovered });
+            return Ok(DirectoryReply { entry: existing, recovery_count });
         };
         let command = DirectoryState::encode_claim(&call.key, claim);
         match self.groups.propose_command(group, command, Priority::Interactive).await? {
             ProposalResult::Directory(entry) => {
-                Ok(DirectoryReply { entry: Some(entry), is_recovered })
+                Ok(DirectoryReply { entry: Some(entry), recovery_count })
             }
             _ => Err(ErrorCode::Internal.into()),
         }

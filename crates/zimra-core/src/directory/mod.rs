@@ -21,6 +21,6 @@ pub(crate) struct DirectoryCall {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DirectoryReply {
     pub(crate) entry: Option<DirectoryEntry>,
-    /// Whether the shard has ever had a forced recovery.
-    pub(crate) is_recovered: bool,
+    /// The number of the shard's forced recoveries.
+    pub(crate) recovery_count: u8,
 }

@@ -17,6 +17,7 @@ pub(crate) enum DirectoryKey {
     Registration,
     /// Exists once the handles of all known cells are registered after the last forced recovery.
     RegisteredHandles,
+    RecoveryCount,
 }
 
 impl DirectoryKey {
@@ -35,6 +36,8 @@ pub(crate) enum DirectoryEntry {
     Account(AccountKey),
     /// Whether a forced recovery may have lost cells that are not registered again yet.
     Registration { is_pending: bool },
+    /// The number of the shard's forced recoveries.
+    RecoveryCount(u8),
 }
 
 #[derive(Default)]
@@ -47,8 +50,11 @@ impl DirectoryState {
         self.entries.get(key).copied()
     }
 
-    pub(crate) fn is_recovered(&self) -> bool {
-        self.get_entry(&DirectoryKey::Registration).is_some()
+    pub(crate) fn count_recoveries(&self) -> u8 {
+        match self.get_entry(&DirectoryKey::RecoveryCount) {
+            Some(DirectoryEntry::RecoveryCount(count)) => count,
+            _ => 0,
+        }
     }
 
     /// Returns whether a cell without an entry may exist.
@@ -101,6 +107,10 @@ impl DirectoryState {
         if key == DirectoryKey::Registration {
             self.entries.remove(&key);
             self.entries.remove(&DirectoryKey::RegisteredHandles);
+        }
+        if entry == (DirectoryEntry::Registration { is_pending: true }) {
+            let count = DirectoryEntry::RecoveryCount(self.count_recoveries().saturating_add(1));
+            self.entries.insert(DirectoryKey::RecoveryCount, count);
         }
         *self.entries.entry(key).or_insert(entry)
     }

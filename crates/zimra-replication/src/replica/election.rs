@@ -301,7 +301,7 @@ impl<M: StateMachine> Replica<M> {
         let request = VoteRequest {
             kind,
             candidate: self.member.replica,
-            last: self.log.get_last(),
+            last: if kind == VoteKind::Forced { self.get_last_kept() } else { self.log.get_last() },
             is_voter: self.is_voter(),
             rank: (context.rank_candidate)(self.group),
             resigned_term: self.resigned_term,
@@ -527,7 +527,7 @@ impl<M: StateMachine> Replica<M> {
         request: &VoteRequest,
     ) -> bool {
         let is_granted = self.state.is_none()
-            || (request.last, from) > (self.log.get_last(), self.member.satellite);
+            || (request.last, from) > (self.get_last_kept(), self.member.satellite);
         if !is_granted {
             self.force_recovery(context);
         } else if let RoleState::Leaderless(election) = &mut self.role {

@@ -48,6 +48,13 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Returns the last entry that a forced recovery from this replica would keep.
+    pub(super) fn get_last_kept(&self) -> Position {
+        let previous =
+            self.find_minority_suffix().and_then(|it| self.log.get_position(it.index - 1));
+        previous.unwrap_or_else(|| self.log.get_last())
+    }
+
     /// Returns the first marked entry, unless a leader has committed or continued it since.
     fn find_minority_suffix(&self) -> Option<Position> {
         self.minority_suffix_start.filter(|&start| {

@@ -279,6 +279,25 @@ fn recovery_omits_commands_that_an_outbound_cutoff_kept_from_the_other_voters() 
     assert_eq!(cluster.count_commands(0), committed_count);
 }
 
+#[test]
+fn recovery_keeps_the_last_write_of_a_voter_that_survives_with_a_learner() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    let expected_count = cluster.count_commands(0).map(|count| count + 1);
+    // Both survivors receive the entry, but not its commit.
+    cluster.cut_links.extend([(1, 0), (2, 0)]);
+    cluster.propose(0, 0).unwrap();
+    cluster.wait_until(from_ms(1000), |cluster| {
+        let get_last = |node| cluster.get_status(node).unwrap().last_position;
+        [2, 3].map(get_last) == [get_last(0); 2]
+    });
+    (0..2).for_each(|node| cluster.crash(node));
+    cluster.run_for(from_ms(1500));
+    recover_group(&mut cluster, 3, [2, 3, 4], 0);
+    assert_eq!(cluster.count_commands(3), expected_count);
+}
+
 /// Its disk equals that of the holder in `recovery_keeps_the_last_write_of_a_restarted_voter`.
 #[test]
 #[should_panic(expected = "the replaced command is committed")]

@@ -136,13 +136,16 @@ pub(crate) fn complete_earlier_recovery(state: &mut CellState) {
 }
 
 /// The first command of a new cell that may have existed before, and was lost with its directory entry.
+/// It skips one range for each forced recovery of its directory shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SkipLostCell;
+pub struct SkipLostCell(pub u8);
 
 /// Almost every such cell is new, so it does not make all others visit their state.
-fn skip_lost_cell(state: &mut CellState, effects: &mut Effects) {
+fn skip_lost_cell(state: &mut CellState, range_count: u8, effects: &mut Effects) {
     set_rules(state, SetRules(Rules::V0_5), effects);
-    skip_lost_numbers(state);
+    for _ in state.streams.gaps.count_recoveries()..range_count {
+        skip_lost_numbers(state);
+    }
     state.announcements.record_notice(RecoveryNotice::from_state(state));
 }
 
@@ -178,8 +181,8 @@ pub(crate) fn apply_command(
             lost_batches::delete_records(state, command, effects);
             Outcome::DeleteRecords(())
         }
-        Command::SkipLostCell(SkipLostCell) => {
-            skip_lost_cell(state, effects);
+        Command::SkipLostCell(SkipLostCell(range_count)) => {
+            skip_lost_cell(state, range_count, effects);
             Outcome::SkipLostCell(())
         }
         Command::RecountPosts(command) => {
