@@ -194,6 +194,27 @@ fn satellites_on_one_saturated_core_keep_the_time_limits() {
     assert_command(directory, "run saturation.toml --join host", 0, "PASSED");
 }
 
+/// The whole peak needs many machines, each of which must serve its share.
+#[test]
+#[ignore = "needs the whole machine; run `cargo test --release --workspace share_of_the_peak -- --ignored`"]
+#[should_panic(expected = "BROKEN PROMISE")]
+fn machine_serves_its_share_of_the_peak() {
+    const PEAK_RATE: f64 = 2_450_000.0;
+    /// The design has 20,000 operations a second for each core, and the generators need as many cores.
+    const RATE_PER_CORE: f64 = 10_000.0;
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    let scale = core_count as f64 * RATE_PER_CORE / PEAK_RATE;
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = include_str!("../../../scenarios/peak.toml");
+    fs::write(directory.path().join("peak.toml"), scenario).unwrap();
+    // A tenth of the accounts fits into the memory.
+    let arguments = format!(
+        "run peak.toml --scale {scale} --duration 10 --base-port 3000 \
+         --set population.account_count=4000000"
+    );
+    assert_command(directory.path(), &arguments, 0, "PASSED");
+}
+
 #[test]
 fn compare_and_routes_check_every_answer_and_print_their_tables() {
     let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());

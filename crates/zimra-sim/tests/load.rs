@@ -1,5 +1,6 @@
 //! Each load scenario passes with its measured capacity, and replays exactly.
 
+use clap::ValueEnum;
 use zimra_sim::{LoadOptions, LoadScenario, simulate_load};
 
 fn assert_seed_passes(scenario: LoadScenario, seed: u64) {
@@ -57,8 +58,12 @@ fn pause_of_every_process_leaves_no_overload() {
 
 #[test]
 fn load_that_exceeds_the_capacity_fails_and_replays_exactly() {
-    let options =
-        LoadOptions { utilization: Some(200), capacity: Some(1200), cost_scale: Some(40) };
+    let options = LoadOptions {
+        utilization: Some(200),
+        capacity: Some(1200),
+        cost_scale: Some(40),
+        is_heavy: false,
+    };
     let [first, second] = [(); 2].map(|()| simulate_load(LoadScenario::Steady, 1, options));
     assert!(first.report.violations.iter().any(|it| it.starts_with("errors:")), "{first}");
     assert_eq!(first.report, second.report);
@@ -69,10 +74,42 @@ fn load_that_exceeds_the_capacity_fails_and_replays_exactly() {
 #[ignore = "takes minutes, and any change of the product changes which seeds fail"]
 #[should_panic(expected = "overload seeds fail")]
 fn every_overload_seed_passes() {
-    let runs = [LoadScenario::SatelliteOverload, LoadScenario::HostOverload]
-        .into_iter()
-        .flat_map(|it| (0..16).map(move |seed| simulate_load(it, seed, LoadOptions::default())));
-    let failures = runs.filter(|load| !load.report.violations.is_empty());
-    let failures = Vec::from_iter(failures.map(|load| load.to_string()));
-    assert!(failures.is_empty(), "overload seeds fail:\n{}", failures.join("\n"));
+    let scenarios = [LoadScenario::SatelliteOverload, LoadScenario::HostOverload];
+    let failures = describe_failures(&scenarios, LoadOptions::default(), |_| true);
+    assert!(failures.is_empty(), "overload seeds fail:\n{failures}");
+}
+
+#[test]
+#[ignore = "takes minutes; run `cargo test -p zimra-sim every_load_seed -- --ignored`"]
+fn every_load_seed_keeps_the_promises() {
+    let is_promise = |violation: &str| violation.starts_with("the history has");
+    let failures =
+        describe_failures(LoadScenario::value_variants(), LoadOptions::default(), is_promise);
+    assert!(failures.is_empty(), "seeds break a promise:\n{failures}");
+}
+
+#[test]
+#[ignore = "takes minutes; run `cargo test -p zimra-sim every_heavy_seed -- --ignored`"]
+#[should_panic(expected = "heavy seeds fail")]
+fn every_heavy_seed_passes() {
+    let options = LoadOptions { is_heavy: true, ..LoadOptions::default() };
+    let failures = describe_failures(LoadScenario::value_variants(), options, |_| true);
+    assert!(failures.is_empty(), "heavy seeds fail:\n{failures}");
+}
+
+/// Describes those of seeds 0-15 of `scenarios` that have a violation for which `is_counted` holds.
+fn describe_failures(
+    scenarios: &[LoadScenario],
+    options: LoadOptions,
+    is_counted: fn(&str) -> bool,
+) -> String {
+    let describe_seed = |seed| {
+        let runs = scenarios.iter().map(|&scenario| simulate_load(scenario, seed, options));
+        let failures = runs.filter(|load| load.report.violations.iter().any(|it| is_counted(it)));
+        String::from_iter(failures.map(|load| format!("{load}\n")))
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..16).map(|seed| scope.spawn(move || describe_seed(seed))));
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
 }

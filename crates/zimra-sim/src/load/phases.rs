@@ -25,6 +25,7 @@ const SESSIONS_PER_TERMINAL: usize = 32;
 const ACTIONS_PER_SESSION_S: f64 = 0.83;
 /// Unless their start is the incident, sessions start for free within this time before the load.
 const WARM_START_DURATION: Duration = Duration::from_secs(8);
+const HEAVY_WARM_START_DURATION: Duration = Duration::from_secs(2);
 /// They then act for this time before the load is measured.
 const WARM_UP_DURATION: Duration = Duration::from_secs(2);
 /// The capacity is measured from this share of `ACTIONS_PER_SESSION_S`, in steps of this ratio.
@@ -70,7 +71,8 @@ pub(super) async fn run_load(
     {
         (LOAD_START, Duration::from_secs(plan.incident_s.end as u64))
     } else {
-        (LOAD_START - WARM_UP_DURATION - WARM_START_DURATION, WARM_START_DURATION)
+        let duration = if plan.is_heavy { HEAVY_WARM_START_DURATION } else { WARM_START_DURATION };
+        (LOAD_START - WARM_UP_DURATION - duration, duration)
     };
     sleep_until(&simulation, start).await;
     let start_group = |cities: &[Vec<AccountKey>], timeline| {
@@ -117,7 +119,8 @@ impl Run {
         let Self { simulation, plan, measured, background, .. } = self;
         let is_overload =
             matches!(plan.scenario, LoadScenario::SatelliteOverload | LoadScenario::HostOverload);
-        let normal_rate = plan.utilization * capacity.whole_load;
+        let base_load = if plan.is_heavy { capacity.goodput } else { capacity.whole_load };
+        let normal_rate = plan.utilization * base_load;
         measured.rate.set(normal_rate);
         self.start_measuring().await;
         for second in 0..plan.get_recovered_s().end {

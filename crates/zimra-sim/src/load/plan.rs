@@ -60,6 +60,7 @@ pub(super) struct Plan {
     /// The first cities, whose load varies and is measured.
     pub(super) measured_city_count: usize,
     pub(super) utilization: f64,
+    pub(super) is_heavy: bool,
     pub(super) far_follow_share: f64,
     pub(super) ground: GroundQuality,
     /// The seconds of the overload, the pause or the sessions' start, or the second of a power loss.
@@ -119,7 +120,8 @@ impl Plan {
             }
             _ => random.draw_duration(45_000..60_000),
         };
-        let utilization_percent = random.draw_number(30..=60);
+        let utilization_percent =
+            random.draw_number(if options.is_heavy { 40..=70 } else { 30..=60 });
         Self {
             scenario,
             machine_size: MachineSize { core_count, packets_per_s, cost_scale },
@@ -127,6 +129,7 @@ impl Plan {
             session_counts: divide_among_cities(REAL_SESSION_COUNT),
             measured_city_count: if is_host_shared { CITIES.len() } else { 1 },
             utilization: f64::from(options.utilization.unwrap_or(utilization_percent)) / 100.0,
+            is_heavy: options.is_heavy,
             far_follow_share: random.choose_item(&[0.1, 0.5, 0.9]),
             ground: GroundQuality {
                 delay: Duration::from_millis(random.choose_item(&[3, 3, 20])),
