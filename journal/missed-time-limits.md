@@ -4,12 +4,13 @@
 
 ## The load seeds (K37)
 
-All 112 seeds now keep P1-P5 ([the late write](answer-queued-past-its-limit.md)). So did 48 further seeds of `host-overload`, 12 at twice its capacity
-throughout (K34), and 16 cold starts at full capacity (K38). The simulator therefore reproduces neither K34 nor K38. Its own checks still fail:
+Every change of the product changes which seeds fail. All 112 kept P1-P5 after [one fix](answer-queued-past-its-limit.md), but three no longer do after those [below](#runs-on-reserved-cores).
 
 | Check | Seeds | Cause | Test, expected to fail |
 |---|---|---|---|
-| Goodput is 85% of the capacity | 4 of the 32 overloads, at 78-84% | Writes are shed last and are retried, and cost ten times as much as a feed load. | `every_overload_seed_passes` |
+| Writes are answered within 2 s | `host-overload` 3 and 10, `owner-power-loss` 12; four writes | Not traced. In a seed at 70%, they were first sent up to 2 s after their start. | `every_load_seed_keeps_the_promises` |
+| All checks, with the [first settings](strict-checks.md) | 22 of 112, four with late writes | Probably the normal load already saturates the host. | `every_heavy_seed_passes` |
+| Goodput is 85% of the capacity | 5 of 16 overloads of a host, at 76-84%; none of a satellite | Writes are shed last and are retried, and cost ten times as much as a feed load. The larger reads lowered it in some seeds. | `every_overload_seed_passes` |
 | No election | About 1 in 30 overloads | In the one that I traced, the third voter campaigned 45 ms after a transfer to a busy successor. | The same |
 | No failed write in a failover | 7 of 8 at 70% of the capacity | Probably the backlog is shed for longer than the client's retry period. | `owner_at_70_percent_of_its_capacity_loses_power_and_no_write_fails` |
 
@@ -17,6 +18,8 @@ throughout (K34), and 16 cold starts at full capacity (K38). The simulator there
 |---|---|---|
 | Feed loads keep their unused quota while they are congested | Mean goodput of `satellite-overload`: 89% to 92% | Yes |
 | The retry delay counts only the time of shedding, which had jumped by a second when feed loads stopped waiting | `successor-power-loss` 11 fails no write; `retry_delay_omits_the_time_in_which_writes_were_not_yet_shed` | Yes |
+| A refused write is retried for 8 s instead of 2 s | At 70%, 1 of 8 seeds failed instead of 7. Its effect on overloads is unmeasured, and the default timeout is 1.8 s. | No |
+| Larger batches of feed loads, or smaller ones of writes | More goodput on a host short of CPU time, but it only trades writes for reads | No |
 | Feed loads may wait 200 ms | 118% on one satellite, but no gain on a saturated host, where two seeds had elections and one a late write | No |
 | Feed loads ignore the network's delay | 5 seeds had late writes | No |
 | A refused write is always retried once | 7 seeds still had errors 5 s after the overload | No |
@@ -56,8 +59,8 @@ waited 200-500 ms for a core, although some were idle. The `full` runs after the
 |---|---|---|
 | No first attempt for up to 8 s, or no hedge | The client suspected every satellite. | [Fixed](every-satellite-suspected.md) after the `full` runs |
 | On a silent satellite, until a ping timed out | Four other requests had all hedges. | [Fixed](write-waited-for-a-hedge.md). One run of K32 had this symptom |
-| `outcome_unknown` after 2.0-2.5 s; the most common | The write waited until its deadline. Its time in the socket, and that of its answer, exceeded the worker's estimate. | Open |
-| A refusal after 2-7 s | Probably a starved satellite reads more slowly than its clients send. | Open |
+| `outcome_unknown` after 2.0-2.5 s; the most common | The write waited until its deadline. Its time in the socket, and that of its answer, exceeded the worker's estimate. | [Fixed](answer-waited-for-long-turns.md) for turns of up to about 400 ms |
+| A refusal after 2-7 s | A starved satellite read more slowly than its clients sent. | [Fixed](requests-waited-in-sockets.md) |
 | A hedge after 2 s | The satellite answered probes while it held the write, and then failed. | No satellite can answer that in time |
 
 Commit 8ea8d7f changes only where a call waits within its deadline, and ten host faults with it had no late write. So I do not think that it causes K32.
@@ -65,11 +68,12 @@ I ran no build without it, and no real hosts.
 
 The last three rows need a caller that has raised its timeout, as the load generator does. By default the client and the terminal answer after 1.8 s by their own timers.
 The checker stays as it is, because that answer could never be late (K36). Late feeds reach every user: a cell cannot refuse the posts that other cells accept.
-I did not trace those, and attempted no fix for them.
+Two causes are fixed: [false reports of slow links](late-turns-passed-for-a-slow-link.md) and [starved fan-out](fan-out-starved-by-late-turns.md).
 
 | Not built | Why |
 |---|---|
 | Answer earlier, by the longest recent turn instead of the mean | The next stall can always be longer, and an earlier `outcome_unknown` adds a retry. |
+| Refuse posts while their cell's notices are late | A slow destination looks like a failed one, which would then stop every author with a follower there. |
 | Clients refuse requests locally, in proportion to their refusals | The most promising step. But a refusal does not say whether one account or the satellite caused it, so one account could shut out a terminal's other users. |
 
 `satellites_on_one_saturated_core_keep_the_time_limits` is expected to fail. It takes minutes: `cargo test --release --workspace saturated_core -- --ignored`.
@@ -79,3 +83,28 @@ Far requests that time out with no fault (K39) did not recur: `all_faults` and t
 
 A later run of the unmodified `handoff_sweep.toml`, beside two builds and with 0.9 cores of steal, kept P1-P5 with no error in 16.3 million operations.
 It missed seven latency criteria: the p99 was 83 ms for local sends and 49 ms for feed loads.
+
+## Runs on reserved cores
+
+`stale_owner.toml` broke P5 on the idle machine, through [a stall of the disk](shared-disk-stall.md). With that fix, it kept P1-P5 at scale 0.001 for 100 s on 8 cores.
+It missed 12 criteria there, one by a stall of 5.4 s after a kill, which is undiagnosed. It was not run again at its own scale.
+
+`saturation.toml` with two cores for the satellites kept P1-P5 on its own `full` profile, once before and once during these fixes. It had 4 and 6 unknown outcomes, which fails a criterion.
+On `dev`, cells hand off every 10 s, and it does not keep P5. Each row adds to the one above, and has one figure for each run. Builds on the other cores made the speed vary.
+
+| Build | Cores; scale | Late writes | Late feed entries and events |
+|---|---|---|---|
+| Before | 2; 0.004 | 12,826 | 0 |
+| | 1; 0.004 | 31,246 | 0 |
+| [Feed loads use their quota](feed-loads-shed-despite-quota.md) | 2; 0.004 | 6,933 | 32 |
+| [Larger reads](requests-waited-in-sockets.md) | 2; 0.004 | 1,250 | 14 |
+| [Earlier answers](answer-waited-for-long-turns.md), in two variants | 2; 0.004 | 146, 377, 110, 1,414, 1,707 | 19, 346, 170, 166, 16 |
+| More handshakes; the last run without earlier answers | 2; 0.004 | 27, 2, 104 | 12, 6, 0 |
+| [No false slow links](late-turns-passed-for-a-slow-link.md) | 2; 0.004 | 4, 0, 3, 0, 0, 2, 3 | 0, 0, 12, 258, 6, 0, 0 |
+| | 2; 0.0055 | 2,706, 10,997 | 808, 55 |
+| Not kept: notices wait 3 s for their cell | 2; 0.004 and 0.0055 | 0, 89 | 0, 264 |
+| [Fan-out keeps its batch](fan-out-starved-by-late-turns.md) | 2; 0.004 and 0.0055 | 35, 417 | 0, 0 |
+| | 1; 0.004 | 3,868 | 0 |
+
+With two cores, errors now end within 5 s of the load at scale 0.004, but not at 0.0055. One core cannot carry even the normal load.
+Most late writes of the last traces were sent 0.8-2 s after their start, as a hedge or probably after a handshake with a starved successor. That remains open.

@@ -20,6 +20,7 @@
 | `backlog_of_long_posts_*` permitted 24 MiB. | 8 MiB, with its first workload too |
 | `messages_become_tombstones_*` had 11 s. | 10 s |
 | The outbox's age behind a slow destination had lost its test. | `age_behind_a_slow_destination_survives_a_failover`. It no longer requires an empty backlog, because 981 of its entries are now in it. |
+| The load simulation offered 30-60% of the load with all writes, started its sessions in 8 s, and tested picked seeds. | Opt-in tests run all 112 seeds, also at 40-70% of the best goodput with a start in 2 s. They are [expected to fail](missed-time-limits.md). |
 
 ## What the strictest forms showed
 
@@ -33,4 +34,5 @@
 | Check | Reason |
 |---|---|
 | The load generator repeats its final reads. | They decide durability, and a refusal proves no loss. They are also a load of their own, of 2,048 reads at once. Late posts and errors after an overload have other checks. |
+| A simulated connection queues at most ten packets. | TCP joins further writes, so [the first model was wrong](admission.md#a-host-short-of-packets-the-model-was-wrong). |
 | The load simulation ignores errors for 5 s after an overload. | In the four seeds that I printed, the last error was within the first second. |

@@ -194,10 +194,11 @@ fn satellites_on_one_saturated_core_keep_the_time_limits() {
     assert_command(directory, "run saturation.toml --join host", 0, "PASSED");
 }
 
-/// The whole peak needs many machines, each of which must serve its share.
+/// The whole peak needs many machines, each of which must serve its share. After the preload,
+/// the run breaks a promise or its generators fall behind.
 #[test]
 #[ignore = "needs the whole machine; run `cargo test --release --workspace share_of_the_peak -- --ignored`"]
-#[should_panic(expected = "BROKEN PROMISE")]
+#[should_panic(expected = "warming up")]
 fn machine_serves_its_share_of_the_peak() {
     const PEAK_RATE: f64 = 2_450_000.0;
     /// The design has 20,000 operations a second for each core, and the generators need as many cores.

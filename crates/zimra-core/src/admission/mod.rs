@@ -212,6 +212,8 @@ impl<T> Admission<T> {
             let share = match name {
                 WorkClass::Admitted => compute_share(self.lag),
                 _ if is_paused => 0.0,
+                // Its steps deliver posts that are already acknowledged, and late turns are few.
+                WorkClass::Background => 1.0,
                 _ => compute_share(self.lag.max(pause)),
             };
             let batch_size = class.policy.batch_size;

@@ -283,3 +283,16 @@ fn one_pause_does_not_shorten_the_time_of_later_writes() {
     (0..30).for_each(|_| model.run_turn());
     assert!(model.admission.estimate_transit_time(Write) < TARGET_LAG);
 }
+
+#[test]
+fn starved_worker_delivers_a_post_to_30_000_followers_within_the_lag_limit() {
+    let mut model = Model { fixed_cost: Duration::from_millis(300), ..Model::new() };
+    model.run_load(3, [(Write, 0); 2]);
+    let deadline = MonotonicTime::NEVER;
+    let ticket = Ticket { class: WorkClass::Background, arrived_at: model.now, deadline };
+    for _ in 0..30_000 / 128 {
+        assert!(model.admission.enqueue(ticket, 1, (ticket, 1)).is_ok());
+    }
+    let [_, steps] = model.run_load(6, [(Write, 10_000), (Write, 0)]);
+    assert_eq!(steps.started_count, 30_000 / 128);
+}
