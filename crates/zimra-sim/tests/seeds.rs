@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::process::Command;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 use std::{env, thread};
 
 use strum::VariantArray;
@@ -32,6 +32,28 @@ fn fixed_seeds_pass() {
     }
     let read_back_counts = REPORTS.iter().map(|report| report.statistics.read_back_write_count);
     assert!(read_back_counts.sum::<u64>() > 30 * SEED_COUNT);
+}
+
+#[test]
+#[ignore = "takes up to two hours in a release build"]
+#[should_panic(expected = "a retry signal that no fault explains")]
+fn far_requests_succeed_in_100_000_seeds() {
+    let failure = OnceLock::new();
+    thread::scope(|scope| {
+        for first_seed in 0..THREAD_COUNT {
+            let failure = &failure;
+            scope.spawn(move || {
+                let seeds = (first_seed..100_000).step_by(THREAD_COUNT as usize);
+                let mut reports = seeds.take_while(|_| failure.get().is_none()).map(simulate_seed);
+                if let Some(report) = reports.find(|report| !report.violations.is_empty()) {
+                    failure.get_or_init(|| report);
+                }
+            });
+        }
+    });
+    if let Some(report) = failure.get() {
+        panic!("{report}");
+    }
 }
 
 #[test]
