@@ -2,7 +2,7 @@
 
 **Open.** Found by a model developer, with the simulator. It is a regression since 0.4.0, which passed 100,000 seeds.
 
-**Symptom.** In the full constellation, a request gets its retry signal after 1.8 s, although no fault explains it. P5 holds. Ten of about 82,000 seeds showed it at 3f8e672.
+**Symptom.** In the full constellation, a request gets its retry signal after 1.8 s, although no fault explains it. P5 holds. Eleven of about 82,000 seeds showed it at 3f8e672.
 
 **Cause.** Such a request already has three or four round trips across the globe: to its own archive for a text key, to the other cell, and to that cell's archive.
 [Stored results](stored-results.md) and [confirmed leases](backward-reads.md) have added to them. A handoff of either cell then repeats the steps that ran on its old holder.
