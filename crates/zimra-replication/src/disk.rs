@@ -42,6 +42,8 @@ pub(crate) struct Disk {
     last_opened_at: MonotonicTime,
     /// The newest batch that was passed to `await_batch`.
     awaited_number: u64,
+    /// Whether a leader has resigned for a stall, and no sync has been timely since.
+    pub(crate) has_failed: bool,
 }
 
 impl Disk {

@@ -70,6 +70,7 @@ impl<M: StateMachine> Engine<M> {
     /// Reports that the batch with `batch_number`, and all earlier ones, are durable.
     pub fn handle_synced(&mut self, now: MonotonicTime, batch_number: u64) {
         self.set_time(now);
+        self.context.disk.has_failed &= self.context.is_disk_stalled();
         while let Some(mut completions) = self.context.disk.pop_synced(batch_number) {
             let prefetch = Self::prefetch_completions;
             process_in_batches(self, &mut completions, prefetch, Self::handle_completion);
@@ -108,7 +109,7 @@ impl<M: StateMachine> Engine<M> {
             epoch: context.promises.renew(sender, context.now + duration),
             grace_period_ms,
             disk: DiskStatus::new(context.is_disk_stalled(), context.disk.get_synced_number()),
-            is_accepting_replicas: context.is_accepting_replicas,
+            is_accepting_replicas: context.is_accepting_replicas && !context.disk.has_failed,
         };
         context.promises.set_grace(sender, extension, grace_period / GRACE_FACTOR);
         context.outbox.send(sender.satellite, &Message::HeartbeatResponse(response));

@@ -38,7 +38,7 @@ impl<M: StateMachine> Replica<M> {
 
     /// Returns whether the leader has lost its quorum, or has a stalled disk while the other voters
     /// sync theirs. Resigning releases followers that still receive its heartbeats.
-    fn must_resign(&mut self, context: &Context<M>) -> bool {
+    fn must_resign(&mut self, context: &mut Context<M>) -> bool {
         let RoleState::Leader(leader) = &mut self.role else { return false };
         if Defect::AcceptOldLease.is_enabled() || Defect::ReadWithoutLease.is_enabled() {
             return false;
@@ -58,6 +58,8 @@ impl<M: StateMachine> Replica<M> {
                 })
         };
         if context.is_disk_stalled() && membership.has_quorum(is_healthy_follower) {
+            // The next holder may never see so short a stall, and would return the lease.
+            context.disk.has_failed = true;
             return true;
         }
         if membership.has_quorum(|voter| voter == self.member || is_live_follower(voter)) {

@@ -50,3 +50,18 @@ fn stall_of_one_disk_is_detected_while_the_others_are_idle() {
     cluster.propose_everywhere(0);
     cluster.wait_until(from_ms(2000), |it| it.get_engine(0).is_suspected(SatelliteId(1)));
 }
+
+#[test]
+fn holder_that_resigned_for_its_disk_stays_suspected_until_a_sync_is_timely() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].disk.latency = from_ms(1200);
+    cluster.propose_everywhere(0);
+    cluster.wait_until(from_ms(5000), |it| it.find_readable().is_some_and(|node| node != 0));
+    let holder = cluster.find_readable().unwrap();
+    for step_index in 0..50 {
+        cluster.run_for(from_ms(300));
+        assert!(cluster.get_engine(holder).is_suspected(SatelliteId(0)), "step {step_index}");
+    }
+    cluster.nodes[0].disk.latency = from_ms(1);
+    cluster.wait_until(from_ms(3000), |it| !it.get_engine(holder).is_suspected(SatelliteId(0)));
+}

@@ -3,6 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use zimra_config::ClusterConfig;
+use zimra_protocol::api::PostRequest;
+
+use super::failover::{build_sign_up, run_for, start_cluster_with};
+use super::requests::{send_request, sign_up};
 use crate::cluster::{Condition, NetworkQuality};
 use crate::parameters::{FaultMode, Parameters};
 use crate::random::Random;
@@ -74,4 +79,31 @@ fn one_dropped_direction_fails_no_request_in_any_seed() {
     for report in (0..1000).map(|seed| simulate_partition(seed, Duration::ZERO, &[(0, 1)])) {
         assert!(report.violations.is_empty(), "{report}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the cell waits for the partition's end")]
+fn cell_survives_a_restart_during_a_partition() {
+    let hosts = (0..3).map(|index| format!("host{index}")).collect();
+    let cluster = &mut start_cluster_with(ClusterConfig {
+        hosts,
+        time_scale: 0.01,
+        ..ClusterConfig::load_dev()
+    });
+    let token = Some(sign_up(cluster, "lagos", 6.5, 3.4).token);
+    run_for(cluster, Duration::from_secs(2));
+    let schedule = cluster.schedule.clone();
+    let [holder, second, third] =
+        schedule.select_voters(build_sign_up().0, cluster.get_time(), |_| true);
+    for (satellite, peer) in [(holder, second), (second, holder)] {
+        let condition = Condition::HostCut { host: schedule.get_host(peer) };
+        cluster.add_condition(satellite, condition, PARTITION_DURATION);
+    }
+    let build_post = || PostRequest::CreatePost { text: "text".into(), reply_to: None };
+    cluster.add_condition(third, Condition::Stopped, Duration::from_millis(1500));
+    // This gives the holder the newest log, so only it can win the recovery election.
+    send_request(cluster, holder, token, build_post()).unwrap_err();
+    run_for(cluster, Duration::from_secs(10));
+    send_request(cluster, third, token, build_post())
+        .expect("the cell waits for the partition's end");
 }
