@@ -9,7 +9,7 @@ history9-5, found by a model tester of request histories, and a lead of a model 
 **Fix.** The command refuses a message to a deleted account of its own cell. If the conversation's home is the sender's cell, that asks the peer's cell first whenever its copy of the peer's names is hidden or
 withdrawn, or it has neither names nor a row. A read commits those names before it shows a deletion.
 
-After that first fix, the lead's script still got 8 of 16 messages through after an upgrade: the announcement of a recovery dropped the names, and resent only conversations that had a record.
+After that first fix, the tester's script still got 8 of 16 messages through after an upgrade: the announcement of a recovery dropped the names, and resent only conversations that had a record.
 It now resends empty direct conversations too, so the peer's cell regains the row and closes it.
 
 **What remains.** A sender in another cell that has not seen the deletion gets 201 until the names or the erasure arrive. So does one whose peer is hidden, in a conversation that is not yet closed, while the

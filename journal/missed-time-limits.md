@@ -87,7 +87,8 @@ It missed seven latency criteria: the p99 was 83 ms for local sends and 49 ms fo
 ## Runs on reserved cores
 
 `stale_owner.toml` broke P5 on the idle machine, through [a stall of the disk](shared-disk-stall.md). With that fix, it kept P1-P5 at scale 0.001 for 100 s on 8 cores.
-It missed 12 criteria there, one by a stall of 5.4 s after a kill, which is undiagnosed. It was not run again at its own scale.
+It missed 12 criteria there, one by a stall of 5.4 s after a kill, which is undiagnosed. At its own scale, at 8c991fa and beside a tester's small clusters, **7 writes were late**,
+and 1,134 errors unexpected. The longest stall after an owner's fault was 3.4 s, against 1.4 s for 0.4.0 on a faster machine. That is undiagnosed too.
 
 `saturation.toml` with two cores for the satellites kept P1-P5 on its own `full` profile, once before and once during these fixes. It had 4 and 6 unknown outcomes, which fails a criterion.
 On `dev`, cells hand off every 10 s, and it does not keep P5. Each row adds to the one above, and has one figure for each run. Builds on the other cores made the speed vary.

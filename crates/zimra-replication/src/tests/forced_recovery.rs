@@ -298,6 +298,29 @@ fn recovery_keeps_the_last_write_of_a_voter_that_survives_with_a_learner() {
     assert_eq!(cluster.count_commands(3), expected_count);
 }
 
+/// It cannot tell this from a cutoff after which the other voters replaced the entry.
+#[test]
+#[should_panic(expected = "the acknowledged command is lost")]
+fn recovery_keeps_the_last_write_of_a_learner_that_survives_alone() {
+    let mut cluster = Cluster::start_with(6, crate::Config::default(), 0);
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    let expected_count = cluster.count_commands(0).map(|count| count + 1);
+    cluster.cut_links.extend([(1, 0), (2, 0)]);
+    cluster.propose(0, 0).unwrap();
+    cluster.wait_until(from_ms(1000), |cluster| {
+        let get_last = |node| cluster.get_status(node).unwrap().last_position;
+        get_last(3) == get_last(0)
+    });
+    cluster.cut_links.clear();
+    cluster.cut_links.insert((0, 3));
+    cluster.wait_until(from_ms(1000), |it| it.count_commands(0) == expected_count);
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster.run_for(from_ms(1500));
+    recover_group(&mut cluster, 3, [3, 4, 5], 0);
+    assert_eq!(cluster.count_commands(3), expected_count, "the acknowledged command is lost");
+}
+
 /// Its disk equals that of the holder in `recovery_keeps_the_last_write_of_a_restarted_voter`.
 #[test]
 #[should_panic(expected = "the replaced command is committed")]
