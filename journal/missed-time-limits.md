@@ -109,3 +109,5 @@ On `dev`, cells hand off every 10 s, and it does not keep P5. Each row adds to t
 
 With two cores, errors now end within 5 s of the load at scale 0.004, but not at 0.0055. One core cannot carry even the normal load.
 Most late writes of the last traces were sent 0.8-2 s after their start, as a hedge or probably after a handshake with a starved successor. That remains open.
+
+At 8c991fa, the unmodified `overload.toml` kept P1-P5 on the whole machine, with 0.6 cores of steal. It missed eight latency criteria, such as 79 ms for the p99 of local sends.
