@@ -13,7 +13,7 @@ The first version always skipped one range, and a model tester got the same id t
 
 **Cost.** One byte in each directory reply. Such a cell probes the holders of 32 archive partitions once. Its account indexes start at a million, so a bulk import that starts at 0 does not fit it.
 
-**Limits** (by reasoning). Other cells keep the lost cell's follower counts, and list its groups until they are opened. If a forced recovery of the lost cell itself had skipped to the same range, the ids are
-[reused as by a second recovery](recovery-from-before-a-recovery.md); [that is open](recovered-cell-lost-entirely.md).
+**Limits** (by reasoning). Other cells keep the lost cell's follower counts, and list its groups until they are opened. The lost cell's own recoveries
+were [counted only later](recovered-cell-lost-entirely.md).
 
 **Test.** `cell_that_is_lost_with_its_directory_entry_is_not_created_again`, on real processes, failed without the fix.

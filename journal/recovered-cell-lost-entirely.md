@@ -1,11 +1,24 @@
-# A recovered cell that is then lost with its directory entry reuses account ids (last11-1)
+# A recovered cell that was then lost with its directory entry reused account ids (last11-1)
 
-**Open.** Found by a model tester of the recovery fixes, on real processes. No fix was tried.
+**Found by** a model tester of the recovery fixes, on real processes.
 
-**Symptom.** A cell gets `zimra recover`, and then sign-ups. Two of three hosts are lost, with the cell and its directory entry. Three new accounts got the ids of three lost ones.
+**Symptom.** A cell got `zimra recover`, and then sign-ups. Two of three hosts were lost, with the cell and its directory entry. Three new accounts got the ids of three lost ones.
 
-**Cause.** The new cell [skips one range](lost-cell-reused-its-ids.md) for its shard's recovery, and the lost one had skipped to that range for its own.
+**Cause.** The new cell [skipped one range](lost-cell-reused-its-ids.md) for its shard's recovery, and the lost one had skipped to that range for its own.
 
-**The tester's suggestion.** Raise a shard's count above the recoveries of its cells that the operator's directory records.
+**Fix.** A recovered shard already asks every satellite for its replicas. The answer now also has the recoveries of cells that the satellite knows of: from its tombstones, as an arbiter,
+and from `zimra recover`, which sends the records of its data directory to every reachable satellite before it recovers a shard. The shard stores the highest count of each cell that has no entry,
+and a new cell skips that many ranges more. These are the two sources that the guarantee names.
 
-**Test.** `recovered_cell_that_is_then_lost_entirely_reuses_no_account_index` is expected to fail.
+| Rejected, by reasoning | Why |
+|---|---|
+| A range that follows from the time | Account indexes have room for 250 ranges, so two times select the same one with a probability of at least 1 in 250, also when the count is known. |
+| Raising the shard's own count, as the tester suggested | The count orders the shard's terms. A later recovery from another data directory would lose to the earlier one. |
+| The maximum of both counts instead of their sum | A cell that is lost twice would get the same range twice. |
+
+**Cost.** One request to each satellite for a shard's recovery, and one directory entry for each such cell.
+
+**Limits** (by reasoning). Satellites keep the operator's counts in memory, so they are lost if all satellites restart before the shard's first pass over them. The lease numbers of 0.4.0's recoveries hold no count.
+
+**Tests.** `recovered_cell_that_is_then_lost_entirely_reuses_no_account_id`, on real processes, and `cell_that_replaces_a_lost_one_skips_the_recoveries_that_arbiters_recorded` failed without the fix.
+They replace an expected failure that passed the count 1 to the state machine itself. The tester's script reused no id in two runs, nor in its control.

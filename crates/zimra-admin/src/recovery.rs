@@ -1,7 +1,7 @@
 //! The forced recovery of a group that has lost two replicas, and of a cell's archive.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -24,6 +24,14 @@ struct RecoveryRecord {
     lease_number: LeaseNumber,
     /// The satellite that was asked, until the command has seen the group available.
     unfinished_on: Option<SatelliteId>,
+    /// It is `None` for a directory shard.
+    cell: Option<CellId>,
+}
+
+impl RecoveryRecord {
+    fn load(path: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(path).ok()?).ok()
+    }
 }
 
 impl AdminClient {
@@ -36,6 +44,9 @@ impl AdminClient {
             return Ok(false);
         }
         let (satellite, group) = require_newest_replica(&status, name)?;
+        if let GroupName::DirectoryShard(_) = name {
+            self.send_recovery_counts(&status).await;
+        }
         let previous_lease_number = self.load_recovery(name, satellite).unwrap_or(0);
         // The recovery continues if this process ends.
         let lease_number = status.find_group(name).map_or(0, |group| group.lease_number);
@@ -79,6 +90,22 @@ impl AdminClient {
         }
     }
 
+    /// Sends the number of each cell's recorded recoveries to the reachable satellites. A cell may be
+    /// lost with its directory entry, and with every satellite that knew of them.
+    async fn send_recovery_counts(&self, status: &ClusterStatus) {
+        let Ok(files) = fs::read_dir(self.cluster.directory.get_recoveries_directory()) else {
+            return;
+        };
+        let counts = files.filter_map(|file| {
+            let record = RecoveryRecord::load(&file.ok()?.path())?;
+            let unfinished_count = u64::from(record.unfinished_on.is_some());
+            Some((record.cell?, record.lease_number / LEASES_PER_RECOVERY + unfinished_count))
+        });
+        let request = AdminRequest::Core(CoreRequest::SetRecoveryCounts(counts.collect()));
+        let reachable = status.satellites.iter().filter(|it| it.error.is_none()).map(|it| it.id);
+        self.broadcast_request(reachable.collect::<Vec<_>>(), &request, REQUEST_TIMEOUT).await;
+    }
+
     fn get_recovery_path(&self, name: GroupName) -> PathBuf {
         self.cluster.directory.get_recoveries_directory().join(name.to_string().replace(' ', "-"))
     }
@@ -86,8 +113,8 @@ impl AdminClient {
     /// Returns a lease number that counts the earlier recoveries, for one that starts on `satellite`.
     /// An unfinished one counts unless it ran on that satellite, which knows its outcome.
     fn load_recovery(&self, name: GroupName, satellite: SatelliteId) -> Option<LeaseNumber> {
-        let text = fs::read_to_string(self.get_recovery_path(name)).ok()?;
-        let RecoveryRecord { lease_number, unfinished_on } = serde_json::from_str(&text).ok()?;
+        let RecoveryRecord { lease_number, unfinished_on, .. } =
+            RecoveryRecord::load(&self.get_recovery_path(name))?;
         let is_unknown = unfinished_on.is_some_and(|other| other != satellite);
         Some(lease_number.saturating_add(if is_unknown { LEASES_PER_RECOVERY } else { 0 }))
     }
@@ -99,9 +126,13 @@ impl AdminClient {
         lease_number: LeaseNumber,
         unfinished_on: Option<SatelliteId>,
     ) {
+        let cell = match name {
+            GroupName::Cell(cell) => Some(cell),
+            GroupName::DirectoryShard(_) => None,
+        };
         let write_record = || {
             create_directory(&self.cluster.directory.get_recoveries_directory())?;
-            let bytes = serde_json::to_vec(&RecoveryRecord { lease_number, unfinished_on })?;
+            let bytes = serde_json::to_vec(&RecoveryRecord { lease_number, unfinished_on, cell })?;
             write_atomically(&self.get_recovery_path(name), &bytes)
         };
         if let Err(error) = write_record() {

@@ -10,7 +10,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use zimra_protocol::{CellId, Error, ErrorCode, GroupId, Priority, codec};
+use zimra_protocol::{
+    CellId, Error, ErrorCode, GroupId, LEASES_PER_RECOVERY, LeaseNumber, Priority, codec,
+};
 use zimra_service::{CallOptions, RETRY_DELAY};
 use zimra_social::Command;
 use zimra_social::recovery::SkipLostCell;
@@ -86,15 +88,18 @@ impl Creation {
     }
 
     /// A forced recovery activates an attempt, so the directory must name an inactive one first.
-    pub(crate) async fn claim_before_recovery(&self, group: GroupId) -> Result<(), Error> {
-        let GroupId::Cell { cell, attempt } = group else { return Ok(()) };
+    /// Returns a lease number that counts the ranges which its activation may have skipped.
+    pub(crate) async fn claim_before_recovery(&self, group: GroupId) -> Result<LeaseNumber, Error> {
+        let GroupId::Cell { cell, attempt } = group else { return Ok(0) };
         if self.groups.engine.borrow().get_state(group).is_none_or(|state| state.is_active()) {
-            return Ok(());
+            return Ok(0);
         }
         let claim = Some(DirectoryEntry::Attempt(attempt));
-        let (code, detail) = match self.sender.call_directory(DirectoryKey::Cell(cell), claim).await
-        {
-            Ok(entry) if entry == claim => return Ok(()),
+        let result = self.sender.fetch_directory_reply(DirectoryKey::Cell(cell), claim).await;
+        let (code, detail) = match result {
+            Ok(reply) if reply.entry == claim => {
+                return Ok(u64::from(reply.recovery_count) * LEASES_PER_RECOVERY);
+            }
             Ok(_) => (ErrorCode::NotFound, "its newest reachable replica is of a failed creation"),
             Err(_) => (ErrorCode::Unavailable, "its directory shard must be recovered first"),
         };

@@ -130,7 +130,7 @@ impl Handlers {
                         "the directory shard has not registered its cells after a recovery";
                     return Err(Error::new(ErrorCode::Unavailable, detail));
                 }
-                entry => (entry, state.count_recoveries()),
+                entry => (entry, state.count_skipped_ranges(&call.key)),
             },
             _ => return Err(ErrorCode::NotHolder.into()),
         };

@@ -12,7 +12,8 @@ use zimra_protocol::{
     SatelliteId, WorkClass, WorkerAddress, codec,
 };
 use zimra_service::{
-    CallOptions, CellCall, CellReplica, CellReply, Host, Permit, WorkerCall, WorkerReply,
+    CallOptions, CellCall, CellReplica, CellReply, Host, KnownCells, Permit, WorkerCall,
+    WorkerReply,
 };
 use zimra_social::{CellState, Command, Outcome};
 
@@ -185,14 +186,21 @@ impl Host for WorkerHost {
         })
     }
 
-    fn list_replicas(&self) -> Vec<CellReplica> {
+    fn list_replicas(&self) -> KnownCells {
         let groups = self.groups.engine.borrow().list_groups().into_iter();
         let cells = groups.filter(|group| matches!(group, GroupId::Cell { .. }));
         let has_grown = |group| self.groups.get_status(group).is_some_and(|it| it.voters.len() > 1);
-        cells
+        let replicas = cells
             .map(|group| CellReplica { group, is_active: self.groups.is_active(group) })
             .filter(|replica| replica.is_active || has_grown(replica.group))
-            .collect()
+            .collect();
+        let mut recovery_counts = self.groups.recovery_counts.borrow().clone();
+        for (group, count) in self.groups.engine.borrow().list_recorded_recoveries() {
+            if let GroupId::Cell { cell, .. } = group {
+                recovery_counts.push((cell, count));
+            }
+        }
+        KnownCells { replicas, recovery_counts }
     }
 
     fn claim_handle(&self, handle: &str, account: AccountKey) -> HostFuture<AccountKey> {

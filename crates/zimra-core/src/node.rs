@@ -541,10 +541,14 @@ async fn execute_admin_request(
             service.suspend_account(account, is_suspended, key).await
         }
         CoreRequest::ForceRecovery { group, previous_lease_number } => {
-            creation.claim_before_recovery(group).await?;
+            let first_lease_number = creation.claim_before_recovery(group).await?;
             let (now, mut engine) = (worker.get_time().monotonic, groups.engine.borrow_mut());
-            engine.record_past_lease(now, group, previous_lease_number);
+            engine.record_past_lease(now, group, previous_lease_number.max(first_lease_number));
             engine.force_recovery(now, group);
+            Ok(())
+        }
+        CoreRequest::SetRecoveryCounts(counts) => {
+            groups.recovery_counts.replace(counts);
             Ok(())
         }
     }

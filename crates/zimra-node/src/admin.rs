@@ -130,6 +130,7 @@ impl Admin {
             CoreRequest::Import { cell, .. }
             | CoreRequest::Archive { cell }
             | CoreRequest::RecoverArchive { cell } => cell.select_worker(layout),
+            CoreRequest::SetRecoveryCounts(_) => 0,
             CoreRequest::ForceRecovery { group, .. } => group.select_worker(layout),
             CoreRequest::Suspend { .. } => 0,
         };

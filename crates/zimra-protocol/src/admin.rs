@@ -64,6 +64,9 @@ pub enum CoreRequest {
     /// Replaces the archived records of `cell` of which every copy is lost with tombstones, or fails
     /// with `NotFound` if there are none. Any worker of any satellite routes it.
     RecoverArchive { cell: CellId },
+    /// Gives any worker the number of forced recoveries of each cell that the operator has recovered.
+    /// It passes them to recovered directory shards until it restarts.
+    SetRecoveryCounts(Vec<(CellId, u64)>),
 }
 
 /// How an operator names an account.

@@ -73,6 +73,10 @@ impl Tombstones {
         self.by_group.get(&group)
     }
 
+    pub(crate) fn list_terms(&self) -> impl Iterator<Item = (GroupId, Term)> {
+        self.by_group.iter().map(|(&group, tombstone)| (group, tombstone.term))
+    }
+
     pub(crate) fn get_hint(&self, now: MonotonicTime, group: GroupId) -> Option<LeaseHint> {
         let Tombstone { term, holder, created_at, .. } = *self.get(group)?;
         (holder.is_some() && now - created_at < HINT_LIFETIME)

@@ -13,7 +13,7 @@ use zimra_protocol::{
 };
 use zimra_social::{CellState, Command, Outcome};
 
-use crate::{CellCall, CellReplica, CellReply, WorkerCall, WorkerReply};
+use crate::{CellCall, CellReply, KnownCells, WorkerCall, WorkerReply};
 
 /// The time in which a request ends. It leaves time for the ground link within the 2 s in
 /// which a write must be answered.
@@ -113,8 +113,8 @@ pub trait Host {
     /// Lists the cells that the directory names.
     fn list_cells(&self) -> LocalBoxFuture<'static, Result<Vec<CellId>, Error>>;
 
-    /// Lists this worker's replicas of cells, except attempts that cannot have been claimed yet.
-    fn list_replicas(&self) -> Vec<CellReplica>;
+    /// Lists this worker's replicas of cells, and the forced recoveries that it knows of.
+    fn list_replicas(&self) -> KnownCells;
 
     /// Assigns a normalized `handle` to `account` unless it is taken, and returns its owner.
     fn claim_handle(

@@ -29,13 +29,30 @@ pub struct CellReplica {
     pub is_active: bool,
 }
 
+/// What workers know of the cells that exist, or have existed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct KnownCells {
+    /// Their replicas, except those of attempts that cannot have been claimed yet.
+    pub replicas: Vec<CellReplica>,
+    /// Lower bounds of the number of a cell's forced recoveries. A cell may have several.
+    pub recovery_counts: Vec<(CellId, u64)>,
+}
+
+impl KnownCells {
+    /// Adds the entries of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.replicas.extend(other.replicas);
+        self.recovery_counts.extend(other.recovery_counts);
+    }
+}
+
 /// Returns the replicas of the called worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListReplicas;
 
 define_requests! {
     Recovery: WorkerCall -> WorkerReply {
-        ListReplicas -> Vec<CellReplica>,
+        ListReplicas -> KnownCells,
     }
 }
 
@@ -166,12 +183,12 @@ impl Service {
     }
 
     /// Returns the replicas of all workers of `satellite`.
-    pub async fn fetch_replicas(&self, satellite: SatelliteId) -> Result<Vec<CellReplica>, Error> {
-        let mut replicas = Vec::new();
+    pub async fn fetch_replicas(&self, satellite: SatelliteId) -> Result<KnownCells, Error> {
+        let mut cells = KnownCells::default();
         for worker in 0..self.cluster.get_worker_layout().worker_count {
             let address = WorkerAddress { satellite, worker };
-            replicas.extend(self.call_worker(address, ListReplicas, CallOptions::default()).await?);
+            cells.merge(self.call_worker(address, ListReplicas, CallOptions::default()).await?);
         }
-        Ok(replicas)
+        Ok(cells)
     }
 }

@@ -21,6 +21,6 @@ pub(crate) struct DirectoryCall {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DirectoryReply {
     pub(crate) entry: Option<DirectoryEntry>,
-    /// The number of the shard's forced recoveries.
+    /// The number of forced recoveries of the shard, and of a lost cell with the same key.
     pub(crate) recovery_count: u8,
 }

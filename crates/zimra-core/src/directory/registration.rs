@@ -4,16 +4,17 @@
 //! one have listed their replicas, a cell without an entry does not exist. Until then the shard
 //! permits no new cell. Hosts prove nothing, because a cell's voters share them while others are down.
 //! It permits no new handle until every cell that has a reachable replica has listed its own.
+//! For a cell without an entry, it records the forced recoveries that arbiters or the operator know of.
 
 use std::cell::Ref;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, GroupId, Priority, SatelliteId};
-use zimra_service::{CellReplica, Service};
+use zimra_service::{KnownCells, Service};
 
 use super::{DirectoryEntry, DirectoryKey, DirectoryState};
 use crate::group_state::GroupState;
@@ -41,10 +42,10 @@ impl Registration<'_> {
         let mut registered_cells = BTreeSet::new();
         while self.get_state().is_some_and(|state| state.is_registration_pending()) {
             let satellites = self.worker.schedule.get_constellation().list_satellites().collect();
-            let (replicas, silent) = self.fetch_replicas(satellites).await;
+            let (cells, silent) = self.fetch_replicas(satellites).await;
             let is_complete = silent.len() <= 1;
             let is_committed =
-                self.commit_claims(replicas, is_complete, &mut registered_cells).await.is_ok();
+                self.commit_claims(cells, is_complete, &mut registered_cells).await.is_ok();
             // The others are asked again only when a silent satellite has returned.
             loop {
                 let time = self.worker.get_time().monotonic + RETRY_INTERVAL;
@@ -70,21 +71,20 @@ impl Registration<'_> {
     }
 
     /// Returns the replicas of `satellites`, and those of them that did not answer.
-    async fn fetch_replicas(
-        &self,
-        satellites: Vec<SatelliteId>,
-    ) -> (Vec<CellReplica>, Vec<SatelliteId>) {
+    async fn fetch_replicas(&self, satellites: Vec<SatelliteId>) -> (KnownCells, Vec<SatelliteId>) {
         let calls = stream::iter(satellites)
             .map(async |id| self.service.fetch_replicas(id).await.map_err(|_| id));
         let results: Vec<_> = calls.buffer_unordered(MAX_CONCURRENT_SATELLITES).collect().await;
         let silent = results.iter().filter_map(|result| result.as_ref().err()).copied().collect();
-        (results.into_iter().flatten().flatten().collect(), silent)
+        let mut cells = KnownCells::default();
+        results.into_iter().flatten().for_each(|result| cells.merge(result));
+        (cells, silent)
     }
 
     /// `registered_cells` are those whose handles are committed.
     async fn commit_claims(
         &self,
-        mut replicas: Vec<CellReplica>,
+        KnownCells { mut replicas, recovery_counts }: KnownCells,
         is_complete: bool,
         registered_cells: &mut BTreeSet<CellId>,
     ) -> Result<(), Error> {
@@ -99,6 +99,7 @@ impl Registration<'_> {
             cells.extend((replica.is_active && !registered_cells.contains(&cell)).then_some(cell));
         }
         self.insert_entries(claims).await?;
+        self.record_lost_cells(recovery_counts).await?;
         let registrations = stream::iter(cells.clone())
             .map(async |cell| self.register_handles(cell).await.map(|()| cell));
         let results: Vec<_> = registrations.buffer_unordered(MAX_CONCURRENT_CELLS).collect().await;
@@ -110,6 +111,30 @@ impl Registration<'_> {
             if is_complete { DirectoryKey::Registration } else { DirectoryKey::RegisteredHandles };
         let entry = DirectoryEntry::Registration { is_pending: false };
         self.propose_command(DirectoryState::encode_claim(&key, entry)).await
+    }
+
+    /// Commits the highest of `recovery_counts` for each cell of this shard that has no entry.
+    async fn record_lost_cells(
+        &self,
+        mut recovery_counts: Vec<(CellId, u64)>,
+    ) -> Result<(), Error> {
+        recovery_counts.sort_unstable();
+        let mut claims = Vec::new();
+        for (cell, count) in BTreeMap::from_iter(recovery_counts) {
+            let (key, count) = (DirectoryKey::LostCell(cell), count.try_into().unwrap_or(u8::MAX));
+            let state = self.get_state().ok_or(ErrorCode::NotHolder)?;
+            if self.is_missing(&state, &DirectoryKey::Cell(cell)) && count > state.get_count(&key) {
+                claims
+                    .push(DirectoryState::encode_claim(&key, DirectoryEntry::RecoveryCount(count)));
+            }
+        }
+        try_join_all(claims.into_iter().map(|claim| self.propose_command(claim))).await.map(drop)
+    }
+
+    /// Returns whether `key` belongs to this shard, and has no entry in its `state`.
+    fn is_missing(&self, state: &DirectoryState, key: &DirectoryKey) -> bool {
+        key.select_shard(self.worker.cluster.directory_shard_count) == self.shard
+            && state.get_entry(key).is_none()
     }
 
     async fn register_handles(&self, cell: CellId) -> Result<(), Error> {
@@ -132,10 +157,7 @@ impl Registration<'_> {
     ) -> Result<(), Error> {
         {
             let state = self.get_state().ok_or(ErrorCode::NotHolder)?;
-            let shard_count = self.worker.cluster.directory_shard_count;
-            entries.retain(|(key, _)| {
-                key.select_shard(shard_count) == self.shard && state.get_entry(key).is_none()
-            });
+            entries.retain(|(key, _)| self.is_missing(&state, key));
         }
         let claims = entries.iter().map(|(key, entry)| DirectoryState::encode_claim(key, *entry));
         try_join_all(claims.map(|claim| self.propose_command(claim))).await.map(drop)

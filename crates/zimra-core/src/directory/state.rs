@@ -18,6 +18,8 @@ pub(crate) enum DirectoryKey {
     /// Exists once the handles of all known cells are registered after the last forced recovery.
     RegisteredHandles,
     RecoveryCount,
+    /// Exists, in the cell's shard, if a registration found recoveries of a cell that had no entry.
+    LostCell(CellId),
 }
 
 impl DirectoryKey {
@@ -36,7 +38,7 @@ pub(crate) enum DirectoryEntry {
     Account(AccountKey),
     /// Whether a forced recovery may have lost cells that are not registered again yet.
     Registration { is_pending: bool },
-    /// The number of the shard's forced recoveries.
+    /// The number of forced recoveries of the shard, or of a lost cell.
     RecoveryCount(u8),
 }
 
@@ -51,7 +53,18 @@ impl DirectoryState {
     }
 
     pub(crate) fn count_recoveries(&self) -> u8 {
-        match self.get_entry(&DirectoryKey::RecoveryCount) {
+        self.get_count(&DirectoryKey::RecoveryCount)
+    }
+
+    /// Returns how many ranges of ids a new cell with `key` skips. Each loss of the cell's entry adds a
+    /// recovery of the shard, so the sum exceeds the last range of every lost cell with that key.
+    pub(crate) fn count_skipped_ranges(&self, key: &DirectoryKey) -> u8 {
+        let &DirectoryKey::Cell(cell) = key else { return 0 };
+        self.count_recoveries().saturating_add(self.get_count(&DirectoryKey::LostCell(cell)))
+    }
+
+    pub(super) fn get_count(&self, key: &DirectoryKey) -> u8 {
+        match self.get_entry(key) {
             Some(DirectoryEntry::RecoveryCount(count)) => count,
             _ => 0,
         }
@@ -112,6 +125,9 @@ impl DirectoryState {
             let count = DirectoryEntry::RecoveryCount(self.count_recoveries().saturating_add(1));
             self.entries.insert(DirectoryKey::RecoveryCount, count);
         }
+        if matches!(entry, DirectoryEntry::RecoveryCount(count) if count > self.get_count(&key)) {
+            self.entries.remove(&key);
+        }
         *self.entries.entry(key).or_insert(entry)
     }
 
@@ -143,6 +159,18 @@ mod tests {
         let mut state = DirectoryState::default();
         assert_eq!(claim_cell(&mut state, 1, 10), DirectoryEntry::Attempt(10));
         assert_eq!(claim_cell(&mut state, 1, 11), DirectoryEntry::Attempt(10));
+    }
+
+    #[test]
+    fn new_cell_skips_the_recoveries_of_its_shard_and_the_highest_count_of_the_lost_cell() {
+        let mut state = DirectoryState::default();
+        state.apply_claim(&DirectoryState::encode_pending_registration());
+        for entry in [2, 4, 3].map(DirectoryEntry::RecoveryCount) {
+            let key = DirectoryKey::LostCell(CellId(1));
+            state.apply_claim(&DirectoryState::encode_claim(&key, entry));
+        }
+        let count_ranges = |cell| state.count_skipped_ranges(&DirectoryKey::Cell(CellId(cell)));
+        assert_eq!([1, 2].map(count_ranges), [5, 1]);
     }
 
     #[test]

@@ -20,6 +20,7 @@ use crate::checkpoint::Repair;
 use crate::context::Context;
 use crate::log::MAX_UNSYNCED_TERM_COUNT;
 use crate::record::{self, Stored};
+use crate::recovery_term::count_recoveries;
 use crate::replica::{Replica, select_arbiters};
 use crate::tombstones::Tombstone;
 use crate::{
@@ -282,6 +283,13 @@ impl<M: StateMachine> Engine<M> {
         let mut groups = self.find_groups(|_| true);
         groups.sort_unstable();
         groups
+    }
+
+    /// Lists the groups without a local replica whose forced recoveries this engine has recorded, each
+    /// with their number, in no order.
+    pub fn list_recorded_recoveries(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        let terms = self.context.tombstones.list_terms();
+        terms.map(|(group, term)| (group, count_recoveries(term))).filter(|&(_, count)| count > 0)
     }
 
     /// Returns the local replica's view of the group.

@@ -180,7 +180,7 @@ impl Host for TestHost {
         ready(Ok(self.world.cells.borrow().keys().copied().collect())).boxed_local()
     }
 
-    fn list_replicas(&self) -> Vec<crate::CellReplica> {
+    fn list_replicas(&self) -> crate::KnownCells {
         unreachable!("only the node core registers cells")
     }
 

@@ -58,10 +58,12 @@ fn cell_is_created_through_the_satellite_whose_disk_hangs() {
     assert_sign_up_succeeds(cluster, owner, Duration::from_secs(5));
 }
 
+fn start_slow_cluster() -> Cluster {
+    start_cluster_with(ClusterConfig { time_scale: 0.12, ..ClusterConfig::load_dev() })
+}
+
 /// Pauses the creator of a cell while its membership is joint, and returns the cell's next owner.
-fn interrupt_creation() -> (Cluster, SatelliteId) {
-    let mut cluster =
-        start_cluster_with(ClusterConfig { time_scale: 0.12, ..ClusterConfig::load_dev() });
+fn interrupt_creation(mut cluster: Cluster) -> (Cluster, SatelliteId) {
     let (cell, frame) = build_sign_up();
     let tenure_end = cluster.schedule.get_tenure(cell, cluster.get_time()).end;
     let delay = tenure_end - cluster.get_time();
@@ -85,13 +87,13 @@ fn interrupt_creation() -> (Cluster, SatelliteId) {
 
 #[test]
 fn cell_is_created_after_its_creator_stops_with_a_joint_membership() {
-    let (mut cluster, successor) = interrupt_creation();
+    let (mut cluster, successor) = interrupt_creation(start_slow_cluster());
     assert_sign_up_succeeds(&mut cluster, successor, Duration::from_millis(2500));
 }
 
 #[test]
 fn recovered_creation_attempt_is_named_by_the_directory() {
-    let (mut cluster, successor) = interrupt_creation();
+    let (mut cluster, successor) = interrupt_creation(start_slow_cluster());
     run_for(&mut cluster, Duration::from_secs(10));
     let list_replicas = |cluster: &Cluster| {
         Vec::from_iter(
@@ -131,8 +133,7 @@ fn cell_is_created_while_one_of_three_hosts_is_down() {
 
 #[test]
 fn cell_is_found_while_three_adjacent_scheduled_owners_are_down() {
-    let cluster =
-        &mut start_cluster_with(ClusterConfig { time_scale: 0.12, ..ClusterConfig::load_dev() });
+    let cluster = &mut start_slow_cluster();
     let (schedule, cell) = (cluster.schedule.clone(), build_sign_up().0);
     run_for(cluster, schedule.get_tenure(cell, cluster.get_time()).end - cluster.get_time());
     assert_sign_up_succeeds(cluster, SatelliteId(2), Duration::from_secs(4));
@@ -147,4 +148,67 @@ fn cell_is_found_while_three_adjacent_scheduled_owners_are_down() {
     });
     assert!(has_holder, "the cell has no holder");
     assert_sign_up_succeeds(cluster, SatelliteId(2), Duration::from_secs(10));
+}
+
+/// Lists the active replicas of cells, each with its number of skipped ranges.
+fn list_cell_replicas(cluster: &Cluster) -> Vec<(WorkerAddress, GroupId, u8)> {
+    Vec::from_iter(cluster.list_cores().flat_map(|(address, core)| {
+        core.list_groups().into_iter().filter_map(move |group| {
+            Some((address, group, core.get_cell_state(group)?.streams.gaps.count_recoveries()))
+        })
+    }))
+}
+
+fn clear_disks(cluster: &mut Cluster, satellites: &[SatelliteId]) {
+    for &satellite in satellites {
+        cluster.add_condition(satellite, Condition::Stopped, Duration::from_secs(1));
+        cluster.get_satellite(satellite).log.clear();
+    }
+    run_for(cluster, Duration::from_secs(3));
+}
+
+fn recover_group(cluster: &mut Cluster, satellite: SatelliteId, group: GroupId) {
+    let worker = group.select_worker(cluster.config.get_worker_layout());
+    let request = CoreRequest::ForceRecovery { group, previous_lease_number: 0 };
+    let _reply = cluster.send_admin_request(WorkerAddress { satellite, worker }, request);
+    run_for(cluster, Duration::from_secs(5));
+}
+
+/// The lost replicas may have committed the activation, and then issued ids of the second range.
+#[test]
+fn recovery_from_an_inactive_replica_adds_to_the_ranges_of_a_recovered_shard() {
+    let mut cluster = start_slow_cluster();
+    let [survivor, lost_voters @ ..] = cluster.schedule.get_directory_satellites(0);
+    clear_disks(&mut cluster, &lost_voters);
+    recover_group(&mut cluster, survivor, GroupId::Directory(0));
+    let (mut cluster, successor) = interrupt_creation(cluster);
+    run_for(&mut cluster, Duration::from_secs(10));
+    let groups = cluster.list_cores().flat_map(|(_, core)| core.list_groups());
+    let group = groups.filter(|group| matches!(group, GroupId::Cell { .. })).min().unwrap();
+    recover_group(&mut cluster, successor, group);
+    assert_eq!(list_cell_replicas(&cluster)[0].2, 2, "the range of ids is reused");
+}
+
+/// Only the arbiters know of the cell's recovery, as if the operator had used two data directories.
+#[test]
+fn cell_that_replaces_a_lost_one_skips_the_recoveries_that_arbiters_recorded() {
+    let cluster =
+        &mut start_cluster_with(ClusterConfig { time_scale: 0.001, ..ClusterConfig::load_dev() });
+    let [survivor, lost_voters @ ..] = cluster.schedule.get_directory_satellites(0);
+    let return_time = cluster.get_time() + Duration::from_secs(20);
+    cluster.add_condition(survivor, Condition::Stopped, return_time - cluster.get_time());
+    assert_sign_up_succeeds(cluster, lost_voters[0], Duration::from_secs(5));
+    run_for(cluster, Duration::from_secs(1));
+    let replicas = list_cell_replicas(cluster);
+    clear_disks(cluster, &Vec::from_iter(replicas[1..].iter().map(|it| it.0.satellite)));
+    recover_group(cluster, replicas[0].0.satellite, replicas[0].1);
+
+    let replicas = list_cell_replicas(cluster);
+    assert_eq!(replicas[0].2, 1);
+    let lost = replicas.iter().map(|it| it.0.satellite).chain(lost_voters);
+    clear_disks(cluster, &Vec::from_iter(lost));
+    run_for(cluster, return_time - cluster.get_time() + Duration::from_secs(1));
+    recover_group(cluster, survivor, GroupId::Directory(0));
+    assert_sign_up_succeeds(cluster, survivor, Duration::from_secs(10));
+    assert_eq!(list_cell_replicas(cluster)[0].2, 2, "the range of ids is reused");
 }

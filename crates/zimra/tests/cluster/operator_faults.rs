@@ -12,7 +12,9 @@ use zimra_protocol::SatelliteId;
 
 use crate::harness::{DHAKA, Environment, LAGOS, Server, copy_directory, send_signal, wait_until};
 use crate::http::{Conversation, PASSWORD, User};
-use crate::maintenance::{create_three_host_cluster, start_healthy_hosts, start_host};
+use crate::maintenance::{
+    create_three_host_cluster, initialize_cluster, start_healthy_hosts, start_host,
+};
 
 fn list_satellites(environment: &Environment) -> Vec<Value> {
     environment.get_status("")["satellites"].as_array().unwrap().clone()
@@ -159,6 +161,40 @@ fn check_sign_ups_after_directory_recovery(lost_directories: &[&str]) {
     let rafi = User::sign_up_with_retries(&third, "rafi");
     assert_ne!(rafi.account_id, ada.account_id, "the cell was created again");
     User::sign_up_with_retries(&environment.start_terminal(DHAKA), "chidi");
+}
+
+/// The cell has one recovery more than its shard, and only the operator's directory records either.
+#[test]
+fn recovered_cell_that_is_then_lost_entirely_reuses_no_account_id() {
+    let environment = &Environment::new();
+    environment.extend_profile("directory_shard_count = 1");
+    initialize_cluster(environment, 3);
+    let [first, second, third] = start_healthy_hosts(environment);
+    third.stop(Signal::TERM);
+    let ada = User::sign_up_with_retries(&first, "ada");
+    [first, second].into_iter().for_each(|host| _ = host.stop(Signal::TERM));
+    let recover_cell = || {
+        let host = start_host(environment, 1);
+        environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
+        host
+    };
+    recover_cell().stop(Signal::TERM);
+    let first = recover_cell();
+    environment.expect_success(RECOVER_SHARD);
+    let chidi = User::sign_up_with_retries(&first, "chidi");
+    first.stop(Signal::TERM);
+
+    let third = start_host(environment, 3);
+    environment.expect_success(RECOVER_SHARD);
+    let _hosts = [1, 2].map(|number| {
+        fs::remove_dir_all(environment.get_path(&format!("host-{number}"))).unwrap();
+        start_host(environment, number)
+    });
+    environment.expect_success("status --wait-healthy");
+    for index in 0..5 {
+        let id = User::sign_up_with_retries(&third, &format!("rafi{index}")).account_id;
+        assert!(id != ada.account_id && id != chidi.account_id, "the account id is reused");
+    }
 }
 
 /// See journal/handle-had-two-owners.md.
