@@ -86,17 +86,9 @@ impl CallSender {
         options: CallOptions,
     ) -> Result<Reply, Error> {
         let deadline = self.compute_deadline(options);
-        // Another holder trusts this one's checks of the token and the blocks, which a replaced
-        // holder makes on an old state.
-        if let Some(TaskTicket { ticket, is_client_write: true }) = self.worker.get_task_ticket()
-            && !(target == ticket.group.into() && self.is_local(target))
-            && !matches!(call, HolderCall::Cell(call) if call.is_preliminary_read())
-        {
-            let confirmation = Box::pin(self.groups.confirm_ticket(ticket));
-            let is_confirmed = self.worker.timers.run_until(deadline, confirmation).await;
-            if !is_confirmed.ok_or(ErrorCode::OutcomeUnknown)? {
-                return Err(ErrorCode::NotHolder.into());
-            }
+        let own_target = self.worker.get_task_ticket().map(|it| it.ticket.group.into());
+        if own_target.is_some_and(|it| target != it || !self.is_local(target)) {
+            self.confirm_write_ticket(call, deadline).await?;
         }
         // A call that runs locally needs neither an id nor an encoding.
         let is_local = self.is_local(target);
@@ -106,6 +98,7 @@ impl CallSender {
             if let Some(result) = result.ok_or(ErrorCode::OutcomeUnknown)? {
                 return result;
             }
+            self.confirm_write_ticket(call, deadline).await?;
         }
         let request = NewCall {
             destination: Destination::Holder(target),
@@ -117,6 +110,25 @@ impl CallSender {
             was_interrupted: is_local,
         };
         self.run_call(request).await
+    }
+
+    /// Waits until a client's write may pass `call` to another holder. That one trusts this one's
+    /// checks of the token and the blocks, which a replaced holder makes on an old state.
+    async fn confirm_write_ticket(
+        &self,
+        call: &HolderCall,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        if let Some(TaskTicket { ticket, is_client_write: true }) = self.worker.get_task_ticket()
+            && !matches!(call, HolderCall::Cell(call) if call.is_preliminary_read())
+        {
+            let confirmation = Box::pin(self.groups.confirm_ticket(ticket));
+            let is_confirmed = self.worker.timers.run_until(deadline, confirmation).await;
+            if !is_confirmed.ok_or(ErrorCode::OutcomeUnknown)? {
+                return Err(ErrorCode::NotHolder.into());
+            }
+        }
+        Ok(())
     }
 
     /// Returns the entry of `key`, after setting it to `claim` if it has none.

@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use zimra_protocol::{CellId, Error, GroupId, LeaseNumber, MonotonicTime, Priority};
+use zimra_protocol::{CellId, Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, Priority};
 use zimra_replication::{CandidateRanker, Engine, GroupStatus, ReadTicket, Role};
 use zimra_social::CellState;
 
@@ -20,7 +20,7 @@ use crate::proposals::{ProposalResult, Proposals};
 use crate::unconfirmed_reads::UnconfirmedReads;
 use crate::wire::{Holder, Resolution, Target};
 use crate::witnesses::create_witness_sorter;
-use crate::worker::Worker;
+use crate::worker::{TaskTicket, Worker};
 
 /// A cell takes no new write while its outbox has this many unsettled entries, about 50 MB.
 const MAX_OUTBOX_LENGTH: usize = 1024 * 1024;
@@ -249,7 +249,14 @@ impl Groups {
         command: Bytes,
         priority: Priority,
     ) -> impl Future<Output = Result<ProposalResult, Error>> + use<> {
-        self.proposals.borrow_mut().queue_command(group, command, priority)
+        // The running call may have checked an old state, under a lease before the current one.
+        let is_stale =
+            self.worker.get_task_ticket().is_some_and(|TaskTicket { ticket, .. }| {
+                ticket.group == group && self.engine.borrow().check_ticket(ticket) == Some(false)
+            });
+        let proposal = (!is_stale)
+            .then(|| self.proposals.borrow_mut().queue_command(group, command, priority));
+        async move { proposal.ok_or(ErrorCode::NotHolder)?.await }
     }
 
     /// Returns the time that queues add to the round trips of all followers. A delay that only some
