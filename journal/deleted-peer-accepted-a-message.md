@@ -12,9 +12,7 @@ withdrawn, or it has neither names nor a row. A read commits those names before 
 After that first fix, the tester's script still got 8 of 16 messages through after an upgrade: the announcement of a recovery dropped the names, and resent only conversations that had a record.
 It now resends empty direct conversations too, so the peer's cell regains the row and closes it.
 
-**What remains.** A sender in another cell that has not seen the deletion gets 201 until the names or the erasure arrive. So does one whose peer is hidden, in a conversation that is not yet closed, while the
-peer's cell is unreachable: a suspended account has the same names, and may be sent messages. `message_is_refused_before_its_cell_learns_of_the_deletion` is expected to fail. Across a
-partition, either the deletion or every send to the other cell would have to wait, and both are available there today. Neither was built.
+A sender in another cell that had not seen the deletion [was fixed later](deletion-preceded-its-peers-cells.md).
 
 **Tests.** `message_is_refused_once_its_sender_has_seen_the_deletion_of_the_peer` and `message_to_a_deleted_account_is_refused_in_a_conversation_that_a_recovery_lost` failed before.
 `recovered_cell_regains_an_empty_direct_conversation_and_closes_it_at_the_deletion` failed after the first fix.

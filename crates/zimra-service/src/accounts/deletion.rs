@@ -15,7 +15,7 @@ use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
 
 use super::passwords::{get_confirmation_hash, hash_confirmation, verify_password};
 use super::{admit_request, decrypt_session};
-use crate::messaging::{ERASURE_CALL_INTERVAL, EraseSender};
+use crate::messaging::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};
 use crate::results::WriteRequest;
 use crate::steps::{STEP_ITEM_COUNT, run_jobs};
 use crate::{RETRY_DELAY, Service};
@@ -47,8 +47,8 @@ pub(super) async fn delete_account(
     request: &Request,
     password: &Password,
 ) -> Result<(), Error> {
-    if is_repeat(service, request)? {
-        return Ok(());
+    if let Some(account) = find_deleted_account(service, request)? {
+        return commit_hidden_names(service, account).await;
     }
     let session = admit_request(service, request)?;
     let (check, _) =
@@ -61,17 +61,19 @@ pub(super) async fn delete_account(
     let command = DeleteAccount { index, session_number: session.number, check };
     service
         .propose_write(WriteRequest::new(session.account, key.zip(Some(identity))), command)
-        .await
+        .await?;
+    commit_hidden_names(service, session.account).await
 }
 
-/// Returns whether the session of `request` has already deleted its account.
-fn is_repeat(service: &Service, request: &Request) -> Result<bool, Error> {
-    let Some(token) = &request.token else { return Ok(false) };
+/// Returns the account of `request`, if the session of `request` has already deleted it.
+fn find_deleted_account(service: &Service, request: &Request) -> Result<Option<AccountKey>, Error> {
+    let Some(token) = &request.token else { return Ok(None) };
     let session = decrypt_session(service, token)?;
     let state = service.host.read_cell(session.account.cell)?;
     let account = state.accounts.get(session.account.index);
     Ok(account
-        .is_some_and(|it| it.is_deleted() && it.has_token(session.number, &token.hash_secret())))
+        .filter(|it| it.is_deleted() && it.has_token(session.number, &token.hash_secret()))
+        .map(|_| session.account))
 }
 
 /// Returns `Overloaded` while the archive is behind with the erasures of `cell`, which the cell stores.

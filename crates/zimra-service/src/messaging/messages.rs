@@ -80,7 +80,9 @@ pub(super) async fn send_message(
                 .is_some_and(|state| needs_deletion_check(&state, caller, peer))
         {
             let check = close_if_deleted(service, caller, peer);
-            Box::pin(service.skip_if_unreachable(peer.cell, check)).await?;
+            Box::pin(service.skip_if_unreachable(peer.cell, check))
+                .await?
+                .ok_or(ErrorCode::Unavailable)?;
         }
         append_message(service, message).await?
     } else {

@@ -45,7 +45,7 @@ pub(crate) use intents::handle_lease_acquired;
 pub(crate) use notices::{
     Attachment, accept_attachment, build_envelopes, build_series_envelope, complete_notice,
 };
-pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender};
+pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};
 pub(crate) use used_keys::settle_write;
 
 use crate::Service;

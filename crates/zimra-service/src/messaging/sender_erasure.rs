@@ -9,16 +9,21 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, MonotonicTime};
-use zimra_social::messaging::{ChangeGroup, EraseMessage, GroupChange, get_view, is_live_message};
+use zimra_social::messaging::{
+    ChangeGroup, EraseMessage, GroupChange, MergeNames, NamesUpdate, get_view, is_live_message,
+    list_cells_with_stale_names,
+};
 use zimra_social::publishing::CloseDirect;
 
 use crate::Service;
 use crate::accounts::{IsDeleted, check_erasure_backlog};
 use crate::outbox::check_spare_capacity;
+use crate::steps::STEP_ITEM_COUNT;
 
 /// The inbox updates of one step, unless a single command has more.
 const STEP_UPDATE_COUNT: usize = 1024;
@@ -109,6 +114,25 @@ async fn admit_updates(
     next_start.set(start + UPDATE_INTERVAL * update_count as u32);
     service.host.sleep_until(start).await;
     Ok(())
+}
+
+/// Commits the hidden names of the deleted `account` in its peers' cells, ahead of the outbox. Those
+/// then accept no message to it. The deletion is already stored, so no failure is reported as a refusal.
+pub(crate) async fn commit_hidden_names(
+    service: &Service,
+    account: AccountKey,
+) -> Result<(), Error> {
+    let updates = {
+        let state = service.host.read_cell(account.cell)?;
+        let cells = list_cells_with_stale_names(&state, account.index).into_iter();
+        Vec::from_iter(
+            cells.map(|cell| (cell, NamesUpdate::from_state(&state, account.index, cell))),
+        )
+    };
+    let calls = stream::iter(updates)
+        .map(|(cell, update)| service.call_cell(cell, MergeNames(vec![update])))
+        .buffer_unordered(STEP_ITEM_COUNT);
+    calls.try_collect().await.map_err(|_| ErrorCode::OutcomeUnknown.into())
 }
 
 /// Closes the direct conversation of `caller` and `account` if the latter is deleted. Its own cell

@@ -56,7 +56,7 @@ pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use peer_names::{
     Names, NamesNotice, NamesUpdate, VersionedNames, build_names_notices, find_peer_names,
-    get_peer_revision,
+    get_peer_revision, list_cells_with_stale_names,
 };
 pub(crate) use peer_names::{
     apply_names_notice, copy_feed_revisions, merge_names, publish_names, publish_revision,

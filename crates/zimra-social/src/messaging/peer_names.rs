@@ -8,6 +8,8 @@
 //! Cached posts have names too. Each copy here has the [`crate::publishing::AuthorHead::revision`] of
 //! its time, which tells whether a feed's is the same.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::{AccountKey, CellId, ConversationKey};
@@ -143,6 +145,37 @@ fn publish_to_peers(state: &mut CellState, index: u32, version: u64) {
 fn list_destinations(state: &CellState, index: u32, version: u64) -> Vec<CellId> {
     let mut cells = state.messaging.inboxes.list_peer_cells(AccountKey { cell: state.cell, index });
     cells.retain(|&cell| cell != state.cell || version == CHANGED_VERSION);
+    cells
+}
+
+/// Lists the other cells that may not have committed the current names of the account `index`, or
+/// their withdrawal.
+pub fn list_cells_with_stale_names(state: &CellState, index: u32) -> BTreeSet<CellId> {
+    let mut cells = BTreeSet::new();
+    for queue in DeliveryClass::ALL.map(|class| state.outbox.get_queue(class)) {
+        for (_, topic, version) in queue.list_entries(0) {
+            match topic {
+                outbox::Topic::Messaging(Topic::Names(owner, None)) if owner == index => {
+                    cells.extend(list_destinations(state, index, version));
+                }
+                outbox::Topic::Messaging(
+                    Topic::Names(owner, Some(cell))
+                    | Topic::NewPeer(owner, AccountKey { cell, .. }),
+                ) if owner == index => _ = cells.insert(cell),
+                _ => {}
+            }
+        }
+        cells.extend(queue.list_backlog_destinations().filter(|&cell| {
+            let to_peer_topic = |it| Topic::NewPeer(index, AccountKey { cell, index: it });
+            let ranges = [
+                [Topic::Names(index, None), Topic::Names(index, Some(cell))],
+                [0, u32::MAX].map(to_peer_topic),
+            ];
+            (ranges.into_iter().map(|range| range.map(outbox::Topic::Messaging)))
+                .any(|[first, last]| queue.list_backlog_range(cell, first..=last).next().is_some())
+        }));
+    }
+    cells.remove(&state.cell);
     cells
 }
 

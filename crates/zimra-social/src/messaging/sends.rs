@@ -60,18 +60,11 @@ fn is_deleted_local_account(state: &CellState, account: AccountKey) -> bool {
 }
 
 /// Returns whether the cell of `sender` must ask that of `peer`, another, whether `peer` is deleted:
-/// it has no block between the two, and the names of `peer` are hidden or withdrawn, or it has lost
-/// the conversation.
+/// it has no block between the two, and no visible names of `peer`. A deletion is acknowledged only
+/// after every such copy is replaced.
 pub fn needs_deletion_check(state: &CellState, sender: AccountKey, peer: AccountKey) -> bool {
-    let may_be_deleted = match find_peer_names(state, peer) {
-        Some(names) => names.handle.is_empty(),
-        None => {
-            let conversation = ConversationKey::from_pair(sender, peer);
-            state.messaging.peer_names.contains_key(&peer)
-                || state.messaging.inboxes.get_row(sender, conversation).is_none()
-        }
-    };
-    may_be_deleted && !is_blocked_between(state, sender, peer)
+    find_peer_names(state, peer).is_none_or(|names| names.handle.is_empty())
+        && !is_blocked_between(state, sender, peer)
 }
 
 /// A message needs a recipient that has no block with its sender. In a group, one such member is

@@ -1,6 +1,7 @@
 //! Conversations that an account joins during or after its deletion.
 
 use zimra_protocol::api::AccountRequest;
+use zimra_social::messaging::OpenDirect;
 
 use super::*;
 use crate::testing::NetworkFaults;
@@ -105,13 +106,50 @@ fn message_is_refused_once_its_sender_has_seen_the_deletion_of_the_peer() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted account accepted a message")]
-fn message_is_refused_before_its_cell_learns_of_the_deletion() {
+fn deletion_is_acknowledged_only_after_the_cell_of_a_peer_learns_of_the_deletion() {
+    // After the longer outage, the notice is in the backlog.
+    for outage_duration in [Duration::ZERO, 30 * DELIVERY_TIME] {
+        let cluster = create_cluster();
+        let (sender, deleted, direct) = create_far_pair(&cluster);
+        sender.set_cell_reachable(false);
+        assert_eq!(deleted.delete_account(PASSWORD), Err(ErrorCode::OutcomeUnknown));
+        cluster.advance_time(outage_duration);
+        cluster.move_lease(deleted.key.cell);
+        assert_eq!(deleted.delete_account(PASSWORD), Err(ErrorCode::OutcomeUnknown));
+        sender.set_cell_reachable(true);
+        deleted.delete_account(PASSWORD).unwrap();
+        assert_eq!(sender.send_text(direct, "text").map(drop), Err(ErrorCode::Blocked));
+    }
+}
+
+#[test]
+fn message_is_not_accepted_while_the_cell_of_a_deleted_peer_is_unreachable() {
     let cluster = create_cluster();
     let (sender, deleted, direct) = create_far_pair(&cluster);
-    deleted.set_cell_reachable(false);
     deleted.delete_account(PASSWORD).unwrap();
-    assert!(sender.send_text(direct, "text").is_err(), "the deleted account accepted a message");
+    deleted.set_cell_reachable(false);
+    assert_eq!(sender.send_text(direct, "text").map(drop), Err(ErrorCode::Unavailable));
+    deleted.set_cell_reachable(true);
+    cluster.advance_time(2 * DELIVERY_TIME);
+    assert_eq!(sender.send_text(direct, "text").map(drop), Err(ErrorCode::Blocked));
+}
+
+#[test]
+fn message_is_refused_in_a_conversation_that_the_cell_of_the_deleted_peer_lacks() {
+    let errors = [(LAGOS, DHAKA), (DHAKA, LAGOS)].map(|(home, deleted_home)| {
+        let cluster = create_cluster();
+        let sender = TestUser::sign_up(&cluster, "amara", home);
+        let deleted = TestUser::sign_up(&cluster, "bashir", deleted_home);
+        let (holder, now) = (cluster.get_holder(sender.key.cell), cluster.get_time().wall);
+        let command = OpenDirect { index: sender.key.index, peer: deleted.key, now };
+        sender.drop_notices(DELIVERY_TIME / 10, || {
+            cluster.block_on(holder.propose_command(sender.key.cell, command))
+        });
+        deleted.delete_account(PASSWORD).unwrap();
+        let direct = ConversationKey::from_pair(sender.key, deleted.key);
+        sender.send_text(holder.shared.cipher.encrypt_conversation(direct), "text").err()
+    });
+    assert_eq!(errors, [Some(ErrorCode::Blocked); 2]);
 }
 
 #[test]

@@ -200,7 +200,7 @@ fn erasure_without_progress_is_reported_until_it_continues() {
         metrics.into_iter().find(|(name, _)| *name == "stalled_account_erasures").map(|it| it.1)
     };
     peer.set_cell_reachable(false);
-    user.delete_account(PASSWORD).unwrap();
+    assert_eq!(user.delete_account(PASSWORD), Err(ErrorCode::OutcomeUnknown));
     cluster.advance_time(Duration::from_secs(10));
     assert_eq!(count_stalls(), Some(0));
     cluster.advance_time(Duration::from_secs(30));
