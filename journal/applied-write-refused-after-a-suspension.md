@@ -10,8 +10,7 @@ Deciding by that state would be wrong for one of the two histories.
 **Fix.** The command of a deletion, revocation or direct conversation appends its key to a fourth [stream of results](stored-results.md), also if it has no effect. Only a copy that a suspension
 has refused searches that stream, so these writes need the archive no more than before.
 
-A read position is looked up among the account's last 4, which is what 0.4.0 promises for its key. The suspension stores no refusal of those, so later positions do not change the answer.
-The repeat of an older one, or of a write that 0.4.0 applied, still gets 403. A record for each read position was not built: it is the most frequent write after sends.
+Read positions [followed later](old-read-position-refused-after-a-suspension.md). The repeat of a write that 0.4.0 applied still gets 403.
 
 **Tests.** `applied_deletion_that_was_repeated_during_a_suspension_succeeds_after_it` and `reinstatement_distinguishes_applied_and_refused_writes_with_equal_effects` failed before.
 `deletion_and_revocation_with_text_keys_need_no_archive` guards the availability.

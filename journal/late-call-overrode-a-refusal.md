@@ -13,10 +13,11 @@ history9-2. Found by a model tester of request histories, on real processes, wit
 | Every write | The refusal is not final while a handler of the same key runs, such as a follow that waits for its author's cell. The repeat gets `outcome_unknown` until then. |
 | Addition, group message | The command checks the blocks that the group's cell has. For the others, that cell asks the caller's when the call arrives. |
 
-**What remains.** For a group in a third cell, a block can be acknowledged between that answer and the commit. The call's deadline bounds the time to the proposal at 1.8 s, which is within the 10 s that
-another account's write may take to appear. To exclude it, every block would have to wait for the cells of both accounts' groups, so that was not built.
+**A race that breaks no promise.** For a group in a third cell, a block can be acknowledged between that answer and the commit. The caller's cell commits a block before its acknowledgement, so that request
+began earlier, and the two are concurrent. The result is that of the request followed by the block, which removes no member or message. Only its visibility is later, which the guarantees allow for another
+account's write and for one without an answer. `addition_that_a_third_cell_is_committing_precedes_a_concurrent_block` reproduces the race, and shows that neither a repeat nor a later request passes the block.
 
-**Tests.** All six of `messaging/tests/late_calls.rs` failed before.
+**Tests.** The six that this fix added in `messaging/tests/late_calls.rs` failed before.
 
 **Cost.** A final refusal takes up to two commits and a token of the rate limit. An addition takes one more round trip if neither account lives in the group's cell. So does a message from another cell if no other
 unblocked member lives in the group's cell. Each write with a key has an entry of a hash table while it runs. None of this was measured.

@@ -112,7 +112,7 @@ impl Service {
         self.propose_with_query(request.owner.cell, query, command).await.map(drop)
     }
 
-    /// Returns whether `request`, a deletion, revocation or direct conversation, was accepted.
+    /// Returns whether `request` is among the [`ResultKind::Successes`].
     pub(crate) async fn has_success(
         &self,
         request: WriteRequest<'_, impl Serialize>,

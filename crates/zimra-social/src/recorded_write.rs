@@ -88,7 +88,11 @@ fn apply_once(
     }
     let keeps_success = matches!(
         command,
-        Command::Messaging(messaging::Command::OpenDirect(_) | messaging::Command::EraseMessage(_))
+        Command::Messaging(
+            messaging::Command::OpenDirect(_)
+                | messaging::Command::EraseMessage(_)
+                | messaging::Command::MarkRead(_)
+        )
     );
     let outcome = state.dispatch_command(command, effects);
     let result = match &outcome {

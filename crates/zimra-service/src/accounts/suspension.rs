@@ -7,7 +7,7 @@
 //! That first copy may also still be in flight. So the refusal is final only once no handler of the
 //! write is running, and once each cell that a call of it may yet reach has stored the refusal too.
 
-use zimra_protocol::api::{AccountRequest, ConversationRequest, Operation, PostRequest, Request};
+use zimra_protocol::api::{AccountRequest, Operation, PostRequest, Request};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::{AccountLimit, RequireUnsuspended};
@@ -57,14 +57,6 @@ pub(crate) async fn check_suspension(
     }
     while find_error() == Some(ErrorCode::Suspended) {
         take_account_token(service, account, AccountLimit::Writes)?;
-        // Later read positions displace the key of an accepted one, and a stored refusal would outlast it.
-        if matches!(
-            request.operation,
-            Operation::Conversation(ConversationRequest::MarkRead { .. })
-        ) && settle_write(service, account, key, request).await == Ok(true)
-        {
-            return Err(ErrorCode::Suspended.into());
-        }
         let command = RequireUnsuspended(account.index);
         let result = service.propose_with_query(account.cell, Some(query.clone()), command).await;
         result.map_err(|it| if it.code == ErrorCode::Suspended { it.code.into() } else { it })?;

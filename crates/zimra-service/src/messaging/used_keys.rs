@@ -11,7 +11,7 @@ use super::deletions::SettleDeletion;
 use super::groups::{CommitChange, SettleChange};
 use super::messages::{SettleMessage, StoreMessage};
 use crate::Service;
-use crate::results::KeyScope;
+use crate::results::{KeyScope, WriteRequest};
 use crate::validation::check_text;
 
 /// Returns whether the target of `request` has accepted a write of `caller` with `key`. If not, and
@@ -54,12 +54,15 @@ pub(crate) async fn settle_write(
         }
         ConversationRequest::MarkRead { conversation_id, sequence } => {
             let write = WriteFingerprint::new(key, &decrypt_id(conversation_id)?, &sequence);
-            Ok(service
+            // Earlier versions stored no success of a read position.
+            let is_recent = service
                 .host
                 .read_cell(caller.cell)?
                 .messaging
                 .inboxes
-                .has_recent_read(caller, write))
+                .has_recent_read(caller, write);
+            Ok(is_recent
+                || service.has_success(WriteRequest::new(caller, Some((key, write)))).await?)
         }
         CreateConversation { ref member_ids, ref title } => {
             if let (&[peer], None) = (&*normalize_members(service, caller, member_ids)?, title) {

@@ -25,8 +25,8 @@ pub enum ResultKind {
     Refusals = 4,
     /// The account's requests that its suspension refused.
     Suspensions = 5,
-    /// The accepted deletions, revocations and direct conversations. Those are safe to repeat, so only
-    /// a copy that a suspension has refused searches for one.
+    /// The accepted deletions, revocations, read positions and direct conversations. Those are safe to
+    /// repeat, so only a copy that a suspension has refused searches for one.
     Successes = 7,
 }
 

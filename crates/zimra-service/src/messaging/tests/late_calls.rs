@@ -99,22 +99,80 @@ fn old_change_to_a_group_that_is_repeated_during_a_suspension_succeeds_after_it(
 }
 
 #[test]
+fn old_read_position_that_is_repeated_during_a_suspension_succeeds_after_it() {
+    let cluster = create_cluster();
+    let (peer, reader, conversation_id) = create_far_pair(&cluster);
+    let requests = [(); 8].map(|()| {
+        let sequence = peer.send_text(conversation_id, "text").unwrap().sequence;
+        reader.build_request(ConversationRequest::MarkRead { conversation_id, sequence })
+    });
+    requests.iter().for_each(|request| assert_eq!(get_error_code(&cluster, request), None));
+    reader.archive_results();
+    assert_eq!(repeat_across_suspension(reader, &requests[0]), None);
+}
+
+#[test]
+fn refused_send_stays_refused_across_a_suspension() {
+    let cluster = create_cluster();
+    let (blocker, sender, conversation_id) = create_far_pair(&cluster);
+    let request = sender.build_send(conversation_id, "refused");
+    blocker.set_blocked(sender, true);
+    assert_eq!(get_error_code(&cluster, &request), Some(ErrorCode::Blocked));
+    blocker.set_blocked(sender, false);
+    assert_eq!(repeat_across_suspension(sender, &request), Some(ErrorCode::Suspended));
+    assert_eq!(blocker.list_history(conversation_id), []);
+}
+
+fn build_addition(admin: TestUser, conversation_id: ConversationId, member: TestUser) -> Request {
+    let (account_id, role) = (member.id, Some(zimra_protocol::api::Role::Admin));
+    admin.build_request(ConversationRequest::AddMember { conversation_id, account_id, role })
+}
+
+/// Returns a creator in `group_home`, an admin in Dhaka, a non-member in Lagos, and the group.
+fn create_group_with_far_admin(
+    cluster: &TestCluster,
+    group_home: (f64, f64),
+) -> ([TestUser<'_>; 3], ConversationId) {
+    let users @ [creator, admin, _] = [("amara", group_home), ("bashir", DHAKA), ("chidi", LAGOS)]
+        .map(|(handle, home)| TestUser::sign_up(cluster, handle, home));
+    let conversation_id = creator.create_conversation(&[], Some("Group")).unwrap();
+    cluster.execute_request(&build_addition(creator, conversation_id, admin)).unwrap();
+    (users, conversation_id)
+}
+
+#[test]
 fn late_call_adds_no_member_after_a_block() {
     let member_counts = [LIMA, LAGOS].map(|group_home| {
         let cluster = create_cluster();
-        let [creator, adder, blocker] =
-            [("amara", group_home), ("bashir", DHAKA), ("chidi", LAGOS)]
-                .map(|(handle, home)| TestUser::sign_up(&cluster, handle, home));
-        let conversation_id = creator.create_conversation(&[], Some("Group")).unwrap();
-        let role = Some(zimra_protocol::api::Role::Admin);
-        let build_addition =
-            |account_id| ConversationRequest::AddMember { conversation_id, account_id, role };
-        creator.execute(build_addition(adder.id)).unwrap();
-        let request = adder.build_request(build_addition(blocker.id));
+        let ([creator, adder, blocker], conversation_id) =
+            create_group_with_far_admin(&cluster, group_home);
+        let request = build_addition(adder, conversation_id, blocker);
         execute_late(&cluster, &request, || blocker.set_blocked(adder, true));
         creator.get_conversation(conversation_id).unwrap().members.unwrap().len()
     });
     assert_eq!(member_counts, [2, 2]);
+}
+
+#[test]
+fn addition_that_a_third_cell_is_committing_precedes_a_concurrent_block() {
+    let cluster = create_cluster();
+    let ([creator, adder, blocker], conversation_id) = create_group_with_far_admin(&cluster, LIMA);
+    cluster.advance_time(10 * DELIVERY_TIME);
+    cluster.set_commit_rate(creator.key.cell, 200);
+    let request = build_addition(adder, conversation_id, blocker);
+    let mut addition = Box::pin(cluster.send_request(&request));
+    assert!(addition.as_mut().now_or_never().is_none());
+    cluster.advance_time(4 * crate::testing::LINK_DELAY);
+    blocker.set_blocked(adder, true);
+    assert!(addition.as_mut().now_or_never().is_none());
+    assert_eq!(cluster.block_on(addition), Ok(Response::Done));
+
+    cluster.set_commit_rate(creator.key.cell, 1_000_000);
+    let account_id = blocker.id;
+    blocker.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+    let requests = [request.clone(), build_addition(adder, conversation_id, blocker)];
+    assert_eq!(requests.map(|it| get_error_code(&cluster, &it)), [None, Some(ErrorCode::Blocked)]);
+    assert_eq!(creator.get_conversation(conversation_id).unwrap().members.unwrap().len(), 2);
 }
 
 #[test]
