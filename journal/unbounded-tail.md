@@ -13,7 +13,7 @@ although the archive's disks are full, was then refused after about 100 MB, so t
 
 The first check is in `append_record`, not in the core's `has_write_capacity`. That sees only the clients of the cell itself, so senders in other cells
 could still fill a conversation's tail. It would also refuse sign-outs, blocks and deletions as early as posts, and for all partitions of the cell.
-The links of replies, event positions and group changes that come from other cells are not refused, so those small records can still accumulate while two holders are down.
+Replies and group changes from other cells were [refused only later](remote-writes-grew-a-full-tail.md).
 
 In a run of 330 s with the same load, at most 12 MiB were unarchived. Memory rose to about 2.2 GiB and stayed there, which matches 32 post caches of 64 MiB.
 
@@ -21,3 +21,13 @@ In a run of 330 s with the same load, at most 12 MiB were unarchived. Memory ros
 the client as `outcome_unknown`, like every retry signal from inside a write's handler.
 
 **Tests.** `large_tail_is_archived_across_handoffs` and `full_tail_refuses_messages_and_then_all_writes_until_it_is_archived` fail without the fix.
+
+## Open: events from other cells
+
+200 messages in two conversations of another cell added 691 bytes of event positions to a member's full tail. `events_from_another_cell_do_not_grow_a_full_tail` is expected to fail.
+
+**Failed attempt.** The receiver of the outbox refused notices with recipients while the tail was full. That test then passed. But in the service's test cluster, 30 s after a deletion,
+the member's conversation list still had the deleted text, and lacked a newer message. That wrong answer is worse than the growth, so the change was dropped.
+
+The order of any number of events does not fit in bounded memory. So a bound needs one of: holding back notices, as above; discarding events that a cursor must resume from;
+archiving on one holder, which one bad disk then loses; or refusing all sends to every conversation that has a member in that partition. The last three were not built.

@@ -69,10 +69,11 @@ impl WorkerReply {
 impl CellCall {
     /// Returns whether this is a read that can precede a write, and has no effect.
     pub fn is_preliminary_read(&self) -> bool {
-        use publishing::CellCall::{FetchPosts, PrepareFollow, ReadHead};
+        use publishing::CellCall::{FetchParent, FetchPosts, PrepareFollow, ReadHead};
         matches!(
             self,
-            Self::Publishing(FetchPosts(_) | PrepareFollow(_) | ReadHead(_)) | Self::Archive(_)
+            Self::Publishing(FetchPosts(_) | FetchParent(_) | PrepareFollow(_) | ReadHead(_))
+                | Self::Archive(_)
         )
     }
 
@@ -93,7 +94,9 @@ impl CellCall {
             Self::Messaging(
                 messaging::CellCall::ReadPages(_) | messaging::CellCall::EraseSender(_),
             )
-            | Self::Publishing(publishing::CellCall::FetchPosts(_)) => ARCHIVE_ROUND_TRIP,
+            | Self::Publishing(
+                publishing::CellCall::FetchPosts(_) | publishing::CellCall::FetchParent(_),
+            ) => ARCHIVE_ROUND_TRIP,
             _ => Duration::ZERO,
         }
     }

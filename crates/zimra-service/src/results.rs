@@ -87,8 +87,7 @@ impl Service {
         request: WriteRequest<'_, impl Serialize>,
         command: C,
     ) -> Result<C::Output, Error> {
-        let query = request.to_query(self, ResultKind::Refusals);
-        let outcome = self.propose_with_query(request.owner.cell, query, command).await?;
+        let outcome = self.propose_request(request, ResultKind::Refusals, command).await?;
         require_output(C::extract_output(outcome))
     }
 
@@ -98,8 +97,7 @@ impl Service {
         request: WriteRequest<'_, impl Serialize>,
         command: impl TypedRequest<Command, Outcome, Output = ()>,
     ) -> Result<(), Error> {
-        let query = request.to_query(self, ResultKind::Changes);
-        self.propose_with_query(request.owner.cell, query, command).await.map(drop)
+        self.propose_request(request, ResultKind::Changes, command).await.map(drop)
     }
 
     /// Proposes a `command` that is safe to repeat, and stores its result for [`Self::has_success`].
@@ -108,8 +106,7 @@ impl Service {
         request: WriteRequest<'_, impl Serialize>,
         command: impl Into<Command>,
     ) -> Result<(), Error> {
-        let query = request.to_query(self, ResultKind::Successes);
-        self.propose_with_query(request.owner.cell, query, command).await.map(drop)
+        self.propose_request(request, ResultKind::Successes, command).await.map(drop)
     }
 
     /// Returns whether `request` is among the [`ResultKind::Successes`].
@@ -122,6 +119,19 @@ impl Service {
         };
         self.search_result(&mut query).await?;
         Ok(query.get_search_result() == Some(&WriteResult::Accepted))
+    }
+
+    async fn propose_request(
+        &self,
+        request: WriteRequest<'_, impl Serialize>,
+        kind: ResultKind,
+        command: impl Into<Command>,
+    ) -> Result<Outcome, Error> {
+        // The partition of the sender was checked when the request arrived.
+        if request.owner != request.sender {
+            crate::archive::check_write_capacity(self, request.owner)?;
+        }
+        self.propose_with_query(request.owner.cell, request.to_query(self, kind), command).await
     }
 
     pub(crate) async fn propose_with_query(

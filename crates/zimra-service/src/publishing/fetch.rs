@@ -36,6 +36,18 @@ pub struct FetchedPost {
     pub(super) head: AuthorHead,
 }
 
+/// Reads the post of the called cell that a new reply answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchParent(pub(super) PostKey);
+
+/// The result of [`FetchParent`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchedParent {
+    pub(super) post: FetchedPost,
+    /// An error if the post's cell takes no further link.
+    pub(super) capacity: Result<(), Error>,
+}
+
 /// A fetch in flight, and the index of one post in its result.
 pub(super) type SharedFetch = (Shared<oneshot::Receiver<Result<Rc<[FetchedPost]>, Error>>>, usize);
 
@@ -103,6 +115,15 @@ pub(super) async fn read_local_posts(
     Ok(posts)
 }
 
+pub(super) async fn read_local_parent(
+    service: &Service,
+    key: PostKey,
+) -> Result<FetchedParent, Error> {
+    let capacity = crate::archive::check_write_capacity(service, key.author);
+    let post = read_local_posts(service, key.author.cell, &[key]).await?.pop();
+    Ok(FetchedParent { post: post.ok_or(ErrorCode::Internal)?, capacity })
+}
+
 fn merge_into_ranges(
     posts: impl Iterator<Item = PostKey>,
 ) -> Vec<(StreamKey, std::ops::RangeInclusive<u64>)> {
@@ -133,6 +154,18 @@ pub(super) async fn fetch_posts(
     let keys = Vec::from_iter(keys);
     crate::archive::prefetch_ranges(service, merge_into_ranges(keys.iter().copied()));
     service.call_cells(keys.into_iter().map(|key| (key.author.cell, key)), FetchPosts).await
+}
+
+/// Like [`fetch_posts`] and [`commit_heads`], for the parent of a new reply by `author`.
+pub(super) async fn fetch_parent(
+    service: &Service,
+    author: AccountKey,
+    key: PostKey,
+) -> Result<FetchedParent, Error> {
+    crate::archive::prefetch_ranges(service, merge_into_ranges([key].into_iter()));
+    let parent = service.call_monitored_cell(key.author.cell, FetchParent(key)).await?;
+    commit_heads(service, author, [(key.author, &parent.post.head)]).await?;
+    Ok(parent)
 }
 
 /// Returns `versions` in order, each at that revision or a later one, and caches them.

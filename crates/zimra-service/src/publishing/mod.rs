@@ -37,7 +37,7 @@ pub(crate) use bodies::Bodies as Attachment;
 use cache::PostCache;
 pub(crate) use feed::{prefetch_reader, try_handle_request};
 pub(crate) use fetch::commit_heads;
-use fetch::{CommitHeads, FetchPosts, FetchedPost, SharedFetch};
+use fetch::{CommitHeads, FetchParent, FetchPosts, FetchedParent, FetchedPost, SharedFetch};
 use lists::{PostPage, ReadPostPage};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
@@ -153,6 +153,7 @@ define_requests! {
         CommitHeads -> (),
         StorePost -> Response,
         PrepareFollow -> (AuthorHead, Option<Box<CommitNotice>>),
+        FetchParent -> FetchedParent,
     }
 }
 
@@ -164,6 +165,9 @@ pub(crate) async fn handle_cell_call(
     match call {
         CellCall::FetchPosts(FetchPosts(keys)) => {
             fetch::read_local_posts(service, cell, keys).await.map(CellReply::FetchPosts)
+        }
+        CellCall::FetchParent(FetchParent(key)) => {
+            fetch::read_local_parent(service, *key).await.map(CellReply::FetchParent)
         }
         CellCall::ReadHead(ReadHead(author)) => {
             lists::read_head(service, *author).map(CellReply::ReadHead)

@@ -12,7 +12,7 @@ use zimra_social::publishing::{
 };
 use zimra_social::streams::{Record, StreamKey};
 
-use super::fetch::{commit_heads, encode_post, fetch_posts, list_heads};
+use super::fetch::{commit_heads, encode_post, fetch_parent, fetch_posts, list_heads};
 use super::{cache_posts, notices, warming};
 use crate::Service;
 use crate::outbox::check_backlog;
@@ -81,9 +81,14 @@ async fn create_reply(
 ) -> Result<Response, Error> {
     let author = record.sender;
     let lookup = service.look_up_key(StreamKey::Posts(author), &record);
-    let (parent_body, lookup) = try_join(find_post(service, author, parent), lookup).await?;
+    let (parent, lookup) = try_join(fetch_parent(service, author, parent), lookup).await?;
+    // A repeat adds no link, and its sender may need it to settle an unknown outcome.
+    if let KeyLookup::AbsentThrough(_) = lookup {
+        parent.capacity?;
+    }
     let record = Record { created_at: service.host.get_time().wall, ..record };
-    let call = StorePost { record, is_parent_missing: parent_body.is_none(), lookup: Some(lookup) };
+    let call =
+        StorePost { record, is_parent_missing: parent.post.body.is_none(), lookup: Some(lookup) };
     service.call_cell(author.cell, call).await
 }
 

@@ -8,6 +8,17 @@ use crate::archive::capacity::{APPEND_LIMIT_BYTES, WRITE_LIMIT_BYTES};
 const MIB: usize = 1024 * 1024;
 
 impl Chat<'_> {
+    /// Fills the tail while no holder is reachable, and asserts that `action` adds nothing to it.
+    fn run_with_full_tail<T>(&self, action: impl FnOnce() -> T) -> T {
+        self.set_reachable_holders(&[]);
+        self.import_posts(WRITE_LIMIT_BYTES);
+        let tail_bytes = self.get_partition().tail_bytes;
+        let result = action();
+        self.cluster.advance_time(Duration::from_secs(2));
+        assert_eq!(self.get_partition().tail_bytes, tail_bytes, "the tail grows");
+        result
+    }
+
     /// Adds accounts whose posts have `size_bytes` to the partition.
     fn import_posts(&self, size_bytes: usize) {
         let cell = self.user.key.cell;
@@ -38,9 +49,7 @@ fn full_tail_refuses_messages_and_then_all_writes_until_it_is_archived() {
     let cluster = create_slow_cluster();
     let chat = Chat::new(&cluster);
     let remote_user = TestUser::sign_up(&cluster, "carol", DHAKA);
-    let (member_ids, title) = (vec![remote_user.id], Some("Group".into()));
-    let group = chat.user.execute(ConversationRequest::CreateConversation { member_ids, title });
-    let Ok(Response::Conversation(group)) = group else { panic!("expected a conversation") };
+    let conversation_id = create_group(&chat.user, &remote_user);
     let stored_sends = ["first", "second"].map(|text| chat.build_send(text));
     for request in &stored_sends {
         chat.send_request(request).unwrap();
@@ -51,7 +60,7 @@ fn full_tail_refuses_messages_and_then_all_writes_until_it_is_archived() {
     assert_eq!(chat.send_request(&request), Err(ErrorCode::Overloaded));
     assert_ne!(cluster.execute_request(&request).unwrap_err().retry_after_ms, 0);
     chat.send_request(&stored_sends[1]).unwrap();
-    let remote_chat = Chat { user: remote_user, conversation_id: group.conversation_id, ..chat };
+    let remote_chat = Chat { user: remote_user, conversation_id, ..chat };
     assert_eq!(chat.send_request(&remote_chat.build_send("text")), Err(ErrorCode::Overloaded));
     chat.delete_message(1).unwrap();
 
@@ -65,7 +74,6 @@ fn full_tail_refuses_messages_and_then_all_writes_until_it_is_archived() {
 }
 
 #[test]
-#[should_panic(expected = "the tail grows")]
 fn replies_from_another_cell_do_not_grow_a_full_tail() {
     let cluster = create_slow_cluster();
     let chat = Chat::new(&cluster);
@@ -74,10 +82,57 @@ fn replies_from_another_cell_do_not_grow_a_full_tail() {
     let Ok(Response::Post(post, _)) = chat.user.execute(build_post(None)) else {
         panic!("expected a post")
     };
-    chat.set_reachable_holders(&[]);
-    chat.import_posts(WRITE_LIMIT_BYTES);
-    let tail_bytes = chat.get_partition().tail_bytes;
-    _ = remote_user.execute(build_post(Some(post.decode().unwrap().post_id)));
+    let [stored, new] = [(); 2]
+        .map(|()| remote_user.build_request(build_post(Some(post.decode().unwrap().post_id))));
+    cluster.execute_request(&stored).unwrap();
+    let result = chat.run_with_full_tail(|| {
+        cluster.execute_request(&stored).unwrap();
+        cluster.execute_request(&new)
+    });
+    assert_eq!(result.unwrap_err().code, ErrorCode::Overloaded);
+    chat.set_reachable_holders(&[0, 1]);
+    cluster.advance_time(Duration::from_secs(60));
+    cluster.execute_request(&new).unwrap();
+}
+
+#[test]
+fn writes_of_a_member_in_another_cell_do_not_grow_a_full_tail() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    let remote_user = TestUser::sign_up(&cluster, "carol", DHAKA);
+    let conversation_id = create_group(&chat.user, &remote_user);
     cluster.advance_time(Duration::from_secs(2));
-    assert_eq!(chat.get_partition().tail_bytes, tail_bytes, "the tail grows");
+    // The cell would store the refusal of the first, and a record of the second.
+    let requests = [
+        ConversationRequest::DeleteMessage { conversation_id, sequence: 100 },
+        ConversationRequest::RemoveMember { conversation_id, account_id: remote_user.id },
+    ];
+    let errors = chat.run_with_full_tail(|| requests.map(|it| remote_user.execute(it).err()));
+    assert_eq!(errors, [Some(ErrorCode::Overloaded); 2]);
+}
+
+/// See journal/unbounded-tail.md.
+#[test]
+#[should_panic(expected = "the tail grows")]
+fn events_from_another_cell_do_not_grow_a_full_tail() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    let remote_user = TestUser::sign_up(&cluster, "carol", DHAKA);
+    let groups = [(); 2].map(|()| create_group(&remote_user, &chat.user));
+    chat.run_with_full_tail(|| {
+        for conversation_id in groups.into_iter().cycle().take(200) {
+            let text = "text".into();
+            remote_user
+                .execute(ConversationRequest::SendMessage { conversation_id, text })
+                .unwrap();
+            cluster.advance_time(Duration::from_millis(100));
+        }
+    });
+}
+
+fn create_group(creator: &TestUser, member: &TestUser) -> ConversationId {
+    let (member_ids, title) = (vec![member.id], Some("Group".into()));
+    let group = creator.execute(ConversationRequest::CreateConversation { member_ids, title });
+    let Ok(Response::Conversation(group)) = group else { panic!("expected a conversation") };
+    group.conversation_id
 }
