@@ -3,14 +3,17 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 
 use crate::parse_errors::add_problem_document;
 
 const DISCARD_BUFFER_BYTES: usize = 16 * 1024;
+/// The input of one poll of an HTTP/2 connection. hyper decodes all available frames before it accepts
+/// a request, and accepts all before it yields, so this bounds the requests that wait.
+pub(crate) const READ_BUDGET_BYTES: usize = 16 * 1024;
 
 /// What a connection's task and its stream, which hyper owns, tell each other.
 #[derive(Default)]
@@ -19,6 +22,8 @@ pub(crate) struct StreamState {
     pub(crate) has_output: AtomicBool,
     /// Whether the response is an event stream, which ends when the client's input does.
     pub(crate) is_event_stream: AtomicBool,
+    /// What remains of [`READ_BUDGET_BYTES`] in the current poll.
+    pub(crate) read_budget_bytes: AtomicUsize,
 }
 
 pub(crate) struct ClientStream<S> {
@@ -28,12 +33,14 @@ pub(crate) struct ClientStream<S> {
     /// The unsent rest of the response that replaces hyper's own error.
     unsent_problem: Vec<u8>,
     is_output_closed: bool,
+    /// Known from the first output. In HTTP/2 that is a SETTINGS frame, before any request is read.
+    is_http2: Option<bool>,
 }
 
 impl<S: AsyncRead> ClientStream<S> {
     pub(crate) fn new(stream: S, state: Arc<StreamState>) -> Self {
         let stream = BufReader::with_capacity(1, stream);
-        Self { stream, state, unsent_problem: Vec::new(), is_output_closed: false }
+        Self { stream, state, unsent_problem: Vec::new(), is_output_closed: false, is_http2: None }
     }
 }
 
@@ -43,7 +50,19 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        if self.is_http2 != Some(true) {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        let budget_bytes = self.state.read_budget_bytes.load(Ordering::Relaxed);
+        if budget_bytes == 0 {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let Self { stream, state, .. } = &mut *self;
+        let mut stream = stream.take(budget_bytes as u64);
+        let result = Pin::new(&mut stream).poll_read(context, buffer);
+        state.read_budget_bytes.store(stream.limit() as usize, Ordering::Relaxed);
+        result
     }
 }
 
@@ -62,6 +81,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.state.has_output.store(true, Ordering::Relaxed);
+        self.is_http2 = self.is_http2.or_else(|| Some(*buffers.first()?.first()? == 0));
         if let Some(output) = buffers.first()
             && let Some(response) = add_problem_document(output)
         {

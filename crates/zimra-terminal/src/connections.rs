@@ -2,12 +2,13 @@
 //!
 //! A connection is idle while it has no request or response in progress, with any version of HTTP.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::Router;
@@ -30,7 +31,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time;
 use tokio_rustls::TlsAcceptor;
 
-use crate::client_stream::{ClientStream, StreamState};
+use crate::client_stream::{ClientStream, READ_BUDGET_BYTES, StreamState};
 use crate::parse_errors::{MAX_DECODED_HEADER_BYTES, check_header_size};
 
 /// How long a connection may be idle, and how long the remote end may take no data.
@@ -39,6 +40,8 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The unsent output that hyper keeps for a response, and that the kernel keeps for a socket.
 const MAX_BUFFERED_BYTES: usize = 64 * 1024;
+/// RFC 9113, 6.4.
+const RESET_FRAME_BYTES: usize = 13;
 /// Keeps a persistent failure of `accept` from occupying a core.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -98,6 +101,8 @@ impl Connections {
         builder.http1().max_buf_size(MAX_BUFFERED_BYTES).half_close(true);
         builder.http2().max_send_buf_size(MAX_BUFFERED_BYTES);
         builder.http2().max_header_list_size(MAX_DECODED_HEADER_BYTES);
+        // hyper closes a connection above this limit, which the input of one poll cannot exceed.
+        builder.http2().max_pending_accept_reset_streams(READ_BUDGET_BYTES / RESET_FRAME_BYTES);
         Arc::new(Self {
             router: TowerToHyperService::new(router.layer(map_request(check_header_size))),
             builder,
@@ -183,6 +188,10 @@ impl Connections {
         });
         let stream = TokioIo::new(ClientStream::new(stream, state.clone()));
         let mut connection = pin!(self.builder.serve_connection(stream, service));
+        let poll_connection = |connection: Pin<&mut _>, context: &mut Context<'_>| {
+            state.read_budget_bytes.store(READ_BUDGET_BYTES, Ordering::Relaxed);
+            Future::poll(connection, context)
+        };
         let expiry = async {
             loop {
                 _ = count_receiver.wait_for(|count| *count == 0).await;
@@ -195,7 +204,9 @@ impl Connections {
         };
         let is_evicted = tokio::select! {
             biased;
-            result = connection.as_mut() => return result.map_err(io::Error::other),
+            result = poll_fn(|context| poll_connection(connection.as_mut(), context)) => {
+                return result.map_err(io::Error::other);
+            }
             is_evicted = expiry => is_evicted,
         };
         connection.as_mut().graceful_shutdown();
@@ -214,7 +225,7 @@ impl Connections {
                 tokio::select! {
                     // Polling the connection first sets `has_output` again if a write is blocked.
                     biased;
-                    _ = connection => {}
+                    _ = poll_fn(|context| poll_connection(connection.as_mut(), context)) => {}
                     () = end_of_output => {}
                     () = self.eviction.notified() => {}
                 }
@@ -326,6 +337,32 @@ mod tests {
         let response = String::from_utf8_lossy(&response);
         assert!(!response.contains("payload"), "the request was served");
         assert!(response.contains("too_large"), "no problem document");
+    }
+
+    /// Returns an HTTP/2 frame. `head` is its type and flags.
+    fn encode_frame(head: [u8; 2], stream_id: u32, payload: &[u8]) -> Vec<u8> {
+        let length = (payload.len() as u32).to_be_bytes();
+        [&length[1..], &head, &stream_id.to_be_bytes(), payload].concat()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_of_cancelled_requests_fails_no_other_request_of_the_connection() {
+        let (preface, frame) = HTTP2_REQUEST.split_at(HTTP2_REQUEST.len() - 15);
+        let encode_request = |stream_id| encode_frame([1, 5], stream_id, &frame[9..]);
+        let encode_reset = |stream_id| encode_frame([3, 0], stream_id, &[0, 0, 0, 8]);
+        for reset_count in [21, 2000] {
+            let mut input = preface.to_vec();
+            for stream_id in (1..2 * reset_count).step_by(2) {
+                input.extend([encode_request(stream_id), encode_reset(stream_id)].concat());
+            }
+            input.extend(encode_request(2 * reset_count + 1));
+            let (mut client, _server) = connect_in_memory(&input).await;
+            let mut response = Vec::new();
+            client.read_to_end(&mut response).await.unwrap();
+            let expected = encode_frame([0, 1], 2 * reset_count + 1, b"payload");
+            let is_answered = response.windows(expected.len()).any(|it| it == expected);
+            assert!(is_answered, "no response after {reset_count} resets");
+        }
     }
 
     #[tokio::test]
