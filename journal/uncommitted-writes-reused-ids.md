@@ -8,18 +8,32 @@ In a directory shard, handles named accounts whose sign-up had failed.
 **Cause.** The recovery committed the survivor's whole log before it skipped the numbers. The other voters had replaced its last entries, and had given the same numbers to other writes.
 
 **Fix.** A replica that loses its leader records its first uncommitted entry of that term, if the other voters are a quorum without it and that leader. That is so for the leader itself, and for a learner.
-A forced recovery omits those entries, unless a leader has continued them.
+A forced recovery omitted those entries, unless a leader had continued them. It now [commits them under new ids](lone-learner-discards-writes.md).
 The first version missed a holder that hears its successor before it resigns, so the script of core9-7 still failed.
-A model tester then found a regression (state10-1): a learner won the recovery with entries that it went on to omit, although a surviving voter had them. Replicas now compare only what they would keep
+A model tester then found a regression (state10-1): a learner won the recovery with entries that it went on to omit, although a surviving voter had them. Those now stay in place
 (`recovery_keeps_the_last_write_of_a_voter_that_survives_with_a_learner`).
 
 **Failed attempt.** Omitting all uncommitted entries of a restarted survivor also fixed the open case below. But it lost the last acknowledged write in three tests, because a commit index reaches the disk only with the next entry.
-Skipping the numbers first was not tried: later entries would name the wrong records.
 
-**Cost.** One small log record at such a loss. A write that was in flight then is lost, even if a successor acknowledged its retry. A learner that survives alone loses the writes whose commit it had not yet heard of.
+**Cost.** One small log record at such a loss.
 
-**Open.** A holder that crashes after syncing entries, and before another voter receives them, records nothing. Its disk equals that of a holder that crashed after acknowledging them, so any rule either
-reuses ids or loses an acknowledged write that the survivor has. Telling them apart needs a second sync before each acknowledgement, which was not built.
-`recovery_omits_commands_that_a_crash_kept_from_the_other_voters` is expected to fail, and `recovery_keeps_the_last_write_of_a_restarted_voter` has the other history.
+**Tests.** `recovery_reuses_no_id_for_commands_that_a_cutoff_kept_from_the_other_voters` and `..._an_outbound_cutoff_...` failed without their parts of the fix.
 
-**Tests.** `recovery_omits_commands_that_a_cutoff_kept_from_the_other_voters` and `..._an_outbound_cutoff_...` failed without their parts of the fix.
+## After a crash
+
+A holder that crashes after syncing entries, and before another voter receives them, records nothing. Its disk equals that of a holder that crashed after acknowledging them, perhaps days
+before. So any rule either reuses an id or takes one from an acknowledged write. The same holds for a learner.
+
+**Fixed for accounts, handles and cells,** where a single entry acknowledges nothing to a user:
+
+- A recovery from a restarted replica omits an uncommitted `CreateAccount`. The sign-up's session is a later entry, whose record has the account's commit.
+  Without that, `lost_account_id_names_nobody_after_a_recovery_from_a_crashed_holder` got the profile of another person.
+- An uncommitted claim of a directory shard is provisional. It takes effect after the registration, unless that has found another owner
+  (`provisional_claim_takes_effect_unless_the_registration_finds_another_owner`). Its handle gets 503 until then.
+
+**Open for post ids and message numbers.** The two tests that match `that_a_crash_kept` are expected to fail, and `recovery_keeps_the_last_write_of_a_restarted_voter` has the other history.
+
+| Attempt | Result |
+|---|---|
+| New ids, as for marked entries | Not built. Every recovery from a restarted holder would renumber its last acknowledged write, to guard against a much rarer history. |
+| The holder writes a command to its own disk only after another voter has synced it | Built, in about 15 lines of `write_entries`, and not kept. Both expected failures passed, and so did the simulator's tests. But every write then takes two syncs in series, and five tests of the engine failed, among them the limits on a write's latency with a stalled follower and during a handoff. By reading, it also leaves the bug for a crashed learner, and for a holder that crashes during its transfer. |

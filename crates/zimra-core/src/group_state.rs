@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::prefetch::PrefetchBatch;
-use zimra_protocol::{GroupId, StateMachine};
+use zimra_protocol::{GroupId, RecoveryOrder, StateMachine};
 use zimra_social::{Applied, CellState, Command};
 
 use crate::directory::{DirectoryEntry, DirectoryState};
@@ -97,6 +97,15 @@ impl StateMachine for GroupState {
             Self::Cell(state) => state.streams.gaps.count_recoveries().into(),
             Self::Directory(state) => state.count_recoveries().into(),
         }
+    }
+
+    fn convert_uncertain_command(&self, command: &Bytes, order: RecoveryOrder) -> Option<Bytes> {
+        if matches!(self, Self::Directory(_)) {
+            return DirectoryState::encode_provisional_claim(command);
+        }
+        let is_kept = *command == ACTIVATE_COMMAND
+            || codec::decode(command).is_ok_and(|it: Command| it.is_kept_in_recovery(order));
+        is_kept.then(|| command.clone())
     }
 
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {

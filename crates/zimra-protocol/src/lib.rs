@@ -39,7 +39,7 @@ pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
 pub use public_ids::{AccountId, ConversationId, Cursor, ParseIdError, PostId, SessionId, Token};
 pub use scheduling::{JobPool, Priority, WorkClass};
-pub use state_machine::StateMachine;
+pub use state_machine::{RecoveryOrder, StateMachine};
 pub use time::{MonotonicTime, Now, Timestamp};
 
 /// The version of every wire message. Peers agree on it during the TLS handshake.

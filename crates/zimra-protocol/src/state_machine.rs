@@ -5,6 +5,15 @@ use bytes::Bytes;
 use crate::GroupId;
 use crate::codec::DecodeError;
 
+/// Where a forced recovery commits a command, relative to that of [`StateMachine::encode_data_loss`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecoveryOrder {
+    /// It gets the ids that it would have had without the recovery.
+    BeforeDataLoss,
+    /// It gets no id that a lost command had.
+    AfterDataLoss,
+}
+
 /// A deterministic state machine: equal commands in equal order give equal state on every replica.
 pub trait StateMachine: Send + 'static {
     /// The result of one command.
@@ -35,6 +44,12 @@ pub trait StateMachine: Send + 'static {
     /// them. A forced recovery commits one for each recovery of the group beyond that number.
     fn count_data_losses(&self) -> u64 {
         0
+    }
+
+    /// Returns what a forced recovery commits, in `order`, for a valid `command` that the lost voters
+    /// may have either committed or replaced.
+    fn convert_uncertain_command(&self, command: &Bytes, _order: RecoveryOrder) -> Option<Bytes> {
+        Some(command.clone())
     }
 
     /// Returns a checkpoint of the current state as lazily encoded chunks of about 64 KiB.

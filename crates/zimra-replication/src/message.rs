@@ -146,6 +146,8 @@ pub(crate) enum GroupMessage {
     TermRecorded {
         term: Term,
     },
+    /// Accompanies the grant of a forced vote: the last entry that the sender would commit in place.
+    UnmarkedPosition(Position),
 }
 
 /// The leader's commit state.

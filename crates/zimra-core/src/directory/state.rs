@@ -20,6 +20,10 @@ pub(crate) enum DirectoryKey {
     RecoveryCount,
     /// Exists, in the cell's shard, if a registration found recoveries of a cell that had no entry.
     LostCell(CellId),
+    /// A claim that other voters may have replaced before a forced recovery. It takes effect after the
+    /// registration, unless that has found another owner.
+    ProvisionalCell(CellId),
+    ProvisionalHandle(Box<str>),
 }
 
 impl DirectoryKey {
@@ -102,6 +106,19 @@ impl DirectoryState {
         )
     }
 
+    /// Returns the provisional form of `command`, unless it starts or ends a registration.
+    pub(crate) fn encode_provisional_claim(command: &[u8]) -> Option<Bytes> {
+        use DirectoryKey::{Cell, Handle, ProvisionalCell, ProvisionalHandle};
+        let (key, entry) = Self::decode_claim(command).ok()?;
+        let key = match key {
+            Cell(cell) | ProvisionalCell(cell) => ProvisionalCell(cell),
+            Handle(handle) | ProvisionalHandle(handle) => ProvisionalHandle(handle),
+            DirectoryKey::LostCell(_) => key,
+            _ => return None,
+        };
+        Some(Self::encode_claim(&key, entry))
+    }
+
     pub(crate) fn encode_claim(key: &DirectoryKey, entry: DirectoryEntry) -> Bytes {
         codec::encode(&(key, entry))
     }
@@ -128,7 +145,26 @@ impl DirectoryState {
         if matches!(entry, DirectoryEntry::RecoveryCount(count) if count > self.get_count(&key)) {
             self.entries.remove(&key);
         }
-        *self.entries.entry(key).or_insert(entry)
+        let entry = *self.entries.entry(key).or_insert(entry);
+        if entry == (DirectoryEntry::Registration { is_pending: false }) {
+            self.apply_provisional_claims();
+        }
+        entry
+    }
+
+    fn apply_provisional_claims(&mut self) {
+        let entries = self.entries.clone();
+        for (provisional_key, &entry) in entries.range(DirectoryKey::ProvisionalCell(CellId(0))..) {
+            let key = match provisional_key.clone() {
+                DirectoryKey::ProvisionalCell(cell) => DirectoryKey::Cell(cell),
+                DirectoryKey::ProvisionalHandle(handle) => DirectoryKey::Handle(handle),
+                _ => continue,
+            };
+            if !self.may_have_lost(&key) {
+                self.entries.remove(provisional_key);
+                self.entries.entry(key).or_insert(entry);
+            }
+        }
     }
 
     pub(crate) fn take_checkpoint(&self) -> impl Iterator<Item = Bytes> + Send + use<> {
@@ -171,6 +207,29 @@ mod tests {
         }
         let count_ranges = |cell| state.count_skipped_ranges(&DirectoryKey::Cell(CellId(cell)));
         assert_eq!([1, 2].map(count_ranges), [5, 1]);
+    }
+
+    #[test]
+    fn provisional_claim_takes_effect_unless_the_registration_finds_another_owner() {
+        let account = |index| DirectoryEntry::Account(AccountKey { cell: CellId(1), index });
+        for (key, [provisional, registered]) in [
+            (DirectoryKey::Cell(CellId(1)), [10, 11].map(DirectoryEntry::Attempt)),
+            (DirectoryKey::Handle("dora".into()), [0, 1].map(account)),
+        ] {
+            for expected in [provisional, registered] {
+                let mut state = DirectoryState::default();
+                let claim = DirectoryState::encode_claim(&key, provisional);
+                state.apply_claim(&DirectoryState::encode_provisional_claim(&claim).unwrap());
+                state.apply_claim(&DirectoryState::encode_pending_registration());
+                assert_eq!(state.get_entry(&key), None);
+                if expected == registered {
+                    state.apply_claim(&DirectoryState::encode_claim(&key, registered));
+                }
+                let end = DirectoryEntry::Registration { is_pending: false };
+                state.apply_claim(&DirectoryState::encode_claim(&DirectoryKey::Registration, end));
+                assert_eq!(state.get_entry(&key), Some(expected));
+            }
+        }
     }
 
     #[test]

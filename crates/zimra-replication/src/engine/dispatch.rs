@@ -195,6 +195,7 @@ impl<M: StateMachine> Engine<M> {
             GroupMessage::Conflict { history } => replica.handle_conflict(context, history),
             GroupMessage::RecordTerm { term } => replica.handle_record_term(context, from, term),
             GroupMessage::TermRecorded { term } => replica.handle_term_recorded(from, term),
+            GroupMessage::UnmarkedPosition(position) => replica.handle_unmarked_position(position),
         });
     }
 

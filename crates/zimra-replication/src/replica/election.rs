@@ -301,7 +301,7 @@ impl<M: StateMachine> Replica<M> {
         let request = VoteRequest {
             kind,
             candidate: self.member.replica,
-            last: if kind == VoteKind::Forced { self.get_last_kept() } else { self.log.get_last() },
+            last: self.log.get_last(),
             is_voter: self.is_voter(),
             rank: (context.rank_candidate)(self.group),
             resigned_term: self.resigned_term,
@@ -397,6 +397,9 @@ impl<M: StateMachine> Replica<M> {
         // The operator may be recovering from this replica because all newer ones are lost.
         if self.is_on_voter_satellite() && response.kind != VoteKind::Forced {
             self.remove_if_superseded(&response.history);
+        }
+        if response.kind == VoteKind::Forced {
+            self.adopt_commit(context, response.history.get_position());
         }
         self.handle_conflict(context, response.history.clone());
         let (RoleState::Leaderless(election), None) = (&mut self.role, &self.removal) else {
@@ -522,23 +525,26 @@ impl<M: StateMachine> Replica<M> {
     /// The replica with the better log takes over the forced recovery.
     fn decide_forced_vote(
         &mut self,
-        context: &Context<M>,
+        context: &mut Context<M>,
         from: SatelliteId,
         request: &VoteRequest,
     ) -> bool {
-        let is_granted = self.state.is_none()
-            || (request.last, from) > (self.get_last_kept(), self.member.satellite);
+        let own_priority = (self.log.get_last(), self.is_voter(), self.member.satellite);
+        let is_granted =
+            self.state.is_none() || (request.last, request.is_voter, from) > own_priority;
         if !is_granted {
             self.force_recovery(context);
         } else if let RoleState::Leaderless(election) = &mut self.role {
             election.force_at = None;
+            let message = GroupMessage::UnmarkedPosition(self.get_last_unmarked());
+            context.outbox.send_to_group(from, self.group, message);
         }
         is_granted
     }
 
     fn become_single_voter(&mut self, context: &mut Context<M>, highest_term: Term) {
         tracing::warn!(group = ?self.group, "forced recovery: acknowledged writes may be lost");
-        self.discard_minority_suffix(context);
+        let [mut commands, later_commands] = self.take_uncertain_commands(context);
         self.commit_through(context, self.log.get_last().index);
         let loss_count = self.state.as_ref().map_or(0, M::count_data_losses);
         let recovery_count = 1 + loss_count.max(count_recoveries(highest_term.max(self.term)));
@@ -547,9 +553,10 @@ impl<M: StateMachine> Replica<M> {
             compute_recovery_term(recovery_count, (context.read_wall_clock)()),
         );
         if let Some(command) = self.state.as_ref().and_then(M::encode_data_loss) {
-            for _ in loss_count..recovery_count {
-                self.append_entry(Payload::Command(command.clone()));
-            }
+            commands.extend((loss_count..recovery_count).map(|_| command.clone()));
+        }
+        for command in commands.into_iter().chain(later_commands) {
+            self.append_entry(Payload::Command(command));
         }
         let membership = Membership::from_single_voter(self.member);
         let index = self.append_entry(Payload::Membership(Box::new(membership)));

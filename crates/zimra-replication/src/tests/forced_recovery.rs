@@ -230,8 +230,13 @@ fn fixed_group_on_three_empty_disks_waits_for_a_forced_recovery() {
     recover_group(&mut cluster, 2, [0, 1, 2], 1);
 }
 
+/// Returns the number of commands of `node` that precede its data loss, and so keep their ids.
+fn count_commands_in_place(cluster: &Cluster, node: usize) -> Option<usize> {
+    cluster.get_engine(node).get_state(GROUP)?.data_loss_offsets.first().copied()
+}
+
 /// Cuts the holder and its learner off with a command that the other voters replace. Returns how many
-/// commands a recovery from `survivor` adds.
+/// commands a recovery from `survivor` adds with the ids of lost ones.
 fn count_replaced_commands(survivor: usize, interrupt_survivor: fn(&mut Cluster, usize)) -> usize {
     let mut cluster = Cluster::start();
     cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
@@ -249,11 +254,11 @@ fn count_replaced_commands(survivor: usize, interrupt_survivor: fn(&mut Cluster,
     (0..4).filter(|&node| node != survivor).for_each(|node| cluster.crash(node));
     cluster.cut_links.clear();
     recover_group(&mut cluster, survivor, [survivor, 4, 5], 0);
-    cluster.count_commands(survivor).unwrap() - committed_count
+    count_commands_in_place(&cluster, survivor).unwrap() - committed_count
 }
 
 #[test]
-fn recovery_omits_commands_that_a_cutoff_kept_from_the_other_voters() {
+fn recovery_reuses_no_id_for_commands_that_a_cutoff_kept_from_the_other_voters() {
     for survivor in [0, 3] {
         assert_eq!(count_replaced_commands(survivor, |_, _| ()), 0);
         let restart_later = |cluster: &mut Cluster, node| {
@@ -266,7 +271,7 @@ fn recovery_omits_commands_that_a_cutoff_kept_from_the_other_voters() {
 
 /// The holder hears the others, so it follows its successor without having resigned.
 #[test]
-fn recovery_omits_commands_that_an_outbound_cutoff_kept_from_the_other_voters() {
+fn recovery_reuses_no_id_for_commands_that_an_outbound_cutoff_kept_from_the_other_voters() {
     let mut cluster = Cluster::start();
     let committed_count = cluster.count_commands(0);
     cluster.cut_links.extend((1..7).map(|other| (0, other)));
@@ -276,7 +281,7 @@ fn recovery_omits_commands_that_an_outbound_cutoff_kept_from_the_other_voters() 
     cluster.run_for(from_ms(1500));
     cluster.cut_links.clear();
     recover_group(&mut cluster, 0, [0, 4, 5], 0);
-    assert_eq!(cluster.count_commands(0), committed_count);
+    assert_eq!(count_commands_in_place(&cluster, 0), committed_count);
 }
 
 #[test]
@@ -296,11 +301,30 @@ fn recovery_keeps_the_last_write_of_a_voter_that_survives_with_a_learner() {
     cluster.run_for(from_ms(1500));
     recover_group(&mut cluster, 3, [2, 3, 4], 0);
     assert_eq!(cluster.count_commands(3), expected_count);
+    assert_eq!(count_commands_in_place(&cluster, 3), expected_count);
+}
+
+#[test]
+fn recovery_from_a_learner_keeps_the_ids_of_the_commands_that_a_surviving_voter_has() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    let committed_count = cluster.count_commands(0).unwrap();
+    // The voter receives the first entry and the learner both, but neither a commit.
+    for link in [(2, 0), (0, 2)] {
+        cluster.cut_links.extend([(1, 0), link]);
+        cluster.propose(0, 0).unwrap();
+        cluster.run_for(from_ms(100));
+    }
+    (0..2).for_each(|node| cluster.crash(node));
+    cluster.run_for(from_ms(1500));
+    recover_group(&mut cluster, 3, [2, 3, 4], 0);
+    assert_eq!(cluster.count_commands(3), Some(committed_count + 2));
+    assert_eq!(count_commands_in_place(&cluster, 3), Some(committed_count + 1));
 }
 
 /// It cannot tell this from a cutoff after which the other voters replaced the entry.
 #[test]
-#[should_panic(expected = "the acknowledged command is lost")]
 fn recovery_keeps_the_last_write_of_a_learner_that_survives_alone() {
     let mut cluster = Cluster::start_with(6, crate::Config::default(), 0);
     cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
@@ -324,7 +348,7 @@ fn recovery_keeps_the_last_write_of_a_learner_that_survives_alone() {
 /// Its disk equals that of the holder in `recovery_keeps_the_last_write_of_a_restarted_voter`.
 #[test]
 #[should_panic(expected = "the replaced command is committed")]
-fn recovery_omits_commands_that_a_crash_kept_from_the_other_voters() {
+fn recovery_reuses_no_id_for_commands_that_a_crash_kept_from_the_other_voters() {
     assert_eq!(
         count_replaced_commands(0, Cluster::restart),
         0,

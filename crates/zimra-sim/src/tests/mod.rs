@@ -7,6 +7,7 @@ mod creation;
 mod defects;
 mod failover;
 mod far_requests;
+mod forced_recovery;
 mod headings;
 mod host_partitions;
 mod large_groups;

@@ -11,6 +11,7 @@
 mod announcements;
 mod lost_batches;
 mod lost_records;
+mod uncertain_commands;
 
 use std::ops::{Range, RangeInclusive};
 

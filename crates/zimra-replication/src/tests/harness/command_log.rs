@@ -24,7 +24,8 @@ pub(crate) struct CommandLog {
     pub(crate) commands: Vec<Bytes>,
     /// For each command, a hash of the ids up to it.
     pub(super) prefix_hashes: Vec<u64>,
-    data_loss_count: usize,
+    /// For each data loss, the number of commands before it.
+    pub(crate) data_loss_offsets: Vec<usize>,
 }
 
 impl StateMachine for CommandLog {
@@ -43,7 +44,7 @@ impl StateMachine for CommandLog {
     fn apply_command(&mut self, command: &Bytes) -> Self::Output {
         let id = find_command_ids(command).next().unwrap_or(0);
         if command == DATA_LOSS_COMMAND {
-            self.data_loss_count += 1;
+            self.data_loss_offsets.push(self.commands.len());
             return (id, self.commands.len());
         }
         let previous_hash = self.prefix_hashes.last().copied().unwrap_or(0);
@@ -53,8 +54,11 @@ impl StateMachine for CommandLog {
     }
 
     fn take_checkpoint(&self) -> Box<dyn Iterator<Item = Bytes> + Send> {
-        let data_losses = std::iter::repeat_n(DATA_LOSS_COMMAND.into(), self.data_loss_count);
-        Box::new(self.commands.clone().into_iter().chain(data_losses))
+        let mut chunks = self.commands.clone();
+        for &offset in self.data_loss_offsets.iter().rev() {
+            chunks.insert(offset, DATA_LOSS_COMMAND.into());
+        }
+        Box::new(chunks.into_iter())
     }
 
     fn encode_data_loss(&self) -> Option<Bytes> {
@@ -62,7 +66,7 @@ impl StateMachine for CommandLog {
     }
 
     fn count_data_losses(&self) -> u64 {
-        self.data_loss_count as u64
+        self.data_loss_offsets.len() as u64
     }
 
     fn load_chunk(&mut self, chunk: &Bytes) -> Result<(), DecodeError> {

@@ -1,0 +1,107 @@
+//! A forced recovery from a holder whose last entries the other voters have replaced.
+
+use std::time::Duration;
+
+use zimra_config::ClusterConfig;
+use zimra_protocol::admin::CoreRequest;
+use zimra_protocol::api::{AccountRequest, PageQuery, PostRequest, Response};
+use zimra_protocol::{ErrorCode, GroupId, SatelliteId, WorkerAddress};
+use zimra_replication::Role;
+
+use super::failover::{run_for, start_cluster_with};
+use super::requests::{build_sign_up_request, send_request, sign_up, start_request};
+use crate::cluster::{Cluster, Condition};
+
+const CUTOFF_DURATION: Duration = Duration::from_secs(10);
+const LOSS_DURATION: Duration = Duration::from_secs(600);
+
+fn find_cell(cluster: &Cluster) -> (WorkerAddress, GroupId) {
+    let mut cells = cluster.list_cores().filter_map(|(address, core)| {
+        let group = core.list_groups().into_iter().find(|it| matches!(it, GroupId::Cell { .. }))?;
+        (core.get_group_status(group)?.role == Role::Holder).then_some((address, group))
+    });
+    cells.next().unwrap()
+}
+
+fn list_replicas(cluster: &Cluster, group: GroupId) -> Vec<SatelliteId> {
+    let cores = cluster.list_cores().filter(|(_, core)| core.get_group_status(group).is_some());
+    cores.map(|(address, _)| address.satellite).collect()
+}
+
+fn cut_links(cluster: &mut Cluster, satellite: SatelliteId) {
+    let peers = Vec::from_iter(cluster.schedule.get_constellation().list_satellites());
+    for peer in peers.into_iter().filter(|&peer| peer != satellite) {
+        cluster.add_condition(satellite, Condition::LinkCut { peer }, CUTOFF_DURATION);
+        cluster.add_condition(peer, Condition::LinkCut { peer: satellite }, CUTOFF_DURATION);
+    }
+}
+
+fn build_post(text: &str) -> PostRequest {
+    PostRequest::CreatePost { text: text.into(), reply_to: None }
+}
+
+/// Returns what the ids of a lost account and a lost post give after the recovery, and the
+/// author's posts. `conditions` begin 100 ms after the cut-off holder has received another sign-up and post.
+fn read_after_recovery(conditions: &[Condition]) -> [Result<Response, ErrorCode>; 3] {
+    let config = ClusterConfig { time_scale: 0.01, worker_count: 1, ..ClusterConfig::load_dev() };
+    let cluster = &mut start_cluster_with(config);
+    let token = Some(sign_up(cluster, "lagos", 6.5, 3.4).token);
+    run_for(cluster, Duration::from_secs(2));
+    let (address, group) = find_cell(cluster);
+    let survivor = address.satellite;
+    let get_last = |it: &Cluster| it.find_core(address)?.get_group_status(group)?.last_position;
+    let previous_last = get_last(cluster);
+    // A sign-up needs the directory before it creates its account.
+    let _sign_up = start_request(cluster, survivor, None, build_sign_up_request("carl", 6.5, 3.4));
+    while get_last(cluster) == previous_last {
+        cluster.handle_next_event();
+    }
+    cut_links(cluster, survivor);
+    let _post = start_request(cluster, survivor, token, build_post("replaced"));
+    run_for(cluster, Duration::from_millis(100));
+    conditions.iter().for_each(|&it| cluster.add_condition(survivor, it, Duration::from_secs(1)));
+    run_for(cluster, Duration::from_secs(3));
+
+    let successor = find_cell(cluster).0.satellite;
+    let results = [
+        send_request(cluster, successor, None, build_sign_up_request("dora", 6.5, 3.4)),
+        send_request(cluster, successor, token, build_post("lost")),
+    ];
+    let [Ok(Response::Credentials(account)), Ok(Response::Post(post, _))] = results else {
+        panic!("the successor answered {results:?}");
+    };
+    for satellite in list_replicas(cluster, group).into_iter().filter(|&it| it != survivor) {
+        cluster.add_condition(satellite, Condition::Stopped, LOSS_DURATION);
+    }
+    run_for(cluster, CUTOFF_DURATION);
+    let request = CoreRequest::ForceRecovery { group, previous_lease_number: 0 };
+    let _reply = cluster.send_admin_request(address, request);
+    run_for(cluster, Duration::from_secs(10));
+    let (account_id, post_id) = (Some(account.account_id), post.decode().unwrap().post_id);
+    let page = PageQuery { cursor: None, limit: 10 };
+    [
+        send_request(cluster, survivor, token, AccountRequest::GetProfile { account_id }),
+        send_request(cluster, survivor, token, PostRequest::GetPost { post_id }),
+        send_request(cluster, survivor, token, PostRequest::ListPosts { account_id: None, page }),
+    ]
+}
+
+#[test]
+fn recovery_from_a_cut_off_holder_keeps_its_last_post_and_reuses_no_id() {
+    let [account, post, posts] = read_after_recovery(&[]);
+    assert_eq!([account, post], [const { Err(ErrorCode::NotFound) }; 2]);
+    let Ok(Response::Posts(page)) = posts else { panic!("expected posts, got {posts:?}") };
+    let texts = Vec::from_iter(page.items.iter().map(|post| post.decode().unwrap().text));
+    assert_eq!(texts, ["replaced"]);
+}
+
+#[test]
+fn lost_account_id_names_nobody_after_a_recovery_from_a_crashed_holder() {
+    assert_eq!(read_after_recovery(&[Condition::Stopped])[0], Err(ErrorCode::NotFound));
+}
+
+#[test]
+#[should_panic(expected = "the id names another post")]
+fn lost_id_names_no_post_that_a_crash_kept_from_the_other_voters() {
+    assert!(read_after_recovery(&[Condition::Stopped])[1].is_err(), "the id names another post");
+}
