@@ -9,10 +9,11 @@
 //!   Those promises were then uninterrupted, so none of the replicas had voted (see `promises.rs`).
 //!
 //! One request serves all groups that share the peer. A transfer carries a last one, so that a
-//! planned handoff repeats no read.
+//! planned handoff repeats no read. Its result outlives the replica, as a distant call can.
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use zimra_protocol::{GroupId, MonotonicTime};
 
 use crate::log::Term;
@@ -22,6 +23,8 @@ use crate::message::Epoch;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(5);
 /// The same for a peer whose answer is overdue.
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(50);
+/// Longer than any request runs.
+const RETIRED_LEASE_RETENTION: Duration = Duration::from_secs(10);
 
 /// The start of a read on the holder of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +33,31 @@ pub struct ReadTicket {
     pub group: GroupId,
     pub(crate) id: u64,
     pub(crate) term: Term,
+}
+
+/// The transferred leases whose replicas were removed lately: for each group and term, the id below
+/// which tickets are confirmed, and the time of the removal.
+#[derive(Default)]
+pub(crate) struct RetiredLeases(FxHashMap<(GroupId, Term), (u64, MonotonicTime)>);
+
+impl RetiredLeases {
+    pub(crate) fn insert(
+        &mut self,
+        now: MonotonicTime,
+        group: GroupId,
+        term: Term,
+        confirmed_id: u64,
+    ) {
+        self.0.insert((group, term), (confirmed_id, now));
+    }
+
+    pub(crate) fn is_confirmed(&self, ticket: ReadTicket) -> bool {
+        self.0.get(&(ticket.group, ticket.term)).is_some_and(|&(id, _)| id > ticket.id)
+    }
+
+    pub(crate) fn remove_expired(&mut self, now: MonotonicTime) {
+        self.0.retain(|_, (_, removed_at)| now - *removed_at < RETIRED_LEASE_RETENTION);
+    }
 }
 
 /// The confirmation requests to one peer.

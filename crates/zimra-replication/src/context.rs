@@ -11,6 +11,7 @@ use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine, Timestam
 
 use crate::catch_up::CatchUp;
 use crate::checkpoint::{CheckpointSender, CheckpointWriter};
+use crate::confirmation::RetiredLeases;
 use crate::disk::{Completion, Disk};
 use crate::heartbeat_grid::HeartbeatGrid;
 use crate::message::{Epoch, GroupMessage, Incarnation};
@@ -40,6 +41,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) disk: Disk,
     pub(crate) peers: Peers,
     pub(crate) promises: Promises,
+    pub(crate) retired_leases: RetiredLeases,
     pub(crate) tombstones: Tombstones,
     pub(crate) checkpoint_sender: CheckpointSender,
     pub(crate) checkpoint_writer: CheckpointWriter,
@@ -74,6 +76,7 @@ impl<M: StateMachine> Context<M> {
             disk: Disk::default(),
             peers: Peers::default(),
             promises: Promises::new(Epoch(incarnation)),
+            retired_leases: RetiredLeases::default(),
             tombstones: Tombstones::new(config.max_tombstone_count),
             checkpoint_sender: CheckpointSender::new(&config),
             checkpoint_writer: CheckpointWriter::new(&config),

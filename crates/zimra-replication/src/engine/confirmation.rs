@@ -16,7 +16,9 @@ impl<M: StateMachine> Engine<M> {
     /// includes every write that was acknowledged before that.
     pub fn check_ticket(&self, ticket: ReadTicket) -> Option<bool> {
         let replica = self.replicas.get(&ticket.group);
-        replica.map_or(Some(false), |replica| replica.check_ticket(&self.context.peers, ticket))
+        let is_confirmed =
+            replica.map_or(Some(false), |it| it.check_ticket(&self.context.peers, ticket))?;
+        Some(is_confirmed || self.context.retired_leases.is_confirmed(ticket))
     }
 
     /// Makes [`Self::advance`] ask the voters, until [`Self::check_ticket`] has a result.

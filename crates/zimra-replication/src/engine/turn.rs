@@ -149,6 +149,7 @@ impl<M: StateMachine> Engine<M> {
         }
         if self.next_peer_sweep_at <= now {
             self.next_peer_sweep_at = now + PEER_SWEEP_INTERVAL;
+            self.context.retired_leases.remove_expired(now);
             let used =
                 self.replicas.values().flat_map(|replica| replica.list_followers()).collect();
             for satellite in self.context.peers.remove_unused(now, &used, !self.replicas.is_empty())

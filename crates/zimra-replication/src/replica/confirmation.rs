@@ -85,6 +85,15 @@ impl<M: StateMachine> Replica<M> {
         self.transferred_lease = Some(TransferredLease { term: self.term, successor, epoch });
         send_request(context, successor);
     }
+
+    /// Keeps the tickets of a transferred lease confirmed after this replica's removal.
+    pub(super) fn save_last_confirmation(&self, context: &mut Context<M>) {
+        if let Some(lease) = &self.transferred_lease
+            && let Some(confirmed_id) = lease.get_confirmed_id(&context.peers)
+        {
+            context.retired_leases.insert(context.now, self.group, lease.term, confirmed_id);
+        }
+    }
 }
 
 fn send_request<M: StateMachine>(context: &mut Context<M>, to: SatelliteId) {

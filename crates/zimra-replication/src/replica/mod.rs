@@ -362,6 +362,7 @@ impl<M: StateMachine> Replica<M> {
     pub(crate) fn destroy(mut self, context: &mut Context<M>) {
         self.abandon_proposals(context, 0);
         self.cancel_installation(context);
+        self.save_last_confirmation(context);
         let history = self.removal.take().unwrap_or_default();
         let term = self.term.max(history.get_position().term);
         let has_hint = term == self.term && history != History::Dissolved;

@@ -60,6 +60,17 @@ fn either_follower_confirms_a_ticket_while_the_other_is_down() {
 }
 
 #[test]
+fn ticket_of_a_transferred_lease_stays_confirmed_after_the_replica_is_retired() {
+    let mut cluster = Cluster::start();
+    cluster.run_for(from_ms(1000));
+    let ticket = create_ticket(&mut cluster);
+    cluster.set_placement(build_placement(1, [1, 2, 3], &[]));
+    cluster.wait_until(from_ms(5000), |cluster| cluster.get_engine(0).list_groups().is_empty());
+    assert_eq!(check_ticket(&cluster, ticket), Some(true));
+    assert_eq!(check_ticket(&cluster, ReadTicket { id: u64::MAX, ..ticket }), Some(false));
+}
+
+#[test]
 fn transfer_confirms_the_tickets_of_its_lease() {
     let mut cluster = Cluster::start();
     cluster.run_for(from_ms(1000));
