@@ -191,6 +191,27 @@ fn write_is_answered_within_two_seconds_although_turns_are_long() {
     assert!((turn_count + 2) * TURN_DURATION < Duration::from_secs(2), "{turn_count} turns");
 }
 
+#[test]
+fn write_is_refused_at_once_if_its_next_turn_would_answer_late() {
+    const TURN_DURATION: Duration = Duration::from_millis(740);
+    let mut harness = Harness::new();
+    // A full queue asks for each next turn at once.
+    for _ in 0..2 {
+        harness.send_requests(create_requests(Location::default().to_cell(), READ), 100, 1);
+        harness.now.monotonic = harness.now.monotonic + TURN_DURATION;
+    }
+    // This refuses the overdue reads.
+    harness.core.advance(harness.now, &mut RecordedOutputs::default());
+    let outputs = harness.send_requests(create_requests(Location::LAGOS.to_cell(), WRITE), 1, 1);
+    assert_eq!(outputs.errors, [ErrorCode::Unavailable]);
+
+    let outputs = harness.send_requests(create_requests(Location::LAGOS.to_cell(), WRITE), 1, 1);
+    assert!(
+        outputs.targets.contains(&Target::Cell(Location::LAGOS.to_cell())),
+        "after a short turn"
+    );
+}
+
 fn build_sign_in(_: u32) -> Request {
     let password = Password("password".into());
     let sign_in = AccountRequest::SignIn { handle: "amara".into(), password, source: 0 };

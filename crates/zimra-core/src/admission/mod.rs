@@ -147,7 +147,9 @@ pub(crate) struct Admission<T> {
     /// The moving average of how late the turns are.
     lag: Duration,
     last_lag: Duration,
-    /// The greatest recent lag that two successive turns had, so that one pause has no effect.
+    /// The lesser lag of the last two turns, so that one pause has no effect.
+    lasting_lag: Duration,
+    /// The greatest recent `lasting_lag`, up to `BURST_DURATION`.
     peak_lag: Duration,
     /// The part of the round trips' queueing that `lag` does not explain.
     network_delay: Duration,
@@ -174,6 +176,7 @@ impl<T> Admission<T> {
             now: MonotonicTime::default(),
             lag: Duration::ZERO,
             last_lag: Duration::ZERO,
+            lasting_lag: Duration::ZERO,
             peak_lag: Duration::ZERO,
             network_delay: Duration::ZERO,
             slowdown: Slowdown::default(),
@@ -192,9 +195,10 @@ impl<T> Admission<T> {
     ) {
         // A driver can advance a core several times in one turn of its thread.
         if now > self.now {
-            let lasting_lag = lag.min(mem::replace(&mut self.last_lag, lag)).min(BURST_DURATION);
+            self.lasting_lag = lag.min(mem::replace(&mut self.last_lag, lag));
             let decay = (now - self.now) / PEAK_LAG_DECAY_DIVISOR;
-            self.peak_lag = self.peak_lag.saturating_sub(decay).max(lasting_lag);
+            self.peak_lag =
+                self.peak_lag.saturating_sub(decay).max(self.lasting_lag).min(BURST_DURATION);
         }
         self.now = now;
         self.lag = (3 * self.lag + lag.min(BURST_DURATION)) / 4;
@@ -300,10 +304,12 @@ impl<T> Admission<T> {
 
     /// Returns the time that a request of `class` and its answer spend where its age does not count.
     /// A write must never be late, so it allows for three long turns: one before it is read, one by
-    /// which its timer is late, and the one that sends its answer.
+    /// which its timer is late, and the one that sends its answer. A peak that has passed
+    /// counts for at most `BURST_DURATION`, which leaves the write time to succeed.
     pub(crate) fn estimate_transit_time(&self, class: WorkClass) -> Duration {
         let turn_count = if class == WorkClass::Write { 3 } else { 0 };
-        (2 * self.get_queue_delay()).max(BURST_DURATION.min(turn_count * self.peak_lag))
+        let peak_time = BURST_DURATION.min(turn_count * self.peak_lag);
+        (2 * self.get_queue_delay()).max(peak_time).max(turn_count * self.lasting_lag)
     }
 
     /// Returns whether waits for a turn can prolong a round trip by `delay`.
