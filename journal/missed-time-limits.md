@@ -4,11 +4,10 @@
 
 ## The load seeds (K37)
 
-Every change of the product changes which seeds fail. All 112 kept P1-P5 after [one fix](answer-queued-past-its-limit.md), but three no longer do after those [below](#runs-on-reserved-cores).
+Every change of the product changes which seeds fail. All 112 keep P1-P5 after [two](answer-queued-past-its-limit.md) [fixes](lost-packet-made-an-answer-late.md).
 
 | Check | Seeds | Cause | Test, expected to fail |
 |---|---|---|---|
-| Writes are answered within 2 s | `host-overload` 3 and 10, `owner-power-loss` 12; four writes | Not traced. In a seed at 70%, they were first sent up to 2 s after their start. | `every_load_seed_keeps_the_promises` |
 | All checks, with the [first settings](strict-checks.md) | 22 of 112, four with late writes | Probably the normal load already saturates the host. | `every_heavy_seed_passes` |
 | Goodput is 85% of the capacity | 5 of 16 overloads of a host, at 76-84%; none of a satellite | Writes are shed last and are retried, and cost ten times as much as a feed load. The larger reads lowered it in some seeds. | `every_overload_seed_passes` |
 | No election | About 1 in 30 overloads | In the one that I traced, the third voter campaigned 45 ms after a transfer to a busy successor. | The same |
@@ -88,7 +87,7 @@ It missed seven latency criteria: the p99 was 83 ms for local sends and 49 ms fo
 
 `stale_owner.toml` broke P5 on the idle machine, through [a stall of the disk](shared-disk-stall.md). With that fix, it kept P1-P5 at scale 0.001 for 100 s on 8 cores.
 It missed 12 criteria there, one by a stall of 5.4 s after a kill, which is undiagnosed. At its own scale, at 8c991fa and beside a tester's small clusters, **7 writes were late**,
-and 1,134 errors unexpected. The longest stall after an owner's fault was 3.4 s, against 1.4 s for 0.4.0 on a faster machine. That is undiagnosed too.
+and 1,134 errors unexpected. The longest stall after an owner's fault was 3.4 s, against 1.4 s for 0.4.0 on a faster machine. Both are [diagnosed, and the late answers fixed](turns-outgrew-the-allowance.md).
 
 `saturation.toml` with two cores for the satellites kept P1-P5 on its own `full` profile, once before and once during these fixes. It had 4 and 6 unknown outcomes, which fails a criterion.
 On `dev`, cells hand off every 10 s, and it does not keep P5. Each row adds to the one above, and has one figure for each run. Builds on the other cores made the speed vary.
@@ -111,3 +110,4 @@ With two cores, errors now end within 5 s of the load at scale 0.004, but not at
 Most late writes of the last traces were sent 0.8-2 s after their start, as a hedge or probably after a handshake with a starved successor. That remains open.
 
 At 8c991fa, the unmodified `overload.toml` kept P1-P5 on the whole machine, with 0.6 cores of steal. It missed eight latency criteria, such as 79 ms for the p99 of local sends.
+So did `handoff_sweep.toml` (0.45 cores of steal; six criteria missed; 75 ms) and `busy_failover_successor.toml` (0.25; five; 100 ms).

@@ -11,7 +11,7 @@ use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token, codec}
 
 use super::pool::{STALL_THRESHOLD, Work};
 use super::{Context, Network, RECONNECT_DELAY, ReplySender, backoff};
-use crate::RetryTrace;
+use crate::{Client, RetryTrace};
 
 /// Connections that share one slow link differ by less than this factor.
 const SLOW_CONNECTION_FACTOR: u32 = 4;
@@ -27,6 +27,8 @@ const PROBE_THRESHOLD: Duration = Duration::from_millis(100);
 const SECOND_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// The latest age at which a probe and a hedge, each in its own batch, bring an answer within 2 s.
 const LAST_HEDGE_DELAY: Duration = Duration::from_millis(1200);
+/// The least time after which TCP resends a lost packet, which holds up all frames behind it.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Password hashes wait in a queue, and a hedge computes a second one.
 const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The interval at which a late request that could not be hedged is examined again.
@@ -208,18 +210,30 @@ impl PendingRequest {
         Some((satellite, token))
     }
 
+    /// Returns the time by which a satellite must shorten its timeout. The first answer to a write is
+    /// due 2 s after its start, whichever attempt brings it, and even if a packet is lost. A write
+    /// whose own deadline answers in time needs no allowance for that loss.
+    fn compute_timeout_reduction(&self, now: MonotonicTime) -> Duration {
+        if !self.is_unanswered_write() {
+            Duration::ZERO
+        } else if self.deadline - self.started_at <= Client::DEFAULT_WRITE_TIMEOUT
+            || self.hashes_password
+        {
+            now - self.started_at
+        } else {
+            now - self.started_at + RETRANSMISSION_TIMEOUT
+        }
+    }
+
     /// Sends the attempt that waits for the connection to `satellite`, if there is one.
     pub(super) fn transmit_attempt<N: Network>(
         &mut self,
         satellite: SatelliteId,
         context: &mut Context<N>,
     ) {
-        // The first answer to a write is due 2 s after its start, whichever attempt brings it.
-        let is_unanswered = self.is_unanswered_write();
+        let reduction = self.compute_timeout_reduction(context.now.monotonic);
         if let ClientFrame::Request { elapsed_ms, .. } = &mut self.frame {
-            let elapsed = context.now.monotonic - self.started_at;
-            *elapsed_ms =
-                if is_unanswered { elapsed.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
+            *elapsed_ms = reduction.as_millis().try_into().unwrap_or(u16::MAX);
         }
         if let Some(index) = self.find_attempt(satellite)
             && self.attempts[index].state == AttemptState::AwaitingConnection

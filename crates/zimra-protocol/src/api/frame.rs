@@ -13,8 +13,8 @@ use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token, WorkClass};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum ClientFrame {
-    /// Asks for one [`ServerFrame::Response`]. The satellite subtracts `elapsed_ms`, the time for
-    /// which earlier attempts of a write have gone without any answer, from its timeout.
+    /// Asks for one [`ServerFrame::Response`]. The satellite subtracts `elapsed_ms` from its timeout:
+    /// the time for which a write has gone without any answer, plus any allowance for a lost packet.
     Request { id: u64, request: Request, elapsed_ms: u16 },
     /// Opens the event stream of the token's account after `since`, or at its current end. With
     /// `is_resumed`, it continues a stream that already counts toward the account's limit.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use zimra_protocol::{Error, ErrorCode, SatelliteId};
 
 use super::harness::Harness;
-use super::network::Behaviour;
+use super::network::{Behaviour, ROUND_TRIP_MS};
 use crate::Client;
 
 #[test]
@@ -15,6 +15,22 @@ fn write_with_the_default_timeout_is_answered_within_two_seconds() {
     let mut receiver = harness.submit_write_with_timeout(Client::DEFAULT_WRITE_TIMEOUT);
     harness.run_for(2000);
     assert!(receiver.try_recv().is_ok(), "the caller is still waiting");
+}
+
+#[test]
+fn first_answer_leaves_time_for_a_retransmission_unless_the_client_answers_in_time_itself() {
+    let mut harness = Harness::start(0);
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(owner, Behaviour::TimingOut);
+    harness.get_network().default_behaviour = Behaviour::TimingOut;
+    let (_, delay) = harness.execute_write().1.first_signal.unwrap();
+    let retransmission_ms = 200 + u128::from(ROUND_TRIP_MS);
+    assert!(delay.as_millis() + retransmission_ms < 2000, "the answer took {delay:?}");
+
+    let mut harness = Harness::start(0);
+    let receiver = harness.submit_write_with_timeout(Client::DEFAULT_WRITE_TIMEOUT);
+    harness.wait_for_reply(receiver).0.unwrap();
+    assert_eq!(harness.get_network().elapsed_times_ms, [0]);
 }
 
 #[test]
