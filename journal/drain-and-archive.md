@@ -14,6 +14,6 @@ A holder that was cut off does not know that it missed a batch. The cell does, b
 cell reports a missing third copy. Under load that gauge is briefly 1 without a fault, so the status asks again for up to 1 s.
 
 **Cost.** While an archive holder is down and its cells archive, no other host with an archive shard can be drained. With two hosts, no host
-that has two holders of a shard is safe to stop.
+that has two holders of a shard is safe to stop. On two hosts of `dev`, `drain` timed out for each, in 0.4.0 too, because each has two voters of a directory shard.
 
 **Test.** `second_of_five_hosts_is_not_safe_to_stop_while_an_archive_shard_needs_it`.

@@ -9,5 +9,8 @@ drain does not start, because the first host's satellites report that they are d
 ([voters-on-one-host.md](voters-on-one-host.md)).
 
 **The 503.** It is the run in [client-failover.md](client-failover.md#unexplained), at a load average of 585. A write that is not
-confirmed within 1.8 s gets `outcome_unknown`, as documented, and an overloaded machine suffices for that. It was not reproduced, so
-another cause is not excluded.
+confirmed within 1.8 s gets `outcome_unknown`, as documented, and an overloaded machine suffices for that.
+
+A run in which all satellites got SIGSTOP for 3 s of every 5 s, eight times, had the same symptom: `outcome_unknown` from two write routes, and no other failure.
+Four runs without that passed all 17,522 cases. A retry signal is the promised answer to such a stall, so there is no expected failure. That does not prove
+that the first run had no other cause.

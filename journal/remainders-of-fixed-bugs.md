@@ -27,5 +27,5 @@ Each test asserts the promise, and is expected to fail. No fix was built for any
 | K18, 53 stale-lease writes | Three examples [fit the measured clock drift](fault-runs.md). The history is gone, and the run needs several machines, so it was not repeated. |
 | K18, backward feed reads | A late post explains the examples, but [the checker could hide a real one](checker-missed-backward-pages.md). The histories are gone. |
 | K18, a post missing after 113 s | The checker had [a mistake that suffices](late-and-lost.md). Nothing shows that it was that run's cause. |
-| K42, a 503 in Schemathesis | [Not reproduced](flaky-second-drain.md), nor in three more runs at load averages above 100. |
+| K42, a 503 in Schemathesis | [Reproduced only by stalling the satellites](flaky-second-drain.md), and not in three runs at load averages above 100. |
 | L7, the upgrade's entries | The upgrade from 0.3.0 still publishes one entry for each account. A backlog [now drains in bounded steps](backlog-never-drained.md), so by reading it starts no loop. No test upgrades a large cell. |

@@ -34,12 +34,24 @@ history its sender has missed two messages. Telling them apart needs a fact from
 
 The argument covers sequence numbers. It does not cover account ids, which could be random or depend on the time. That remedy is in the table below.
 
+## Failed attempts for a backup of 0.4.0
+
+| Built | Seen |
+|---|---|
+| A directory without `last-start.json` counts as a copy if its newest file was born after its last modification, as after `cp -a` or `tar` | The unmarked copy was refused. So was a directory that was only moved, and the first fixture of `data_directories_of_released_versions_read_back_and_accept_writes`. |
+| The upgrade of a cell skips its numbers, as a forced recovery does | That test failed, because the position of the conversation list had changed. By reading, every upgrade would also expire the feed and event cursors, and make each conversation continue at 1,000,000,001. |
+
+Neither can be refined, because the argument above applies here too. Copy a stopped directory of 0.4.0, which that version permitted as a move. The copy is the same whether
+the original is then deleted or runs on. In the first history it must open with its cursors and consecutive numbers, so it does in the second.
+Skipping only account indexes was not built: it leaves post ids and `after=` wrong, and gives the new accounts of every upgraded cell another archive partition.
+
 ## Other remedies (reasoned, none built)
 
 | Remedy | Why not |
 |---|---|
 | Raise the generation at each start of the whole cluster | A power cut would break every saved id and cursor. |
 | Skip counters at each such start, as a forced recovery does | It leaves gaps in sequence numbers, and the counters last for 250 skips. A backup that is restored twice skips to the same numbers. |
+| A record of the last start outside the data directory | It detects only the rollback of a separate volume on the same machine, and the documented systemd unit can write to no other persistent directory. |
 | A random value in each new account's id | Every record that names an account would have to store it, and `after=` stays wrong. |
 
 A step 3 that is missed on only some hosts, or undone later, is refused ([values-that-survived-a-restore.md](values-that-survived-a-restore.md)).

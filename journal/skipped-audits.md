@@ -16,6 +16,8 @@ previous tick, so a late timer skips nothing either. "Differs" rather than "is e
 with a cursor on disk. A holder that finds damage there now resets and repairs its store without a call. An audit still decodes only 128 KiB
 or one batch, so in a large partition an entry that was already wrong in memory when it was written is found only by a read. Decoding everything
 at the rate of the files was considered and not built: it costs a point lookup for each post. Such an entry needs faulty memory, which the guarantees exclude.
+By reading, every step before the store's own checksum is either memory or has a checksum: the cell's log, TLS between satellites, the entries that a repair reads,
+the table blocks that a compaction or purge reads, and the journal of a converted store. So no disk or network fault produces such an entry.
 
 **Cost.** One small commit for each partition every 10 minutes, and up to 15 bytes of state. A new checkpoint section and a new command.
 
