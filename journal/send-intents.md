@@ -1,5 +1,7 @@
 # One commit on the path of a send
 
+Version 0.5.0 [returned to two commits](open-intent-failed-a-list.md).
+
 ## Problem
 
 Almost every scenario missed the local send p99 of 60 ms by a few milliseconds. About half of the sends go to a

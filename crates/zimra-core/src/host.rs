@@ -68,14 +68,6 @@ impl Host for WorkerHost {
         self.groups.read_cell(cell).ok_or_else(|| ErrorCode::NotHolder.into())
     }
 
-    fn confirm_lease(&self, cell: CellId) -> LocalBoxFuture<'static, bool> {
-        let (groups, target) = (self.groups.clone(), Target::Cell(cell));
-        let lease = groups.get_served_lease(target);
-        Box::pin(async move {
-            groups.get_served_lease(target) == lease && groups.confirm_lease(target).await
-        })
-    }
-
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
         self.groups.peek_cell(cell)
     }

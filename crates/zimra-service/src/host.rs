@@ -50,10 +50,6 @@ pub trait Host {
     /// satellite, a handler therefore reaches its own cell through [`Self::call_cell`].
     fn read_cell(&self, cell: CellId) -> Result<Ref<'_, CellState>, Error>;
 
-    /// Returns whether the lease that this worker holds at the call was still the newest at the
-    /// future's first poll. That takes a round trip to a voter, and depends on no clock.
-    fn confirm_lease(&self, cell: CellId) -> LocalBoxFuture<'static, bool>;
-
     /// Returns the committed state of any local replica, which may be stale.
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>>;
 

@@ -58,7 +58,7 @@ impl From<ImportBatchV1> for ImportBatch {
 pub(crate) enum SendTarget {
     /// The conversation of an `AppendMessage`.
     Conversation(ConversationKey),
-    /// The account index of a `CloseIntent`.
+    /// The account index of a `MergePage`.
     Inbox(u32),
 }
 
@@ -70,7 +70,7 @@ impl SendTarget {
                 streams::StreamKey::Conversation(key) => Some(Self::Conversation(key)),
                 _ => None,
             },
-            [1, 8] => codec::decode_next(&mut encoding).ok().map(Self::Inbox),
+            [1, 13] => codec::decode_next(&mut encoding).ok().map(Self::Inbox),
             _ => None,
         }
     }
@@ -149,10 +149,19 @@ mod tests {
         let record =
             streams::Record { sender, idempotency_key: None, created_at: Timestamp(0), body };
         let append = streams::Append { stream: conversation.into(), record, checked_sequence: 0 };
-        let id = messaging::IntentId { index: 2, nonce: 7 };
-        let close = messaging::CloseIntent { id, merge: None };
+        let view =
+            messaging::get_view(&crate::CellState::from_cell(sender.cell), conversation, sender)
+                .unwrap();
+        let merge = messaging::MergeView {
+            index: 2,
+            conversation,
+            view,
+            is_sender: true,
+            now: Timestamp(0),
+        };
+        let merge = messaging::MergePage { merge, excluded_sequences: Vec::new() };
         let commands =
-            [messaging::AppendMessage(append).into(), close.into(), ImportBatch::default().into()];
+            [messaging::AppendMessage(append).into(), merge.into(), ImportBatch::default().into()];
         let targets = commands.map(|it: Command| SendTarget::from_command(&codec::encode(&it)));
         assert_eq!(
             targets,

@@ -9,8 +9,8 @@ pub enum Defect {
     DropIdempotencyKeys,
     /// The outbox drops the entry of every third version, so other cells never learn of it.
     DropOutboxEntry,
-    /// No intent is recorded, so a read can miss the account's own send to another cell.
-    DropSendIntent,
+    /// A sender's view is not merged, so a read can miss the account's own send to another cell.
+    DropSenderView,
 }
 
 thread_local! {

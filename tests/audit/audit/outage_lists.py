@@ -77,12 +77,11 @@ class OutageLists:
         yield "second reply page", select_fields(page, "text"), 503
 
         yield from self.compare_account_lists(author_handle="")
-        page = self.read_page("list_conversations")
-        yield "list with an unresolved send", select_fields(page, "kind"), 503
-        page = self.read_page("list_conversations", allow_unresolved="true")
-        yield "list with allow_unresolved", select_fields(page, "kind"), ["unresolved"]
-        for name in "last_sequence", "read_sequence", "unread_count":
-            yield f"{name} of an unresolved row", select_fields(page, name), [None]
+        for allow_unresolved in "false", "true":
+            page = self.read_page("list_conversations", allow_unresolved=allow_unresolved)
+            yield "list with an interrupted send", select_fields(page, "kind"), ["group"]
+            for name in "last_sequence", "read_sequence", "unread_count":
+                yield f"{name} with an interrupted send", select_fields(page, name), [0]
 
     def compare_recovered_cell(self) -> Iterator[Comparison]:
         """The author must have published the post `new`, which hides its earlier ones in feeds."""
@@ -102,7 +101,7 @@ class OutageLists:
 
         yield from self.compare_account_lists(author_handle="writer")
         page = self.read_page("list_conversations")
-        yield "list after an unresolved send", select_fields(page, "last_sequence"), [0]
+        yield "list after an interrupted send", select_fields(page, "last_sequence"), [0]
 
     def compare_account_lists(self, author_handle: str) -> Iterator[Comparison]:
         for operation, account_id, handle in (

@@ -7,16 +7,16 @@ use zimra_protocol::{
     AccountKey, CellId, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp,
 };
 use zimra_social::messaging::{
-    AppendMessage, Content, RefuseMessage, SendIntent, View, decode_content, encode_text, get_view,
+    AppendMessage, Content, RefuseMessage, View, decode_content, encode_text, get_view,
     list_unchecked_recipients, needs_deletion_check,
 };
 use zimra_social::streams::{Body, Record};
 
 use super::Membership;
-use super::intents::PendingSend;
 use super::pages::{PageQuery, read_page};
 use super::record_cache::cache_record;
 use super::sender_erasure::close_if_deleted;
+use super::views::merge_view;
 use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::{check_limit, check_text};
@@ -98,8 +98,6 @@ async fn send_to_other_cell(
     message: StoreMessage,
 ) -> Result<StoredRecord, Error> {
     let Membership { service, conversation, .. } = membership;
-    let send = PendingSend::new(membership);
-    let intent_commit = send.open_intent(SendIntent { conversation, key: message.key.clone() });
     let StoredMessage { view, created_at, tombstone, receipt } =
         service.call_cell(conversation.get_home_cell(), message.clone()).await?;
     let mut record = message.into_record(created_at);
@@ -109,7 +107,8 @@ async fn send_to_other_cell(
     let (sequence, deletion_count) = (view.progress.last_sequence, view.progress.deletion_count);
     // The sender's own event streams need the record as soon as the view commits.
     cache_record(service, conversation, sequence, &record, deletion_count);
-    send.finish_send(view, intent_commit.await.is_ok()).await?;
+    // A list must reflect the send even if the conversation's cell is unreachable by then.
+    merge_view(membership, &view, Vec::new(), true).await.map_err(Error::into_unknown_outcome)?;
     Ok(StoredRecord { sequence, record, receipt })
 }
 

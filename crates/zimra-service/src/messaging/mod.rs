@@ -65,7 +65,6 @@ use views::{ReportedView, commit_view};
 #[derive(Default)]
 pub(crate) struct WorkerState {
     waiters: waiters::Waiters,
-    intents: intents::WorkerState,
     erasure_schedule: sender_erasure::ErasureSchedule,
     record_cache: RefCell<record_cache::RecordCache>,
     send_count: Cell<u64>,
@@ -244,7 +243,6 @@ pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
     match effect {
         Effect::InboxChanged(index) => wake_streams(service, AccountKey { cell, index }),
         Effect::ChangeLogFull(_) => {}
-        Effect::IntentOpened => intents::watch_cell(service, cell),
     }
 }
 

@@ -66,7 +66,7 @@ pub(super) fn get_listed_sequence(
 ///
 /// If the home cell was handed off during the call that returned `view`, only this step goes to the
 /// next holder. Running the whole request again would repeat a round trip to a far cell.
-async fn merge_view(
+pub(super) async fn merge_view(
     Membership { service, caller, conversation }: Membership<'_>,
     view: &View,
     excluded_sequences: Vec<u64>,

@@ -93,11 +93,6 @@ impl Host for TestHost {
         state.ok_or(ErrorCode::NotHolder.into())
     }
 
-    fn confirm_lease(&self, cell: CellId) -> LocalBoxFuture<'static, bool> {
-        let (world, satellite) = (self.world.clone(), self.address.satellite);
-        Box::pin(async move { locate_cell(&world, cell) == satellite })
-    }
-
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
         if self.world.released_cell.get() == Some(cell) {
             return Some(Ref::map(self.world.cells.borrow(), |cells| &cells[&cell].state));

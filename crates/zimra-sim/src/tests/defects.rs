@@ -95,7 +95,7 @@ fn dropping_outbox_entry_is_caught() {
 }
 
 #[test]
-fn dropping_send_intent_is_caught() {
-    zimra_social::defects::set_defect(Some(SocialDefect::DropSendIntent));
+fn dropping_sender_view_is_caught() {
+    zimra_social::defects::set_defect(Some(SocialDefect::DropSenderView));
     assert_caught(&[FaultKind::Kill], &["UnreadOwnWrite"]);
 }

@@ -154,7 +154,8 @@ pub struct MarkRead {
     pub write: Option<WriteFingerprint>,
 }
 
-/// Records in a sender's home cell that a message is on its way to another cell.
+/// Records in a sender's home cell that a message is on its way to another cell. Versions up to 0.4.0
+/// logged it, and only replay uses it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenIntent {
     /// The execution of the send.

@@ -283,7 +283,7 @@ pub fn build_notices(
 ) -> impl Iterator<Item = (CellId, outbox::Notice)> {
     let conversations = &state.messaging.conversations;
     let mut update = topic.build_update(conversations, sequence, CellClock::UNUSED_WALL_TIME);
-    // The sender's cell closes its intent without the message if the send's outcome is unknown.
+    // The sender's cell commits no view if the send's outcome is unknown.
     let record = match preview.get_record() {
         Some((progress, record)) if progress.last_sequence == sequence => Some(record),
         _ => state.streams.get_tail_record(update.conversation.into(), sequence),
@@ -442,6 +442,10 @@ pub(super) fn merge_view(
     effects: &mut Effects,
 ) {
     let MergeView { index, conversation, view: View { progress, spans }, is_sender, now } = command;
+    #[cfg(feature = "defects")]
+    if is_sender && crate::defects::is_enabled(crate::defects::Defect::DropSenderView) {
+        return;
+    }
     let sender = is_sender.then_some(AccountKey { cell: state.cell, index });
     let update = Update { conversation, progress, deleted_sequence: None, sender, now };
     let notice = Notice { update, recipients: smallvec![(index, spans)] };

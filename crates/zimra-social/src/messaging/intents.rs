@@ -26,7 +26,7 @@ pub struct SendIntent {
     pub key: IdempotencyKey,
 }
 
-/// The open intents of one cell's accounts. It holds about as many as there are sends in flight.
+/// The open intents of one cell's accounts. Only versions up to 0.4.0 opened any.
 #[derive(Default)]
 pub struct SendIntents {
     intents: Table<IntentId, SendIntent>,
@@ -54,10 +54,6 @@ impl SendIntents {
     }
 
     pub(super) fn open_intent(&mut self, id: IntentId, intent: SendIntent) {
-        #[cfg(feature = "defects")]
-        if crate::defects::is_enabled(crate::defects::Defect::DropSendIntent) {
-            return;
-        }
         self.intents.insert(id, intent);
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! A conversation's home cell orders its records and decides who may read them ([`Conversations`]).
 //! Each member's home cell holds only numbers ([`Inboxes`]), which it learns from a [`Notice`] or,
-//! if the member asks first, from a [`View`]. [`SendIntents`] name the member's own sends that
-//! those numbers may still lack. [`Previews`] and [`Names`] let that cell draw the member's list.
+//! if the member asks first, from a [`View`]. [`SendIntents`] name the own sends that those
+//! numbers may lack after an upgrade. [`Previews`] and [`Names`] let that cell draw the member's list.
 //!
 //! Until a cell's clock runs, its log is that of a version up to 0.3.0, and replay must add no state
 //! that those lacked. `has_current_rules` marks each such branch.
@@ -114,8 +114,6 @@ impl Messaging {
 pub enum Effect {
     /// The account with this index has new events.
     InboxChanged(u32),
-    /// The cell has a new open intent.
-    IntentOpened,
     /// The command has filled the change log of the account with this index, and archives it itself.
     ChangeLogFull(u32),
 }
@@ -240,7 +238,6 @@ pub(crate) fn apply_command(
         }
         Command::OpenIntent(OpenIntent { id, intent }) => {
             state.send_intents.open_intent(id, intent);
-            effects.push(crate::Effect::Messaging(Effect::IntentOpened));
             Ok(Outcome::OpenIntent(()))
         }
         Command::CloseIntent(command) => {

@@ -170,3 +170,15 @@ fn row_that_an_unreachable_cell_must_recount_has_no_numbers_until_it_returns() {
         assert_eq!(page.items[0].unread_count, message_count - 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "the recount failed the whole list")]
+fn default_list_is_answered_despite_an_unfinished_recount() {
+    let cluster = create_cluster();
+    let (sender, reader, _) = create_upgraded_conversation(&cluster, 600);
+    sender.set_cell_reachable(false);
+    assert!(
+        reader.try_list(SyncPosition::Newest, false).is_ok(),
+        "the recount failed the whole list"
+    );
+}

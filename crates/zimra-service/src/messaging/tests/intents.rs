@@ -1,9 +1,10 @@
-//! Sends to another cell, which are acknowledged before the sender's inbox row is committed.
+//! Sends to another cell, and the intents that versions up to 0.4.0 committed for them.
 
 use std::pin::pin;
 
 use futures::future::{Either, select};
-use zimra_social::messaging::{AppendMessage, CloseIntent, encode_text};
+use zimra_protocol::IdempotencyKey;
+use zimra_social::messaging::{AppendMessage, IntentId, OpenIntent, SendIntent, encode_text};
 use zimra_social::streams::Record;
 
 use super::*;
@@ -17,6 +18,23 @@ fn count_open_intents(user: TestUser) -> usize {
     user.cluster.get_state(user.key.cell).send_intents.list_ids().count()
 }
 
+/// Commits an intent as version 0.4.0 did, and returns it.
+pub(super) fn open_intent(sender: TestUser, conversation_id: ConversationId) -> SendIntent {
+    let holder = sender.cluster.get_holder(sender.key.cell);
+    let conversation = holder.shared.cipher.decrypt_conversation(conversation_id).unwrap();
+    let intent = SendIntent { conversation, key: generate_key() };
+    let id = IntentId { index: sender.key.index, nonce: 0 };
+    let command = OpenIntent { id, intent: intent.clone() };
+    sender.cluster.block_on(holder.propose_command(sender.key.cell, command)).unwrap();
+    intent
+}
+
+/// Leaves the state in which version 0.4.0 acknowledged a send, and returns its sequence number.
+pub(super) fn send_with_intent(sender: TestUser, conversation_id: ConversationId) -> u64 {
+    let SendIntent { conversation, key } = open_intent(sender, conversation_id);
+    store_message(sender, conversation, key)
+}
+
 fn get_numbers(conversation: &Conversation) -> (u64, u64) {
     (conversation.last_sequence, conversation.read_sequence)
 }
@@ -28,13 +46,12 @@ fn poll_unanswered(cluster: &TestCluster, request: impl Future + Unpin, duration
 }
 
 #[test]
-fn send_to_another_cell_waits_for_one_commit_and_the_next_list_needs_no_lookup() {
+fn send_to_another_cell_waits_for_two_commits_and_the_next_list_needs_no_lookup() {
     let cluster = create_cluster();
     let (_, far, conversation_id) = create_far_pair(&cluster);
     let start = cluster.get_time().monotonic;
     far.send_text(conversation_id, "hello").unwrap();
-    assert_eq!(cluster.get_time().monotonic - start, 2 * LINK_DELAY + COMMIT_DELAY);
-    assert_eq!(count_open_intents(far), 1);
+    assert_eq!(cluster.get_time().monotonic - start, 2 * LINK_DELAY + 2 * COMMIT_DELAY);
     assert_eq!(get_numbers(&far.list_conversations(SyncPosition::Newest, 1).items[0]), (1, 1));
     assert_eq!(cluster.get_holder(far.key.cell).messaging.intent_lookup_count.get(), 0);
 }
@@ -44,9 +61,13 @@ fn every_read_on_a_new_holder_reflects_an_acknowledged_send() {
     let cluster = create_cluster();
     let (_, far, conversation_id) = create_far_pair(&cluster);
     let mut inherited_counts = [0; 4];
-    for sequence in 1..=40 {
+    for sequence in 1..=80 {
         let cursor = far.list_conversations(SyncPosition::Newest, 1).since_cursor;
-        far.send_text(conversation_id, "hello").unwrap();
+        if sequence <= 40 {
+            far.send_text(conversation_id, "hello").unwrap();
+        } else {
+            send_with_intent(far, conversation_id);
+        }
         cluster.move_lease(far.key.cell);
         let read_index = sequence as usize % inherited_counts.len();
         inherited_counts[read_index] += count_open_intents(far);
@@ -67,7 +88,7 @@ fn every_read_on_a_new_holder_reflects_an_acknowledged_send() {
 }
 
 #[test]
-fn read_that_precedes_the_append_leaves_the_intent_open() {
+fn read_that_precedes_the_append_does_not_hide_the_send() {
     let cluster = create_cluster();
     let (_, far, conversation_id) = create_far_pair(&cluster);
     let previous_holder = cluster.get_holder(far.key.cell).address.satellite;
@@ -84,7 +105,7 @@ fn read_that_precedes_the_append_leaves_the_intent_open() {
 }
 
 #[test]
-fn send_that_outlasts_its_intent_commits_the_row_before_its_acknowledgement() {
+fn slow_send_commits_the_row_before_its_acknowledgement() {
     let cluster = create_cluster();
     let (near, far, conversation_id) = create_far_pair(&cluster);
     let satellite = cluster.get_holder(near.key.cell).address.satellite;
@@ -102,9 +123,8 @@ fn send_that_outlasts_its_intent_commits_the_row_before_its_acknowledgement() {
     assert_eq!(state.messaging.inboxes.get_row(far.key, conversation).unwrap().read_sequence, 1);
 }
 
-/// To a holder whose clock was stopped, the next holder's collector seems to run at once.
 #[test]
-fn send_whose_intent_the_next_holder_has_closed_commits_the_row_before_its_acknowledgement() {
+fn send_of_a_previous_holder_commits_the_row_before_its_acknowledgement() {
     let cluster = create_cluster();
     let (near, far, conversation_id) = create_far_pair(&cluster);
     let previous_holder = cluster.get_holder(far.key.cell).address.satellite;
@@ -113,11 +133,6 @@ fn send_whose_intent_the_next_holder_has_closed_commits_the_row_before_its_ackno
     let mut send = pin!(cluster.send_request(&request));
     poll_unanswered(&cluster, &mut send, 2 * COMMIT_DELAY);
     cluster.move_lease(far.key.cell);
-    let id = cluster.get_state(far.key.cell).send_intents.list_ids().next().unwrap();
-    let holder = cluster.get_holder(far.key.cell);
-    cluster
-        .block_on(holder.propose_command(far.key.cell, CloseIntent { id, merge: None }))
-        .unwrap();
     cluster.set_reachable(previous_holder, true);
     cluster.block_on(send).unwrap();
     let state = cluster.get_state(far.key.cell);
@@ -133,10 +148,11 @@ fn collector_closes_the_intents_of_a_crashed_holder_whether_or_not_their_sends_w
     let satellite = cluster.get_holder(near.key.cell).address.satellite;
     for is_stored in [true, false] {
         cluster.set_reachable(satellite, is_stored);
-        let request = far.build_send(conversation_id, "hello");
-        let mut send = Box::pin(cluster.send_request(&request));
-        poll_unanswered(&cluster, &mut send, 2 * COMMIT_DELAY);
-        std::mem::forget(send);
+        let SendIntent { conversation, key } = open_intent(far, conversation_id);
+        if is_stored {
+            store_message(far, conversation, key);
+        }
+        cluster.move_lease(far.key.cell);
         cluster.advance_time(COLLECTION_TIME);
         assert_eq!(count_open_intents(far), usize::from(!is_stored));
         cluster.set_reachable(satellite, true);
@@ -158,24 +174,18 @@ fn cancelled_send_to_an_unreachable_cell_delays_no_read() {
     assert_eq!(far.list_conversations(SyncPosition::Since(cursor), 1).items, []);
 }
 
-#[test]
-fn refused_send_closes_its_intent() {
-    let cluster = create_cluster();
-    let (near, far, conversation_id) = create_far_pair(&cluster);
-    near.set_blocked(far, true);
-    assert_eq!(far.send_text(conversation_id, "hello"), Err(ErrorCode::Blocked));
-    cluster.advance_time(DELIVERY_TIME);
-    assert_eq!(count_open_intents(far), 0);
+/// Stores a message of `sender` as does a send whose outcome is unknown.
+pub(super) fn store_unacknowledged(sender: TestUser, conversation: ConversationKey) {
+    store_message(sender, conversation, generate_key());
 }
 
-/// Stores a message of `sender` as does a send whose outcome is unknown, and whose intent is closed.
-pub(super) fn store_unacknowledged(sender: TestUser, conversation: ConversationKey) {
-    let (idempotency_key, created_at) = (Some(generate_key()), sender.cluster.get_time().wall);
+fn store_message(sender: TestUser, conversation: ConversationKey, key: IdempotencyKey) -> u64 {
+    let (idempotency_key, created_at) = (Some(key), sender.cluster.get_time().wall);
     let body = encode_text("outcome unknown");
     let record = Record { sender: sender.key, idempotency_key, created_at, body };
     let holder = sender.cluster.get_holder(conversation.get_home_cell());
     let append = holder.append_record(conversation.into(), record, None, AppendMessage);
-    sender.cluster.block_on(append).unwrap();
+    sender.cluster.block_on(append).unwrap().sequence
 }
 
 #[test]

@@ -246,7 +246,7 @@ fn run_step(users: &[TestUser], conversation: &mut ModelConversation, random: &m
     };
     let (result, ()) = cluster.block_on(join(send_with_retries(cluster, &request), inject_fault));
     assert_eq!(result.map(drop), expected, "{:?}", request.operation);
-    // Some writes are not read back, so that later steps meet their open intents.
+    // Some writes are not read back, so that later steps meet their undelivered notices.
     if conversation.records.len() > record_count && random.random_bool(0.7) {
         if random.random_bool(0.3) {
             cluster.move_lease(users[actor].key.cell);
@@ -334,8 +334,6 @@ fn random_requests_under_faults_match_the_model() {
             subscribers.iter_mut().for_each(Subscriber::receive_events);
         }
         for (reader, subscriber) in subscribers.iter().enumerate() {
-            let home_cell = subscriber.user.key.cell;
-            assert_eq!(cluster.get_state(home_cell).send_intents.list_ids().count(), 0);
             for conversation in &conversations {
                 check_final_state(subscriber, reader, conversation);
             }

@@ -1,6 +1,5 @@
 //! An app that follows only `since` or the event stream ends with what a fresh load gives.
 
-use futures::FutureExt;
 use zimra_protocol::api::{AccountRequest, ConversationKind};
 use zimra_social::messaging::OpenDirect;
 
@@ -11,13 +10,10 @@ const MAX_LAG: Duration = Duration::from_secs(10);
 
 /// Leaves the open intent of a send that never reached the unreachable cell of `peer`.
 fn abandon_send(sender: TestUser, peer: TestUser, conversation_id: ConversationId) {
-    let (cluster, request) = (sender.cluster, sender.build_send(conversation_id, "lost"));
     peer.set_cell_reachable(false);
-    let mut send = Box::pin(cluster.send_request(&request));
-    assert!(send.as_mut().now_or_never().is_none());
-    cluster.advance_time(DELIVERY_TIME / 4);
+    super::intents::open_intent(sender, conversation_id);
     sender.set_cell_reachable(false);
-    cluster.move_lease(sender.key.cell);
+    sender.cluster.move_lease(sender.key.cell);
 }
 
 fn list_with_unresolved(user: TestUser, position: SyncPosition) -> SyncPage<Conversation> {

@@ -212,17 +212,12 @@ fn stream_follows_every_reachable_cell_through_random_outages_and_resumes_from_e
 /// then unreachable. Returns the sequence number of that send, and the cursor before it.
 fn interrupt_send(fixture: &Fixture) -> (u64, Cursor) {
     let Fixture { reader, ref groups, .. } = *fixture;
-    loop {
-        fixture.send_messages([1, 2]);
-        let cursor = reader.list_conversations(SyncPosition::Newest, 1).since_cursor;
-        let sequence = reader.send_text(groups[0].1, "hello").unwrap().sequence;
-        fixture.set_reachable(0, false);
-        reader.cluster.move_lease(reader.key.cell);
-        if reader.cluster.get_state(reader.key.cell).send_intents.list_ids().count() == 1 {
-            return (sequence, cursor);
-        }
-        fixture.set_reachable(0, true);
-    }
+    fixture.send_messages([1, 2]);
+    let cursor = reader.list_conversations(SyncPosition::Newest, 1).since_cursor;
+    let sequence = super::intents::send_with_intent(reader, groups[0].1);
+    fixture.set_reachable(0, false);
+    reader.cluster.move_lease(reader.key.cell);
+    (sequence, cursor)
 }
 
 #[test]
@@ -274,15 +269,21 @@ fn list_omits_only_the_numbers_that_an_unresolved_send_may_have_raised() {
 }
 
 #[test]
-#[should_panic(expected = "the unresolved send failed the whole list")]
-fn default_list_is_answered_despite_an_unresolved_send() {
-    let cluster = create_cluster();
-    let fixture = Fixture::new(&cluster, 3);
-    interrupt_send(&fixture);
-    let (position, limit) = (SyncPosition::Newest, 20);
-    let request =
-        ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
-    assert!(fixture.reader.execute(request).is_ok(), "the unresolved send failed the whole list");
+fn default_list_is_answered_after_a_failover_during_a_send() {
+    for seed in 0..16 {
+        let cluster = create_cluster();
+        cluster.set_seed(seed);
+        let (admin, reader, conversation_id) = create_far_group(&cluster);
+        let sequence = reader.send_text(conversation_id, "acknowledged").unwrap().sequence;
+        admin.set_cell_reachable(false);
+        let request = reader.build_send(conversation_id, "unanswered");
+        let mut send = Box::pin(cluster.send_request(&request));
+        assert!(futures::FutureExt::now_or_never(send.as_mut()).is_none());
+        reader.set_cell_reachable(false);
+        cluster.move_lease(reader.key.cell);
+        let row = reader.list_conversations(SyncPosition::Newest, 20).items.remove(0);
+        assert_eq!((row.last_sequence, row.read_sequence), (sequence, sequence));
+    }
 }
 
 #[test]
