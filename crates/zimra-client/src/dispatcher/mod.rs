@@ -7,6 +7,7 @@
 //! [`Streams`] retry the application's work over both.
 
 mod backoff;
+mod page_limits;
 mod pool;
 mod request;
 mod requests;
@@ -26,6 +27,7 @@ use zimra_orbit::{Location, Schedule};
 use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
 use zimra_protocol::{Cursor, Error, MonotonicTime, Now, SatelliteId, Token};
 
+use self::page_limits::PageLimits;
 use self::pool::{Pool, Work};
 use self::requests::Requests;
 use self::router::Router;
@@ -81,6 +83,7 @@ struct Context<N> {
     rng: SmallRng,
     retry_budget: backoff::RetryBudget,
     batching: backoff::Batching,
+    page_limits: PageLimits,
     status: SharedStatus,
     last_frame_id: u64,
     /// Requests that are late before this time rely on the last probe.
@@ -170,6 +173,7 @@ impl<N: Network> Dispatcher<N> {
             rng,
             retry_budget: Default::default(),
             batching: Default::default(),
+            page_limits: Default::default(),
             status,
             last_frame_id: 0,
             next_probe_at: now.monotonic,

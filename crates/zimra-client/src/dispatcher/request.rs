@@ -348,6 +348,16 @@ impl PendingRequest {
         self.reply.send((result, self.trace)).ok();
     }
 
+    /// Shortens the session's next pages if this expired request's reply may still be arriving.
+    pub(super) fn record_slow_reply<N: Network>(&mut self, context: &mut Context<N>) {
+        let now = context.now.monotonic;
+        if self.list_active_satellites().any(|it| context.pool.get_slow_rate(it, now).is_some())
+            && let ClientFrame::Request { request, .. } = &mut self.frame
+        {
+            context.page_limits.record_timeout(request, now);
+        }
+    }
+
     pub(super) fn send_timeout_error(self) {
         let timeout_ms = (self.deadline - self.started_at).as_millis();
         let error = if self.is_write && self.transmission_count > self.refusal_count {

@@ -31,11 +31,12 @@ pub(super) struct Requests {
 impl Requests {
     pub(super) fn submit_request<N: Network>(
         &mut self,
-        request: Request,
+        mut request: Request,
         deadline: MonotonicTime,
         reply: ReplySender,
         context: &mut Context<N>,
     ) {
+        context.page_limits.apply_limit(&mut request, context.now.monotonic);
         let id = context.allocate_frame_id();
         let mut request = PendingRequest::new(id, request, reply, context.now.monotonic, deadline);
         if !context.batching.is_active(context.now.monotonic) {
@@ -94,7 +95,8 @@ impl Requests {
         if self.pending.is_empty() {
             self.scan_at = NEVER;
         } else if now >= self.scan_at {
-            for (_, request) in self.pending.extract_if(|_, request| request.is_expired(now)) {
+            for (_, mut request) in self.pending.extract_if(|_, request| request.is_expired(now)) {
+                request.record_slow_reply(context);
                 request.send_timeout_error();
             }
             if now >= context.batching.next_batch_at {

@@ -115,7 +115,7 @@ impl Harness {
         self.submit_operation(AccountRequest::ListSessions.into(), TIMEOUT)
     }
 
-    fn submit_operation(
+    pub(super) fn submit_operation(
         &mut self,
         operation: Operation,
         timeout: Duration,

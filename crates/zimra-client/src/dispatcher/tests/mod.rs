@@ -4,5 +4,6 @@ mod failover;
 mod harness;
 mod network;
 mod retries;
+mod slow_links;
 mod streams;
 mod time_limits;

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zimra_protocol::api::{ClientFrame, Event, EventBody, Request, Response, ServerFrame};
+use zimra_protocol::api::{
+    ClientFrame, Event, EventBody, Operation, Request, Response, ServerFrame,
+};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountId, ConversationId, Cursor, Error, ErrorCode, SatelliteId};
 
@@ -67,6 +69,7 @@ pub(super) struct MockNetwork {
     pub(super) elapsed_times_ms: Vec<u64>,
     /// The writes.
     pub(super) requests: Vec<ReceivedRequest>,
+    pub(super) last_operation: Option<Operation>,
     /// The number of events sent, by satellite and frame id.
     pub(super) subscriptions: BTreeMap<(SatelliteId, u64), u64>,
     behaviours: BTreeMap<SatelliteId, Behaviour>,
@@ -181,6 +184,7 @@ impl Network for MockNetwork {
         match frame.clone() {
             ClientFrame::Request { id, request, elapsed_ms } => {
                 self.answer_request(satellite, id, request.operation.is_write(), elapsed_ms.into());
+                self.last_operation = Some(request.operation.clone());
                 if request.operation.is_write() {
                     self.elapsed_times_ms.push(elapsed_ms.into());
                     self.requests.push(ReceivedRequest {
