@@ -9,6 +9,7 @@
 mod backoff;
 mod page_limits;
 mod pool;
+mod read_window;
 mod request;
 mod requests;
 mod router;
@@ -262,6 +263,8 @@ impl<N: Network> Dispatcher<N> {
                 if result.is_ok() {
                     context.retry_budget.record_success();
                 }
+                let now = context.now.monotonic;
+                context.pool.read_window.record_response(satellite, id, result.is_ok(), now);
                 self.requests.handle_response(satellite, id, result, context);
             }
             ServerFrame::Events { id, events, cursor, account_id } => {

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{ErrorCode, MonotonicTime, SatelliteId};
 
+use super::read_window::ReadWindow;
 use super::{NEVER, Network};
 use crate::status::SharedStatus;
 
@@ -143,11 +144,18 @@ pub(super) struct Pool<N> {
     connections: SmallVec<[Connection; 2]>,
     /// No connection is opened before this time.
     connect_at: MonotonicTime,
+    pub(super) read_window: ReadWindow,
 }
 
 impl<N: Network> Pool<N> {
     pub(super) fn new(network: N, status: SharedStatus) -> Self {
-        Self { network, status, connections: SmallVec::new(), connect_at: MonotonicTime(0) }
+        Self {
+            network,
+            status,
+            connections: SmallVec::new(),
+            connect_at: MonotonicTime(0),
+            read_window: ReadWindow::default(),
+        }
     }
 
     pub(super) fn get_network(&mut self) -> &mut N {
@@ -295,6 +303,7 @@ impl<N: Network> Pool<N> {
 
     pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
         self.connections.retain(|connection| connection.satellite != satellite);
+        self.read_window.remove_connection(satellite);
         self.network.close_connection(satellite);
         self.status.lock().is_connected = self.connections.iter().any(Connection::is_established);
     }

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zimra_protocol::api::{ClientFrame, Request, Response};
-use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token, codec};
+use zimra_protocol::api::{ClientFrame, Operation, Request, Response};
+use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, SessionId, Token, codec};
 
 use super::pool::{STALL_THRESHOLD, Work};
 use super::{Context, Network, RECONNECT_DELAY, ReplySender, backoff};
@@ -161,6 +161,17 @@ impl PendingRequest {
     }
 
     pub(super) fn start_attempt<N: Network>(&mut self, context: &mut Context<N>) {
+        let now = context.now.monotonic;
+        // A hedge is exempt, because the reads that fill the window may wait for a failed satellite.
+        if let Some((_, session_id)) = self.identify_counted_read()
+            && self.count_viable_attempts(context) == 0
+            && !context
+                .pool
+                .read_window
+                .admit_read(session_id, now, |it| context.router.is_suspected(it))
+        {
+            return self.postpone_read(now);
+        }
         let satellite = self.select_satellite(context).or_else(|| {
             self.attempts.retain(|attempt| attempt.state != AttemptState::Failed);
             self.select_satellite(context)
@@ -180,6 +191,24 @@ impl PendingRequest {
         }
         self.next_attempt_at = context.now.monotonic + self.get_hedge_delay();
         self.is_probed = false;
+    }
+
+    /// Returns the frame id and session of a read that counts toward the read window.
+    fn identify_counted_read(&self) -> Option<(u64, SessionId)> {
+        let ClientFrame::Request { id, request, .. } = &self.frame else { return None };
+        let has_small_reply = matches!(request.operation, Operation::Account(_));
+        (!self.is_write && !has_small_reply).then_some((*id, request.token?.session_id))
+    }
+
+    /// Waits for room in the read window, for at most half of the timeout.
+    fn postpone_read(&mut self, now: MonotonicTime) {
+        self.next_attempt_at = now + HEDGE_POLL_INTERVAL;
+        if now - self.started_at >= self.deadline - now {
+            let error =
+                Error::new(ErrorCode::Overloaded, "replies exceed the capacity of the link");
+            self.last_refusal = Some(Box::new(error.with_retry_after(OVERLOADED_RESPONSE_TIME)));
+            self.retry_at = self.deadline;
+        }
     }
 
     fn get_hedge_delay(&self) -> Duration {
@@ -241,6 +270,10 @@ impl PendingRequest {
         {
             self.attempts[index].state = AttemptState::Sent;
             self.transmission_count += 1;
+            if let Some((id, session_id)) = self.identify_counted_read() {
+                let now = context.now.monotonic;
+                context.pool.read_window.record_read(satellite, id, session_id, now);
+            }
             self.is_behind_partial_reply = context.pool.has_partial_reply(satellite);
             self.attempts[index].started_at = context.now.monotonic;
             // A satellite that has just completed a slow handshake is alive.

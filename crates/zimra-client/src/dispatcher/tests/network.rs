@@ -56,6 +56,8 @@ pub(super) struct MockNetwork {
     pub(super) commit_ms: u64,
     /// The further time that a batch of events takes.
     pub(super) batch_ms: u64,
+    /// The time for which each reply to a read occupies the link that all connections share.
+    pub(super) download_ms: u64,
     /// The size of a successful reply, if it is not empty.
     pub(super) reply_bytes: Option<usize>,
     pub(super) event_count: u64,
@@ -72,6 +74,7 @@ pub(super) struct MockNetwork {
     pub(super) last_operation: Option<Operation>,
     /// The number of events sent, by satellite and frame id.
     pub(super) subscriptions: BTreeMap<(SatelliteId, u64), u64>,
+    link_idle_at_ms: u64,
     behaviours: BTreeMap<SatelliteId, Behaviour>,
     inputs: Vec<(u64, SatelliteId, Input)>,
 }
@@ -165,6 +168,9 @@ impl MockNetwork {
             Behaviour::Failing(error) => (0, Err(error)),
             Behaviour::Dead | Behaviour::Paused => return,
         };
+        let transfer_ms = if is_write { 0 } else { self.download_ms };
+        self.link_idle_at_ms = self.link_idle_at_ms.max(self.now_ms) + transfer_ms;
+        let delay_ms = delay_ms.max(self.link_idle_at_ms - self.now_ms);
         let frame = ServerFrame::Response { id, result };
         self.queue_input(ROUND_TRIP_MS + delay_ms, satellite, Input::Frame(frame));
     }

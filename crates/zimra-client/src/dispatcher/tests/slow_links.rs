@@ -1,8 +1,11 @@
 //! Requests and replies whose transfer takes a large part of their timeout.
 
+use tokio::sync::oneshot;
 use zimra_protocol::api::{Operation, PostRequest, SyncPosition};
 
 use super::harness::{Harness, TIMEOUT};
+use super::network::Behaviour;
+use crate::dispatcher::Reply;
 
 /// Asks for a feed page of `limit` posts, and returns the `limit` that the satellite gets.
 fn request_feed(harness: &mut Harness, limit: u32, is_reply_slow: bool) -> u32 {
@@ -29,4 +32,45 @@ fn pages_become_shorter_until_one_arrives_within_its_timeout() {
     assert_eq!(request_feed(harness, 201, false), 201, "an invalid limit is accepted");
     harness.run_for(60_000);
     assert_eq!(request_feed(harness, 20, false), 20);
+}
+
+fn submit_feed_load(harness: &mut Harness) -> oneshot::Receiver<Reply> {
+    let operation = PostRequest::GetFeed { position: SyncPosition::Newest, limit: 20 };
+    harness.submit_operation(operation.into(), TIMEOUT)
+}
+
+#[test]
+fn burst_of_reads_ends_on_a_half_used_link_although_failed_ones_are_repeated() {
+    let harness = &mut Harness::start(0);
+    harness.get_network().download_ms = 100;
+    let mut receivers = Vec::from_iter((0..200).map(|_| submit_feed_load(harness)));
+    for _ in 0..500 {
+        receivers.push(submit_feed_load(harness));
+        harness.run_for(200);
+        receivers.retain_mut(|receiver| {
+            match receiver.try_recv() {
+                Ok((Ok(_), _)) => return false,
+                Ok((Err(_), _)) => *receiver = submit_feed_load(harness),
+                Err(_) => {}
+            }
+            true
+        });
+    }
+    assert_eq!(receivers.len(), 0, "reads still fail 100 s after the burst");
+}
+
+#[test]
+fn one_late_reply_delays_neither_a_burst_of_reads_nor_their_failover() {
+    for (behaviour, timeout_ms) in [(Behaviour::Healthy, 200), (Behaviour::Paused, 1000)] {
+        let harness = &mut Harness::start(0);
+        harness.get_network().download_ms = 2100;
+        let receiver = submit_feed_load(harness);
+        harness.wait_for_reply(receiver).0.unwrap();
+        let primary = harness.get_primary();
+        harness.get_network().download_ms = 0;
+        harness.get_network().set_behaviour(primary, behaviour);
+        let receivers = Vec::from_iter((0..1000).map(|_| submit_feed_load(harness)));
+        harness.run_for(timeout_ms);
+        assert!(receivers.into_iter().all(|mut it| it.try_recv().unwrap().0.is_ok()));
+    }
 }

@@ -1,0 +1,125 @@
+//! [`ReadWindow`]: limits the reads in flight once their replies queue on the link.
+//!
+//! A reply cannot be cancelled. In a queue that is longer than the timeout, every reply is too late,
+//! and the repeats keep it so. Reads therefore wait in the client, where they use no bandwidth.
+//!
+//! A connection is in order, so a reply shows that no earlier read still waits for the link. Such a
+//! read waits for another cell, and no longer counts.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zimra_protocol::{MonotonicTime, SatelliteId, SessionId};
+
+/// A satellite answers within this time, so a later result has waited in a queue.
+const CONGESTED_LATENCY: Duration = Duration::from_secs(2);
+/// The replies to writes share the queue, and must still be in time.
+const TARGET_LATENCY: Duration = Duration::from_millis(500);
+const MIN_READ_COUNT: u64 = 4;
+/// The limit ends once it has delayed no read for this long.
+const LIMIT_DURATION: Duration = Duration::from_secs(10);
+
+struct SentRead {
+    session_id: SessionId,
+    sent_at: MonotonicTime,
+    /// Its number among the reads of its connection.
+    sequence: u64,
+    /// The reads in flight at `sent_at`, including this one.
+    in_flight_count: u64,
+}
+
+#[derive(Default)]
+struct Sequences {
+    sent: u64,
+    answered: u64,
+}
+
+#[derive(Default)]
+pub(super) struct ReadWindow {
+    /// The unanswered reads by frame id, including those that have timed out.
+    reads: FxHashMap<(SatelliteId, u64), SentRead>,
+    counts_by_session: FxHashMap<SessionId, u32>,
+    sequences: FxHashMap<SatelliteId, Sequences>,
+    max_read_count: u64,
+    limited_until: MonotonicTime,
+}
+
+impl ReadWindow {
+    /// Returns whether a read of `session_id` may be sent. Half of the window is reserved for sessions
+    /// without an unanswered read.
+    pub(super) fn admit_read(
+        &mut self,
+        session_id: SessionId,
+        now: MonotonicTime,
+        is_suspected: impl Fn(SatelliteId) -> bool,
+    ) -> bool {
+        if now >= self.limited_until {
+            return true;
+        }
+        let divisor = if self.counts_by_session.contains_key(&session_id) { 2 } else { 1 };
+        let is_admitted = self.count_in_flight(is_suspected) < self.max_read_count / divisor;
+        if !is_admitted {
+            self.limited_until = now + LIMIT_DURATION;
+        }
+        is_admitted
+    }
+
+    pub(super) fn record_read(
+        &mut self,
+        satellite: SatelliteId,
+        id: u64,
+        session_id: SessionId,
+        now: MonotonicTime,
+    ) {
+        let in_flight_count = self.count_in_flight(|_| false) + 1;
+        let sequences = self.sequences.entry(satellite).or_default();
+        sequences.sent += 1;
+        let read = SentRead { session_id, sent_at: now, sequence: sequences.sent, in_flight_count };
+        if self.reads.insert((satellite, id), read).is_none() {
+            *self.counts_by_session.entry(session_id).or_default() += 1;
+        }
+    }
+
+    pub(super) fn record_response(
+        &mut self,
+        satellite: SatelliteId,
+        id: u64,
+        is_success: bool,
+        now: MonotonicTime,
+    ) {
+        let Some(read) = self.remove_read(satellite, id) else { return };
+        let sequences = self.sequences.entry(satellite).or_default();
+        sequences.answered = sequences.answered.max(read.sequence);
+        if is_success && sequences.answered == read.sequence {
+            let latency = now - read.sent_at;
+            // Little's law.
+            let count = read.in_flight_count as f64 * TARGET_LATENCY.div_duration_f64(latency);
+            self.max_read_count = (count as u64).max(MIN_READ_COUNT);
+            if latency > CONGESTED_LATENCY {
+                self.limited_until = now + LIMIT_DURATION;
+            }
+        }
+    }
+
+    pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
+        self.sequences.remove(&satellite);
+        for (_, id) in Vec::from_iter(self.reads.keys().copied()) {
+            self.remove_read(satellite, id);
+        }
+    }
+
+    fn remove_read(&mut self, satellite: SatelliteId, id: u64) -> Option<SentRead> {
+        let read = self.reads.remove(&(satellite, id))?;
+        match self.counts_by_session.entry(read.session_id).and_modify(|count| *count -= 1) {
+            Entry::Occupied(entry) if *entry.get() == 0 => _ = entry.remove(),
+            _ => {}
+        }
+        Some(read)
+    }
+
+    fn count_in_flight(&self, is_excluded: impl Fn(SatelliteId) -> bool) -> u64 {
+        let included = self.sequences.iter().filter(|(satellite, _)| !is_excluded(**satellite));
+        included.map(|(_, sequences)| sequences.sent - sequences.answered).sum()
+    }
+}
