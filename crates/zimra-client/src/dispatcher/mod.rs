@@ -13,6 +13,7 @@ mod read_window;
 mod request;
 mod requests;
 mod router;
+mod slow_uplink;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -32,6 +33,7 @@ use self::page_limits::PageLimits;
 use self::pool::{Pool, Work};
 use self::requests::Requests;
 use self::router::Router;
+use self::slow_uplink::SlowUplink;
 use self::streams::Streams;
 use crate::event_buffer::{BatchSender, EventBatch};
 use crate::status::{RetryTrace, SharedStatus};
@@ -85,6 +87,7 @@ struct Context<N> {
     retry_budget: backoff::RetryBudget,
     batching: backoff::Batching,
     page_limits: PageLimits,
+    uplink: SlowUplink,
     status: SharedStatus,
     last_frame_id: u64,
     /// Requests that are late before this time rely on the last probe.
@@ -175,6 +178,7 @@ impl<N: Network> Dispatcher<N> {
             retry_budget: Default::default(),
             batching: Default::default(),
             page_limits: Default::default(),
+            uplink: Default::default(),
             status,
             last_frame_id: 0,
             next_probe_at: now.monotonic,

@@ -13,12 +13,12 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::{MonotonicTime, SatelliteId, SessionId};
 
 /// A satellite answers within this time, so a later result has waited in a queue.
-const CONGESTED_LATENCY: Duration = Duration::from_secs(2);
+pub(super) const CONGESTED_LATENCY: Duration = Duration::from_secs(2);
 /// The replies to writes share the queue, and must still be in time.
 const TARGET_LATENCY: Duration = Duration::from_millis(500);
 const MIN_READ_COUNT: u64 = 4;
 /// The limit ends once it has delayed no read for this long.
-const LIMIT_DURATION: Duration = Duration::from_secs(10);
+pub(super) const LIMIT_DURATION: Duration = Duration::from_secs(10);
 
 struct SentRead {
     session_id: SessionId,

@@ -10,6 +10,7 @@ use zimra_protocol::api::{ClientFrame, Operation, Request, Response};
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, SessionId, Token, codec};
 
 use super::pool::{STALL_THRESHOLD, Work};
+use super::slow_uplink::LARGE_WRITE_BYTES;
 use super::{Context, Network, RECONNECT_DELAY, ReplySender, backoff};
 use crate::{Client, RetryTrace};
 
@@ -147,6 +148,10 @@ impl PendingRequest {
 
     pub(super) fn is_write(&self) -> bool {
         self.is_write
+    }
+
+    pub(super) fn is_large_write(&self) -> bool {
+        self.is_write && codec::measure_size(&self.frame) > LARGE_WRITE_BYTES
     }
 
     /// Returns whether this is a write whose first answer would be late if its hedge waited longer.
@@ -381,12 +386,16 @@ impl PendingRequest {
         self.reply.send((result, self.trace)).ok();
     }
 
-    /// Shortens the session's next pages if this expired request's reply may still be arriving.
-    pub(super) fn record_slow_reply<N: Network>(&mut self, context: &mut Context<N>) {
+    /// Records that this request has expired, in case it or its reply is still on a slow link.
+    pub(super) fn record_timeout<N: Network>(&mut self, context: &mut Context<N>) {
         let now = context.now.monotonic;
-        if self.list_active_satellites().any(|it| context.pool.get_slow_rate(it, now).is_some())
-            && let ClientFrame::Request { request, .. } = &mut self.frame
-        {
+        let may_be_uploading = self.is_unanswered_write() && self.is_large_write();
+        let may_be_downloading =
+            self.list_active_satellites().any(|it| context.pool.get_slow_rate(it, now).is_some());
+        let ClientFrame::Request { id, request, .. } = &mut self.frame else { return };
+        if may_be_uploading {
+            context.uplink.record_timeout(*id, self.started_at);
+        } else if may_be_downloading {
             context.page_limits.record_timeout(request, now);
         }
     }

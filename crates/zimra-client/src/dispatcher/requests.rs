@@ -53,7 +53,12 @@ impl Requests {
         result: Result<Response, Error>,
         context: &mut Context<N>,
     ) {
-        let Entry::Occupied(mut entry) = self.pending.entry(id) else { return };
+        let Entry::Occupied(mut entry) = self.pending.entry(id) else {
+            if result.is_ok() {
+                context.uplink.record_late_result(id, context.now.monotonic);
+            }
+            return;
+        };
         let request = entry.get_mut();
         match result {
             Err(error) if !request.is_final(&error) => {
@@ -96,7 +101,7 @@ impl Requests {
             self.scan_at = NEVER;
         } else if now >= self.scan_at {
             for (_, mut request) in self.pending.extract_if(|_, request| request.is_expired(now)) {
-                request.record_slow_reply(context);
+                request.record_timeout(context);
                 request.send_timeout_error();
             }
             if now >= context.batching.next_batch_at {
@@ -115,6 +120,10 @@ impl Requests {
         let mut hedged_count = self.pending.values().filter(is_hedged).count();
         for request in self.list_in_order(|request| request.get_timeout(context) <= now) {
             let attempt_count = request.count_viable_attempts(context);
+            if attempt_count > 0 && context.uplink.is_congested(now) && request.is_large_write() {
+                request.postpone_hedge(now, false);
+                continue;
+            }
             if attempt_count > 0
                 && request.is_blocked(context)
                 && (request.is_write() || hedged_count < MAX_HEDGED_REQUESTS)

@@ -58,6 +58,8 @@ pub(super) struct MockNetwork {
     pub(super) batch_ms: u64,
     /// The time for which each reply to a read occupies the link that all connections share.
     pub(super) download_ms: u64,
+    /// The same for each write.
+    pub(super) upload_ms: u64,
     /// The size of a successful reply, if it is not empty.
     pub(super) reply_bytes: Option<usize>,
     pub(super) event_count: u64,
@@ -168,7 +170,7 @@ impl MockNetwork {
             Behaviour::Failing(error) => (0, Err(error)),
             Behaviour::Dead | Behaviour::Paused => return,
         };
-        let transfer_ms = if is_write { 0 } else { self.download_ms };
+        let transfer_ms = if is_write { self.upload_ms } else { self.download_ms };
         self.link_idle_at_ms = self.link_idle_at_ms.max(self.now_ms) + transfer_ms;
         let delay_ms = delay_ms.max(self.link_idle_at_ms - self.now_ms);
         let frame = ServerFrame::Response { id, result };
@@ -227,7 +229,10 @@ impl Network for MockNetwork {
                 if self.get_behaviour(satellite) == Behaviour::Healthy
                     && self.elected_at_ms <= self.now_ms
                 {
-                    let delay_ms = ROUND_TRIP_MS + self.processing_ms;
+                    // A probe waits behind the writes that are still being sent.
+                    let sent_at_ms = if self.upload_ms > 0 { self.link_idle_at_ms } else { 0 };
+                    let queue_ms = sent_at_ms.saturating_sub(self.now_ms);
+                    let delay_ms = ROUND_TRIP_MS + self.processing_ms + queue_ms;
                     self.queue_input(delay_ms, satellite, Input::Frame(ServerFrame::Serving));
                 }
             }

@@ -5,7 +5,8 @@ use zimra_protocol::api::{Operation, PostRequest, SyncPosition};
 
 use super::harness::{Harness, TIMEOUT};
 use super::network::Behaviour;
-use crate::dispatcher::Reply;
+use crate::Client;
+use crate::dispatcher::{Command, Reply};
 
 /// Asks for a feed page of `limit` posts, and returns the `limit` that the satellite gets.
 fn request_feed(harness: &mut Harness, limit: u32, is_reply_slow: bool) -> u32 {
@@ -73,4 +74,46 @@ fn one_late_reply_delays_neither_a_burst_of_reads_nor_their_failover() {
         harness.run_for(timeout_ms);
         assert!(receivers.into_iter().all(|mut it| it.try_recv().unwrap().0.is_ok()));
     }
+}
+
+fn submit_long_post(harness: &mut Harness) -> oneshot::Receiver<Reply> {
+    let operation = PostRequest::CreatePost { text: "a".repeat(8000), reply_to: None };
+    harness.submit_operation(operation.into(), Client::DEFAULT_WRITE_TIMEOUT)
+}
+
+#[test]
+fn burst_of_large_writes_ends_on_a_half_used_link() {
+    let harness = &mut Harness::start(0);
+    harness.get_network().upload_ms = 500;
+    let _burst = [(); 4].map(|()| submit_long_post(harness));
+    let mut receivers = [(); 40].map(|()| {
+        harness.run_for(1000);
+        submit_long_post(harness)
+    });
+    harness.run_for(2000);
+    let errors = receivers[30..].iter_mut().filter_map(|it| it.try_recv().unwrap().0.err());
+    assert_eq!(errors.count(), 0, "writes still fail 30 s after the burst");
+}
+
+#[test]
+#[should_panic(expected = "no repeat is acknowledged")]
+fn write_whose_upload_outlasts_its_timeout_is_acknowledged_at_a_repeat() {
+    let harness = &mut Harness::start(0);
+    harness.get_network().upload_ms = 2100;
+    let mut receiver = submit_long_post(harness);
+    for _ in 0..5 {
+        harness.run_for(8000);
+        if receiver.try_recv().unwrap().0.is_ok() {
+            return;
+        }
+        let request = harness.get_network().requests[0].request.clone();
+        let reply;
+        (reply, receiver) = oneshot::channel();
+        harness.send_command(Command::Execute {
+            request,
+            timeout: Client::DEFAULT_WRITE_TIMEOUT,
+            reply,
+        });
+    }
+    panic!("no repeat is acknowledged");
 }
