@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{CellId, Error, ErrorCode};
 use zimra_social::accounts::RefuseAppend;
-use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, StreamKey};
+use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, ResultQuery, StreamKey};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use crate::Service;
@@ -36,15 +37,28 @@ pub(crate) enum KeyLookup {
     AbsentThrough(u64),
 }
 
+/// The searches of the archive that an append can need, until it has used them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AppendSearches {
+    lookup: Option<Box<KeyLookup>>,
+    refusal_query: Option<Box<ResultQuery>>,
+}
+
+impl AppendSearches {
+    pub(crate) fn is_repeat(&self) -> bool {
+        matches!(self.lookup.as_deref(), Some(KeyLookup::Found(..)))
+    }
+}
+
 impl Service {
     /// Appends `record` exactly once for its sender and idempotency key. `build_command` wraps the
-    /// [`Append`] in the module's command, which passes it to `Streams::append_record`. `lookup` is
-    /// the result of [`Self::look_up_key`], if the caller already has it.
+    /// [`Append`] in the module's command, which passes it to `Streams::append_record`. `searches` is
+    /// the result of [`Self::search_earlier_copies`], if the caller already has it.
     pub(crate) async fn append_record<C>(
         &self,
         stream: StreamKey,
         record: Record,
-        mut lookup: Option<&KeyLookup>,
+        searches: Option<&AppendSearches>,
         build_command: impl Fn(Append) -> C,
     ) -> Result<StoredRecord, Error>
     where
@@ -55,14 +69,23 @@ impl Service {
             let state = self.host.read_cell(stream.get_home_cell())?;
             state.streams.find_tail_key(stream, &record).map(drop).ok_or(error)
         })?;
-        let (mut checked_sequence, mut refusal_query) = (0, None);
+        let mut searches = searches.cloned().unwrap_or_default();
+        let (mut checked_sequence, mut refusal_query) = (0, None::<Box<ResultQuery>>);
         loop {
             let build_entry = || {
                 build_command(Append { stream, record: record.clone(), checked_sequence }).into()
             };
             let cell = stream.get_home_cell();
             let (outcome, receipt) =
-                self.propose_until_applied(cell, &mut refusal_query, build_entry).await?;
+                self.propose_once(cell, refusal_query.as_deref(), build_entry).await?;
+            // Boxing the rare paths keeps the future of every send small.
+            if let Outcome::NeedsArchiveCheck(_) = outcome {
+                if searches.refusal_query.is_none() {
+                    searches = Box::pin(self.search_earlier_copies(stream, &record)).await?;
+                }
+                refusal_query = searches.refusal_query.take();
+                continue;
+            }
             match require_output(C::extract_output(outcome))? {
                 AppendOutcome::Appended(sequence) => {
                     return Ok(StoredRecord { sequence, record, receipt });
@@ -70,10 +93,9 @@ impl Service {
                 AppendOutcome::Duplicate(sequence, record) => {
                     return Ok(StoredRecord { sequence, record, receipt });
                 }
-                // Boxing the rare path keeps the future of every send small.
                 AppendOutcome::NeedsArchiveCheck => {
-                    let lookup = match lookup.take() {
-                        Some(lookup) => lookup.clone(),
+                    let lookup = match searches.lookup.take() {
+                        Some(lookup) => *lookup,
                         None => Box::pin(self.look_up_key(stream, &record)).await?,
                     };
                     match lookup {
@@ -86,6 +108,19 @@ impl Service {
                 }
             }
         }
+    }
+
+    /// Searches for a stored and for a refused copy of an append, in one round trip to the archive.
+    pub(crate) async fn search_earlier_copies(
+        &self,
+        stream: StreamKey,
+        record: &Record,
+    ) -> Result<AppendSearches, Error> {
+        let cell = stream.get_home_cell();
+        let query = self.host.read_cell(cell)?.streams.build_refusal_query(stream, record);
+        let (lookup, query) =
+            try_join(self.look_up_key(stream, record), self.complete_query(query)).await?;
+        Ok(AppendSearches { lookup: Some(lookup.into()), refusal_query: query.map(Box::new) })
     }
 
     /// Searches the whole stream for the sender and key of `retry`. Including the tail means that

@@ -55,6 +55,14 @@ impl<'a, I: Serialize> WriteRequest<'a, I> {
         Self { owner: sender, sender, identity }
     }
 
+    /// Checks the partition of the owner. That of the sender was checked when the request arrived.
+    pub(crate) fn check_capacity(&self, service: &Service) -> Result<(), Error> {
+        if self.owner == self.sender {
+            return Ok(());
+        }
+        crate::archive::check_write_capacity(service, self.owner)
+    }
+
     pub(crate) fn to_query(&self, service: &Service, kind: ResultKind) -> Option<ResultQuery> {
         let ((key, identity), now) = (self.identity.as_ref()?, service.host.get_time().wall);
         Some(ResultQuery::new((self.owner, kind), self.sender, key, identity, now))
@@ -127,10 +135,7 @@ impl Service {
         kind: ResultKind,
         command: impl Into<Command>,
     ) -> Result<Outcome, Error> {
-        // The partition of the sender was checked when the request arrived.
-        if request.owner != request.sender {
-            crate::archive::check_write_capacity(self, request.owner)?;
-        }
+        request.check_capacity(self)?;
         self.propose_with_query(request.owner.cell, request.to_query(self, kind), command).await
     }
 
@@ -141,33 +146,44 @@ impl Service {
         command: impl Into<Command>,
     ) -> Result<Outcome, Error> {
         let (mut query, command) = (query.map(Box::new), command.into());
-        Ok(self.propose_until_applied(cell, &mut query, || command.clone()).await?.0)
+        loop {
+            match self.propose_once(cell, query.as_deref(), || command.clone()).await?.0 {
+                Outcome::NeedsArchiveCheck(needed_query) => {
+                    Box::pin(self.search_result(query.insert(needed_query))).await?
+                }
+                outcome => return Ok(outcome),
+            }
+        }
     }
 
-    /// Proposes a command until the cell needs no further search of the archive for an earlier
-    /// result. `query` keeps the last search.
-    pub(crate) async fn propose_until_applied(
+    /// Proposes a command with the last search for its earlier result. The outcome can ask for another.
+    pub(crate) async fn propose_once(
         &self,
         cell: CellId,
-        query: &mut Option<Box<ResultQuery>>,
-        build_command: impl Fn() -> Command,
+        query: Option<&ResultQuery>,
+        build_command: impl FnOnce() -> Command,
     ) -> Result<(Outcome, Receipt), Error> {
-        loop {
-            let proposal = {
-                let command = match query.as_deref() {
-                    Some(query) => RecordedWrite::new(query.clone(), &build_command()).into(),
-                    None => build_command(),
-                };
-                self.host.propose(cell, &command, Priority::Interactive)
+        let proposal = {
+            let command = match query {
+                Some(query) => RecordedWrite::new(query.clone(), &build_command()).into(),
+                None => build_command(),
             };
-            let needed_query = match proposal.await? {
-                (Outcome::Refused(error), _) => return Err(error),
-                (Outcome::NeedsArchiveCheck(needed_query), _) => needed_query,
-                result => return Ok(result),
-            };
-            // Boxing the rare path keeps the future of every send small.
-            Box::pin(self.search_result(query.insert(needed_query))).await?;
+            self.host.propose(cell, &command, Priority::Interactive)
+        };
+        match proposal.await? {
+            (Outcome::Refused(error), _) => Err(error),
+            result => Ok(result),
         }
+    }
+
+    /// Returns `query` after [`Self::search_result`].
+    pub(crate) async fn complete_query(
+        &self,
+        query: Option<ResultQuery>,
+    ) -> Result<Option<ResultQuery>, Error> {
+        let Some(mut query) = query else { return Ok(None) };
+        self.search_result(&mut query).await?;
+        Ok(Some(query))
     }
 
     /// Searches the tail and the archive for the result of `query`, and adds it to `query`.

@@ -1,5 +1,6 @@
 //! Deleting messages.
 
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Response;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
@@ -90,8 +91,14 @@ pub(super) async fn erase_message(
         // A later message can get this number, so the refusal must be stored.
         service.propose_write(request, requirement).await?;
     }
-    let record = service.read_record(conversation.into(), sequence).await?;
-    let record = record.ok_or(ErrorCode::NotFound)?;
+    // The search for an earlier refusal shares the round trip of an archived record.
+    let stream = StreamKey::from(conversation);
+    let is_archived =
+        sequence <= service.host.read_cell(cell)?.streams.get_archived_sequence(stream);
+    let query = request.to_query(service, ResultKind::Refusals);
+    let search = service.complete_query(query.clone().filter(|_| is_archived));
+    let (record, completed_query) = join(service.read_record(stream, sequence), search).await;
+    let record = record?.ok_or(ErrorCode::NotFound)?;
     if record.sender != caller {
         return Err(Error::new(ErrorCode::Forbidden, "only its sender can delete a message"));
     }
@@ -104,7 +111,8 @@ pub(super) async fn erase_message(
             admit_deletion(service, conversation, sequence)?;
             let now = service.host.get_time().wall;
             let command = EraseMessage { conversation, sequence, now };
-            service.propose_write(request, command).await?;
+            request.check_capacity(service)?;
+            service.propose_with_query(cell, completed_query?.or(query), command).await?;
         }
         _ => return Err(Error::new(ErrorCode::Forbidden, "a change to a group cannot be deleted")),
     }

@@ -16,7 +16,7 @@ use super::fetch::{commit_heads, encode_post, fetch_parent, fetch_posts, list_he
 use super::{cache_posts, notices, warming};
 use crate::Service;
 use crate::outbox::check_backlog;
-use crate::records::{KeyLookup, StoredRecord};
+use crate::records::{AppendSearches, StoredRecord};
 use crate::results::to_write_request;
 use crate::validation::{check_text, require_key};
 
@@ -68,27 +68,31 @@ pub(super) async fn create_post(
     match reply_to {
         Some(parent) => Box::pin(create_reply(service, record, parent)).await,
         None => {
-            store_post(service, &StorePost { record, is_parent_missing: false, lookup: None }).await
+            store_post(service, &StorePost { record, is_parent_missing: false, searches: None })
+                .await
         }
     }
 }
 
-/// Both reads may wait for distant satellites, so they overlap and no handoff repeats them.
+/// The reads may wait for distant satellites, so they overlap and no handoff repeats them.
 async fn create_reply(
     service: &Service,
     record: Record,
     parent: PostKey,
 ) -> Result<Response, Error> {
     let author = record.sender;
-    let lookup = service.look_up_key(StreamKey::Posts(author), &record);
-    let (parent, lookup) = try_join(fetch_parent(service, author, parent), lookup).await?;
+    let searches = service.search_earlier_copies(StreamKey::Posts(author), &record);
+    let (parent, searches) = try_join(fetch_parent(service, author, parent), searches).await?;
     // A repeat adds no link, and its sender may need it to settle an unknown outcome.
-    if let KeyLookup::AbsentThrough(_) = lookup {
+    if !searches.is_repeat() {
         parent.capacity?;
     }
     let record = Record { created_at: service.host.get_time().wall, ..record };
-    let call =
-        StorePost { record, is_parent_missing: parent.post.body.is_none(), lookup: Some(lookup) };
+    let call = StorePost {
+        record,
+        is_parent_missing: parent.post.body.is_none(),
+        searches: Some(searches),
+    };
     service.call_cell(author.cell, call).await
 }
 
@@ -97,18 +101,18 @@ async fn create_reply(
 pub struct StorePost {
     record: Record,
     is_parent_missing: bool,
-    lookup: Option<KeyLookup>,
+    searches: Option<AppendSearches>,
 }
 
 pub(super) async fn store_post(service: &Service, call: &StorePost) -> Result<Response, Error> {
-    let StorePost { ref record, is_parent_missing, ref lookup } = *call;
+    let StorePost { ref record, is_parent_missing, ref searches } = *call;
     let content = PostContent::from_record(record).ok_or(ErrorCode::Internal)?;
     let (author, stream) = (record.sender, StreamKey::Posts(record.sender));
     let parent_cell = content.reply_to.map(|parent| parent.author.cell);
     check_backlog(service, author.cell, DeliveryClass::Bulk, None, parent_cell)?;
     let build_command = |append| CreatePost { append, is_parent_missing };
     let stored =
-        service.append_record(stream, record.clone(), lookup.as_ref(), build_command).await?;
+        service.append_record(stream, record.clone(), searches.as_ref(), build_command).await?;
     let post = PostKey { author, sequence: stored.sequence as u32 };
     let body = encode_and_cache_post(service, post, content, &stored)?;
     if let Some(parent) = content.reply_to {

@@ -158,11 +158,7 @@ fn decode_result(record: &Record<impl AsRef<[u8]>>) -> Option<WriteResult> {
 
 impl Streams {
     /// Returns the query for the refusal of an append, unless there can be none.
-    pub(crate) fn build_refusal_query(
-        &self,
-        stream: StreamKey,
-        record: &Record,
-    ) -> Option<ResultQuery> {
+    pub fn build_refusal_query(&self, stream: StreamKey, record: &Record) -> Option<ResultQuery> {
         self.get_tail(StreamKey::Results(stream.get_owner(), ResultKind::Refusals))?;
         ResultQuery::from_append(stream, record)
     }

@@ -1,5 +1,7 @@
 //! Copies of refused writes that arrive after the cause of the refusal has ended.
 
+use zimra_protocol::IdempotencyKey;
+
 use super::*;
 
 /// Executes `operations` before and after `permit_writes`, and expects the same refusals.
@@ -50,6 +52,36 @@ fn late_copy_of_a_refused_write_reaches_no_later_message() {
     check_repeated_refusals(user, operations, || {
         user.send_text(conversation_id, "hello").unwrap();
     });
+}
+
+#[test]
+fn search_for_an_archived_refusal_adds_no_round_trip_to_a_send_or_a_deletion() {
+    let cluster = create_cluster();
+    let (user, peer, conversation_id) = create_far_pair(&cluster);
+    let measure_duration = |key: u64, operation| {
+        let idempotency_key = Some(IdempotencyKey::Text(key.to_string().into()));
+        let request = Request { idempotency_key, ..user.build_request(operation) };
+        let start = cluster.get_time().monotonic;
+        cluster.execute_request(&request).unwrap();
+        cluster.get_time().monotonic - start
+    };
+    let build_send = || ConversationRequest::SendMessage { conversation_id, text: "hello".into() };
+    let measure_writes = |sequence| {
+        (0..4 * 48).for_each(|_| cluster.advance_time(Duration::from_secs(900)));
+        let deletion = ConversationRequest::DeleteMessage { conversation_id, sequence };
+        [build_send(), deletion].map(|operation| measure_duration(sequence, operation))
+    };
+    for key in [10, 11] {
+        measure_duration(key, build_send());
+    }
+    let limits = measure_writes(1).map(|duration| duration + crate::testing::LINK_DELAY);
+    user.execute(ConversationRequest::MarkRead { conversation_id, sequence: 9 }).unwrap_err();
+    user.set_blocked(peer, true);
+    user.execute(build_send()).unwrap_err();
+    user.set_blocked(peer, false);
+    user.archive_results();
+    let durations = measure_writes(2);
+    assert_eq!([0, 1].map(|it| durations[it] < limits[it]), [true; 2], "{durations:?}, {limits:?}");
 }
 
 #[test]
