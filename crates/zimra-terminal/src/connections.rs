@@ -30,6 +30,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time;
 use tokio_rustls::TlsAcceptor;
+use zimra_protocol::limits::MAX_EVENT_STREAMS;
 
 use crate::client_stream::{ClientStream, READ_BUDGET_BYTES, StreamState};
 use crate::parse_errors::{MAX_DECODED_HEADER_BYTES, check_header_size};
@@ -101,6 +102,8 @@ impl Connections {
         builder.http1().max_buf_size(MAX_BUFFERED_BYTES).half_close(true);
         builder.http2().max_send_buf_size(MAX_BUFFERED_BYTES);
         builder.http2().max_header_list_size(MAX_DECODED_HEADER_BYTES);
+        // Event streams never end, so all those of an account must leave room for its requests.
+        builder.http2().max_concurrent_streams(2 * MAX_EVENT_STREAMS as u32);
         // hyper closes a connection above this limit, which the input of one poll cannot exceed.
         builder.http2().max_pending_accept_reset_streams(READ_BUDGET_BYTES / RESET_FRAME_BYTES);
         Arc::new(Self {
@@ -363,6 +366,19 @@ mod tests {
             let is_answered = response.windows(expected.len()).any(|it| it == expected);
             assert!(is_answered, "no response after {reset_count} resets");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_is_answered_beside_all_event_streams_of_an_account_on_one_connection() {
+        let (preface, frame) = HTTP2_REQUEST.split_at(HTTP2_REQUEST.len() - 15);
+        let (mut input, last_id) = (preface.to_vec(), 2 * MAX_EVENT_STREAMS as u32 + 1);
+        for stream_id in (1..last_id).step_by(2) {
+            input.extend(encode_frame([1, 5], stream_id, b"\x82\x86\x04\x07/stream\x01\x01a"));
+        }
+        input.extend(encode_frame([1, 5], last_id, &frame[9..]));
+        let ((mut client, _server), mut response) = (connect_in_memory(&input).await, Vec::new());
+        _ = time::timeout(TEST_TIMEOUT, client.read_to_end(&mut response)).await;
+        assert!(String::from_utf8_lossy(&response).contains("payload"), "the request was refused");
     }
 
     #[tokio::test]

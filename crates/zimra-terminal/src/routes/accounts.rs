@@ -56,8 +56,14 @@ fn find_client_address(
     let is_trusted = proxies.is_some_and(|Extension(it)| it.0.contains(&peer.ip().to_canonical()));
     let header = headers.get_all("x-forwarded-for").iter().next_back().filter(|_| is_trusted);
     let entry = header.and_then(|header| header.as_bytes().rsplit(|&byte| byte == b',').next());
-    let address = entry.and_then(|entry| str::from_utf8(entry).ok()?.trim().parse().ok());
-    address.unwrap_or(peer.ip())
+    entry.and_then(parse_forwarded_address).unwrap_or(peer.ip())
+}
+
+/// Some proxies add the user's port, or enclose an IPv6 address in brackets.
+fn parse_forwarded_address(entry: &[u8]) -> Option<IpAddr> {
+    let text = str::from_utf8(entry).ok()?.trim();
+    let address = text.parse().map(|address: SocketAddr| address.ip());
+    address.or_else(|_| text.trim_matches(['[', ']']).parse()).ok()
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -246,4 +252,27 @@ async fn open_session(
 
 async fn request_profile(caller: Caller, request: AccountRequest) -> Result<Json<Profile>> {
     Ok(Json(caller.execute::<api::Profile>(request).await?.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forwarded_address_may_have_a_port_or_brackets() {
+        let peer = SocketAddr::from(([127, 0, 0, 1], 1));
+        for (entry, expected) in [
+            ("192.0.2.1", "192.0.2.1"),
+            ("192.0.2.9, 192.0.2.1:4711", "192.0.2.1"),
+            ("2001:db8::1", "2001:db8::1"),
+            ("[2001:db8::1]", "2001:db8::1"),
+            ("[2001:db8::1]:4711", "2001:db8::1"),
+            ("unknown", "127.0.0.1"),
+        ] {
+            let mut headers = HeaderMap::new();
+            headers.insert("x-forwarded-for", entry.parse().unwrap());
+            let proxies = Some(Extension(TrustedProxies([peer.ip()].into())));
+            assert_eq!(find_client_address(peer, proxies, &headers).to_string(), expected);
+        }
+    }
 }

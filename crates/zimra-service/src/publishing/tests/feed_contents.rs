@@ -24,10 +24,25 @@ fn feed_continues_with_live_posts_behind_any_number_of_deleted_ones() {
 
 #[test]
 fn sparse_feed_continues_only_with_posts_that_it_had() {
+    check_sparse_feed(false);
+}
+
+#[test]
+#[should_panic(expected = "the feed has posts that the follow did not deliver")]
+fn sparse_feed_has_no_post_from_before_an_old_follow() {
+    check_sparse_feed(true);
+}
+
+fn check_sparse_feed(follows_under_old_rules: bool) {
     let cluster = TestCluster::new();
+    cluster.set_old_rules(follows_under_old_rules);
     let [alice, bob, carol] = sign_up_users(&cluster);
     create_posts(carol, 0..30);
     [alice, carol].into_iter().for_each(|author| set_following(bob, author, true).unwrap());
+    if follows_under_old_rules {
+        cluster.set_old_rules(false);
+        [alice, bob, carol].into_iter().for_each(|user| cluster.move_lease(user.key.cell));
+    }
     let expected = load_feed(bob);
     create_posts(alice, 1000..1205);
     wait_for_delivery(&cluster);
