@@ -3,12 +3,16 @@
 //! Each side of such a partition keeps its quorums with the third host, so no lease moves. A probe
 //! is one direct ping and one through a relay. The detour lasts while only the second is answered,
 //! so a peer that has failed or is slow gets none.
+//!
+//! Replication takes a detour only between two workers for which an election has waited, which
+//! happens if the voter on the third host fails.
 
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{MonotonicTime, Priority, SatelliteId, WorkerAddress, codec};
+use zimra_replication::Outgoing;
 
 use crate::wire::PeerMessage;
 use crate::worker::Worker;
@@ -27,6 +31,8 @@ pub(crate) struct HostPath {
     next_probe_at: MonotonicTime,
     relay_index: usize,
     is_relayed_ping_pending: bool,
+    /// The satellites whose replication frames pass `relay` too, until the detour ends.
+    relayed_peers: FxHashSet<SatelliteId>,
 }
 
 /// The paths by host index.
@@ -51,6 +57,26 @@ impl Detours<'_> {
         self.send_through(relay, to, priority, message);
         if relay.is_some() {
             self.probe_path(to);
+        }
+    }
+
+    pub(crate) fn send_replication_frame(&self, Outgoing { to, priority, frame }: Outgoing) {
+        let is_relayed =
+            self.find_relay(to).is_some() && self.get_path(to).relayed_peers.contains(&to);
+        let (address, message) = (self.0.get_peer_address(to), PeerMessage::Replication(&frame));
+        if is_relayed {
+            self.send_message(address, priority, &message);
+        } else {
+            self.0.send_message(address, priority, &message);
+        }
+    }
+
+    /// Makes the replication frames for `peer` take its host's detour, or else probes for one.
+    pub(crate) fn relay_replication(&self, peer: SatelliteId) {
+        if self.find_relay(peer).is_some() {
+            self.get_path(peer).relayed_peers.insert(peer);
+        } else {
+            self.probe_path(self.0.get_peer_address(peer));
         }
     }
 
@@ -101,6 +127,7 @@ impl Detours<'_> {
         }
         if relay.is_none() {
             path.direct_ping_at = Some(sent_at);
+            path.relayed_peers.clear();
         }
         std::mem::replace(&mut path.relay, relay) != relay && relay.is_some()
     }

@@ -16,6 +16,7 @@ use zimra_service::Service;
 
 use crate::caller::CallSender;
 use crate::creation::Creation;
+use crate::detours::Detours;
 use crate::directory::Registration;
 use crate::group_state::{GroupOutput, GroupState};
 use crate::groups::Groups;
@@ -139,6 +140,9 @@ impl Leases {
             | Event::MembershipChanged { group }
             | Event::ReplicaInstalled { group, .. } => self.track_replica(group),
             Event::SuspicionChanged { .. } => self.placer.invalidate_plans(),
+            Event::ElectionStalled { satellite } => {
+                Detours(&self.worker).relay_replication(satellite)
+            }
             Event::ReplicaRemoved { group, state } => {
                 self.track_replica(group);
                 // If the pool is full, the state is dropped here instead.

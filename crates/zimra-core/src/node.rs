@@ -380,7 +380,7 @@ impl NodeCore {
     ) -> Result<(), DecodeError> {
         let (now, calls) = (self.worker.get_time().monotonic, &self.sender.calls);
         let detours = Detours(&self.worker);
-        // A relayed frame shows nothing about the direct path, which replication and bursts take.
+        // A relayed frame shows nothing about the direct path, which bursts and most replication take.
         if relay.is_none() {
             calls.borrow_mut().router.peers.record_frame(now, from);
         }
@@ -401,6 +401,10 @@ impl NodeCore {
             }
             match message {
                 PeerMessage::Replication(message) => {
+                    if let Some(relay) = relay {
+                        detours.record_relayed_call(from, relay);
+                        detours.relay_replication(from);
+                    }
                     let message = frame.slice_ref(message);
                     self.groups.engine.borrow_mut().handle_message(now, from, message)?;
                 }
@@ -477,11 +481,7 @@ impl NodeCore {
             outputs.write_log(batch_number, operations);
         }
         while let Some(message) = engine.poll_message() {
-            worker.send_message(
-                worker.get_peer_address(message.to),
-                message.priority,
-                &PeerMessage::Replication(&message.frame),
-            );
+            Detours(worker).send_replication_frame(message);
         }
         worker.outgoing.borrow_mut().flush(worker.get_time().monotonic, outputs);
         worker.jobs.borrow_mut().flush(outputs);

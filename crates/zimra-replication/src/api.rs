@@ -139,6 +139,8 @@ pub enum Event<M: StateMachine> {
     MembershipChanged { group: GroupId },
     /// `Engine::is_suspected` changed for `satellite`.
     SuspicionChanged { satellite: SatelliteId },
+    /// A candidate that no voter has refused gets no response from the voter on `satellite`.
+    ElectionStalled { satellite: SatelliteId },
     /// A checkpoint of `checkpoint_bytes` was received completely.
     ReplicaInstalled { group: GroupId, checkpoint_bytes: u64 },
     /// The engine no longer needs `state`, which may be too large to drop on a worker thread. The

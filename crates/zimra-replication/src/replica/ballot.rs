@@ -125,10 +125,19 @@ impl Ballot {
         self.list_unusable_grants(log).into_iter().any(|it| self.find_grant(it).is_some())
     }
 
+    pub(super) fn has_refusal(&self) -> bool {
+        self.responses.iter().any(|(_, response)| !response.is_granted)
+    }
+
+    pub(super) fn list_unresponsive(&self, log: &Log) -> Vec<SatelliteId> {
+        let mut satellites = log.get_membership().list_satellites().to_vec();
+        satellites.retain(|&satellite| self.find_response(satellite).is_none());
+        satellites
+    }
+
     /// Returns the satellites that have not responded or, if all have, those that prevent recovery.
     pub(super) fn list_awaited(&self, log: &Log) -> Vec<SatelliteId> {
-        let mut unresponsive = log.get_membership().list_satellites().to_vec();
-        unresponsive.retain(|&satellite| self.find_response(satellite).is_none());
+        let unresponsive = self.list_unresponsive(log);
         if unresponsive.is_empty() { self.list_unusable_grants(log) } else { unresponsive }
     }
 }

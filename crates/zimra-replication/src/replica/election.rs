@@ -31,17 +31,19 @@ use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 use super::ballot::{Ballot, ElectionResult};
 use super::witnesses::{WitnessQuorum, Witnesses};
 use super::{Replica, RoleState};
-use crate::Defect;
 use crate::context::Context;
 use crate::log::{Entry, MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Membership, ReplicaId};
 use crate::message::{Commit, GroupMessage, VoteKind, VoteRequest, VoteResponse};
 use crate::recovery_term::{compute_recovery_term, count_recoveries, shows_missed_recovery};
 use crate::tombstones::History;
+use crate::{Defect, Event};
 
 /// The least delay before the second attempt. It doubles up to `MAX_RETRY_DOUBLING_COUNT` times.
 const RETRY_DELAY: Duration = Duration::from_millis(75);
 const MAX_RETRY_DOUBLING_COUNT: u32 = 3;
+/// The attempt from which a silent voter is reported, because even the longest route would have answered.
+const FIRST_STALLED_ATTEMPT: u32 = 4;
 
 /// The position of a fixed group's first entry. No election has so low a term.
 const INITIAL_POSITION: Position = Position { term: 1, index: 1 };
@@ -181,6 +183,14 @@ impl<M: StateMachine> Replica<M> {
             let factor = 1 << election.attempt_count.min(MAX_RETRY_DOUBLING_COUNT);
             election.next_attempt_at = context.draw_deadline(factor * RETRY_DELAY);
             election.attempt_count = election.attempt_count.saturating_add(1);
+        }
+        if is_due
+            && election.attempt_count >= FIRST_STALLED_ATTEMPT
+            && !election.pre_votes.has_refusal()
+        {
+            for satellite in election.pre_votes.list_unresponsive(&self.log) {
+                context.emit(Event::ElectionStalled { satellite });
+            }
         }
         let deadline = election.force_at.into_iter().chain([election.next_attempt_at]).min();
         if is_due && !context.is_disk_stalled() {

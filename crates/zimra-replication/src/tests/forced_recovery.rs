@@ -345,6 +345,19 @@ fn recovery_keeps_the_last_write_of_a_learner_that_survives_alone() {
     assert_eq!(cluster.count_commands(3), expected_count, "the acknowledged command is lost");
 }
 
+#[test]
+#[should_panic(expected = "the last copy is deleted")]
+fn learner_keeps_the_last_copy_until_a_recovery() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    let expected_count = cluster.count_commands(0);
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster.run_for(6 * cluster.config.orphan_timeout);
+    recover_group(&mut cluster, 3, [3, 4, 5], 0);
+    assert_eq!(cluster.count_commands(3), expected_count, "the last copy is deleted");
+}
+
 /// Its disk equals that of the holder in `recovery_keeps_the_last_write_of_a_restarted_voter`.
 #[test]
 #[should_panic(expected = "the replaced command is committed")]

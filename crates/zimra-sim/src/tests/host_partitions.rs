@@ -21,6 +21,10 @@ const PARTITION_DURATION: Duration = Duration::from_secs(25);
 /// The time after the start of the partition from which no request may get a retry signal.
 const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 
+fn list_hosts() -> Vec<String> {
+    (0..3).map(|index| format!("host{index}")).collect()
+}
+
 /// Runs a workload whose only fault drops the frames of `host_pairs`, each a source and a destination.
 fn simulate_partition(seed: u64, start: Duration, host_pairs: &'static [(usize, usize)]) -> Report {
     let random = Random::new(seed);
@@ -32,7 +36,7 @@ fn simulate_partition(seed: u64, start: Duration, host_pairs: &'static [(usize, 
         ..Parameters::new(&random)
     };
     let config = Arc::make_mut(&mut parameters.config);
-    config.hosts = (0..3).map(|index| format!("host{index}")).collect();
+    config.hosts = list_hosts();
     let tenure_s = config.build_schedule().unwrap().get_tenure_length().as_secs_f64();
     // An outbox converges only at a handoff, which must come within 30 s.
     config.time_scale *= tenure_s / random.choose_item(&[10.0, 30.0]);
@@ -47,6 +51,10 @@ fn simulate_partition(seed: u64, start: Duration, host_pairs: &'static [(usize, 
 
 fn start_partition(simulation: &Simulation, host_pairs: &[(usize, usize)]) {
     simulation.checks.borrow_mut().available_since = Some(simulation.get_time() + DETOUR_TIMEOUT);
+    cut_hosts(simulation, host_pairs);
+}
+
+fn cut_hosts(simulation: &Simulation, host_pairs: &[(usize, usize)]) {
     let (schedule, mut cluster) = (&simulation.schedule, simulation.cluster.borrow_mut());
     for satellite in schedule.get_constellation().list_satellites() {
         for &(_, host) in host_pairs.iter().filter(|it| it.0 == schedule.get_host(satellite)) {
@@ -82,9 +90,17 @@ fn one_dropped_direction_fails_no_request_in_any_seed() {
 }
 
 #[test]
-#[should_panic(expected = "the cell waits for the partition's end")]
 fn cell_survives_a_restart_during_a_partition() {
-    let hosts = (0..3).map(|index| format!("host{index}")).collect();
+    assert_cell_survives_outage_of_third_voter(Duration::from_millis(1500));
+}
+
+#[test]
+fn cell_survives_the_loss_of_a_voter_during_a_partition() {
+    assert_cell_survives_outage_of_third_voter(PARTITION_DURATION);
+}
+
+fn assert_cell_survives_outage_of_third_voter(outage_duration: Duration) {
+    let hosts = list_hosts();
     let cluster = &mut start_cluster_with(ClusterConfig {
         hosts,
         time_scale: 0.01,
@@ -100,10 +116,29 @@ fn cell_survives_a_restart_during_a_partition() {
         cluster.add_condition(satellite, condition, PARTITION_DURATION);
     }
     let build_post = || PostRequest::CreatePost { text: "text".into(), reply_to: None };
-    cluster.add_condition(third, Condition::Stopped, Duration::from_millis(1500));
+    cluster.add_condition(third, Condition::Stopped, outage_duration);
     // This gives the holder the newest log, so only it can win the recovery election.
-    send_request(cluster, holder, token, build_post()).unwrap_err();
+    _ = send_request(cluster, holder, token, build_post());
     run_for(cluster, Duration::from_secs(10));
-    send_request(cluster, third, token, build_post())
+    let is_running = outage_duration < PARTITION_DURATION;
+    send_request(cluster, if is_running { third } else { second }, token, build_post())
         .expect("the cell waits for the partition's end");
+}
+
+#[test]
+fn other_faults_during_a_partition_break_no_promise() {
+    for seed in 0..SEED_COUNT {
+        let random = Random::new(seed);
+        let mut parameters = Parameters {
+            fault_mode: FaultMode::Overlapping,
+            fault_phase_duration: PARTITION_DURATION,
+            ..Parameters::new(&random)
+        };
+        Arc::make_mut(&mut parameters.config).hosts = list_hosts();
+        let report = run_simulation(seed, parameters, random, async |simulation| {
+            cut_hosts(&simulation, &[(0, 1), (1, 0)]);
+            run_scenario(&simulation).await
+        });
+        assert!(report.violations.is_empty(), "{report}");
+    }
 }
