@@ -20,6 +20,7 @@ use zimra_social::CellState;
 use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
 
 use super::calls::{BACKGROUND_OPTIONS, WriteBatch};
+use super::early_erasures::send_early_erasures;
 use super::holder::Batch;
 use super::reader::estimate_reply_time;
 use super::{PartitionId, audit};
@@ -259,7 +260,9 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
         result?;
         has_more = is_full;
     } else {
-        archive_sealed_batch(service, id).await?;
+        let erasures =
+            previous.sealed_batch.as_deref().map(|it| send_early_erasures(service, id, it));
+        join(archive_sealed_batch(service, id), OptionFuture::from(erasures)).await.0?;
     }
     let partition = get_partition(service, id)?;
     // A holder that lost its disk just after its acknowledgement may have compared its store with

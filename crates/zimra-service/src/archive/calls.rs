@@ -9,6 +9,7 @@ use zimra_protocol::{Error, ErrorCode, JobPool, Priority, SatelliteId, StoreErro
 use zimra_social::define_requests;
 use zimra_social::streams::{Manifest, Record, RecordId, RecordRange, StreamId};
 
+use super::early_erasures::merge_first_erasures;
 use super::holder::{Batch, Holder, HolderError, VersionPage};
 use super::key_index::IndexedKey;
 use super::prefetch::{self, PushRecords, PushedRecords};
@@ -28,6 +29,15 @@ pub(super) const BACKGROUND_OPTIONS: CallOptions = CallOptions {
 pub struct WriteBatch {
     pub(super) partition: PartitionId,
     pub(super) batch: Arc<Batch>,
+}
+
+/// Replaces those of `ids` that the holder has with tombstones, ahead of their batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EraseRecords {
+    pub(super) partition: PartitionId,
+    /// The version under which [`FindErasures`] reports them. It is above the partition's.
+    pub(super) version: u64,
+    pub(super) ids: Vec<RecordId>,
 }
 
 /// Returns the holder's version and the records of `ids`, if it has at least `version`.
@@ -119,6 +129,7 @@ define_requests! {
         FindErasures -> Option<Manifest>,
         ProbeCopy -> CopyState,
         FindMissingRecords -> Vec<RecordRange>,
+        EraseRecords -> (),
     }
 }
 
@@ -132,6 +143,7 @@ pub(crate) async fn handle_worker_call(
         | WorkerCall::FindKey(FindKey { partition, .. })
         | WorkerCall::AuditPartition(AuditPartition { partition, .. })
         | WorkerCall::FindErasures(FindErasures { partition, .. })
+        | WorkerCall::EraseRecords(EraseRecords { partition, .. })
         | WorkerCall::ProbeCopy(ProbeCopy { partition, .. })
         | WorkerCall::FindMissingRecords(FindMissingRecords { partition, .. })
         | WorkerCall::ReadBatches(ReadBatches { partition, .. }) => partition,
@@ -181,6 +193,9 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
         WorkerCall::WriteBatch(WriteBatch { partition, batch }) => {
             holder.write_batch(partition, &batch).map(WorkerReply::WriteBatch)
         }
+        WorkerCall::EraseRecords(call) => {
+            holder.erase_records(&call).map(WorkerReply::EraseRecords)
+        }
         WorkerCall::ReadRecords(ReadRecords { partition, version, ids }) => holder
             .read_partition(partition, version, |stored| {
                 Ok((stored.get_version()?, stored.read_records(&ids)?))
@@ -206,7 +221,10 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
                 .map(WorkerReply::AuditPartition)
         }
         WorkerCall::FindErasures(FindErasures { partition, versions }) => holder
-            .read_partition(partition, 0, |stored| stored.find_erasures(versions))
+            .read_partition(partition, 0, |stored| {
+                let early = stored.find_early_erasures(versions.clone())?;
+                Ok(merge_first_erasures(stored.find_erasures(versions)?.into_iter().chain(early)))
+            })
             .map(WorkerReply::FindErasures),
         WorkerCall::ProbeCopy(ProbeCopy { partition, version }) => holder
             .read_partition(partition, 0, |stored| {

@@ -14,6 +14,7 @@ use zimra_protocol::{KeyValueStore, StoreError, WriteKind, codec};
 use zimra_social::streams::{Manifest, Record};
 
 use super::PartitionId;
+use super::calls::EraseRecords;
 use super::layout::{decode_value, encode_entry, verify_value};
 use super::reconciliation::Confirmation;
 use crate::steps::STEP_BYTES;
@@ -113,6 +114,12 @@ impl Holder {
     ) -> Result<(), HolderError> {
         let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
         StoredPartition { store: &**store, partition }.write_batch(batch)
+    }
+
+    /// Syncs the tombstones of `call`, and leaves the partition's version as it is.
+    pub(super) fn erase_records(&self, call: &EraseRecords) -> Result<(), HolderError> {
+        let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
+        StoredPartition { store: &**store, partition: call.partition }.erase_records(call)
     }
 
     /// Like [`Self::write_batch`] for a batch from another holder. If the batch is on another branch,
@@ -230,6 +237,9 @@ impl StoredPartition<'_> {
         ];
         let has_lost_batches = stored_version > manifest.base_version;
         entries.extend(self.build_erased_entries(&manifest.erasures)?);
+        if !manifest.erasures.is_empty() {
+            entries.push(self.build_erasure_entry(&manifest.erasures)?);
+        }
         if has_lost_batches {
             let fork = manifest.base_version;
             entries.extend(self.build_void_entries(fork, stored_version, fork)?);

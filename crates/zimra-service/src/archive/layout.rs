@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | `v` | | the partition's version |
 //! | `m` | version | the batch's manifest |
+//! | `e` | | the records that were erased ahead of their batch, each with a version |
 //! | `r` | stream, first sequence number | a chunk of consecutive records |
 //! | `t` | key period, version | the [`KeyHash`] and sequence number of the batch's timely keys |
 //! | `k` | [`KeyHash`] of any other key | the record's sequence number |
@@ -40,6 +41,10 @@ impl PartitionId {
 
     pub(super) fn build_manifest_key(self, version: u64) -> Vec<u8> {
         self.build_key(b'm', &[&version.to_be_bytes()])
+    }
+
+    pub(super) fn build_erasure_key(self) -> Vec<u8> {
+        self.build_key(b'e', &[])
     }
 
     pub(super) fn build_chunk_key(self, (stream, sequence): RecordId) -> Vec<u8> {

@@ -8,6 +8,7 @@ use zimra_social::streams::{Audit, RecordAudit, SealBatch};
 
 use super::PartitionId;
 use super::calls::{BACKGROUND_OPTIONS, CopyState, FindErasures, ProbeCopy};
+use super::early_erasures::merge_first_erasures;
 use crate::Service;
 
 /// The indexes that one recovery skips span about this many partitions.
@@ -27,7 +28,7 @@ pub(super) async fn repeat_lost_erasures(service: &Service, id: PartitionId) -> 
             holders.map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
         let replies = join_all(calls).await;
         let has_failure = !is_spare_known || replies.iter().any(Result::is_err);
-        let erasures = match replies.into_iter().flatten().flatten().min_by_key(|it| it.version) {
+        let erasures = match merge_first_erasures(replies.into_iter().flatten().flatten()) {
             Some(manifest) => {
                 versions.end = manifest.version + 1;
                 manifest.erasures

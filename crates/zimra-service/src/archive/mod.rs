@@ -17,6 +17,7 @@ mod branches;
 mod calls;
 mod capacity;
 mod chunks;
+mod early_erasures;
 mod holder;
 mod key_index;
 mod layout;

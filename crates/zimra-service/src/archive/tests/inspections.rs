@@ -99,3 +99,52 @@ fn erasure_reaches_the_holders_within_a_quarter_of_the_retention() {
         }
     }
 }
+
+impl Chat<'_> {
+    /// Leaves one holder reachable, and seals a batch with the message `text`.
+    fn stall_batch(&self, text: &str) {
+        self.set_reachable_holders(&[0]);
+        self.send_request(&self.build_send(text)).unwrap();
+        self.cluster.advance_time(AUDIT_TIME);
+        assert!(self.get_partition().sealed_batch.is_some());
+    }
+}
+
+#[test]
+fn only_reachable_holder_erases_deleted_text_behind_a_stalled_batch() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["archived", "kept"]);
+    chat.stall_batch("sealed");
+    let count_copies = || ["archived", "kept", "sealed"].map(|text| chat.count_copies(text));
+    assert_eq!(count_copies(), [3, 3, 1]);
+    for sequence in [1, 3] {
+        chat.delete_message(sequence).unwrap();
+    }
+    chat.run_short_tenures(Duration::from_secs(10));
+    assert_eq!(count_copies(), [2, 3, 0]);
+
+    chat.set_reachable_holders(&[0, 1, 2]);
+    chat.archive_texts(&[]);
+    assert_eq!(count_copies(), [0, 3, 0]);
+    assert_eq!(chat.read_history().unwrap(), "- kept -");
+}
+
+#[test]
+fn deletions_behind_a_stalled_batch_are_repeated_after_a_recovery_lost_them() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["secret", "secret", "kept"]);
+    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.stall_batch("lost");
+    for sequence in [1, 2] {
+        chat.delete_message(sequence).unwrap();
+        cluster.advance_time(Duration::from_secs(15));
+    }
+    assert_eq!(chat.count_copies("secret"), 2);
+    recover_cell();
+    chat.set_reachable_holders(&[0, 1, 2]);
+    chat.archive_texts(&[]);
+    assert_eq!(chat.count_copies("secret"), 0);
+    assert_eq!(chat.read_history().unwrap(), "- - kept");
+}
