@@ -11,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zimra_protocol::{CellId, MonotonicTime, Timestamp};
+use zimra_protocol::{CellId, Error, MonotonicTime, Timestamp};
 use zimra_social::{AdvanceClock, CellClock, CellState, Rules, SetRules};
 
 use crate::Service;
@@ -58,6 +58,14 @@ fn raise_rules(service: &Service, cell: CellId, clock: CellClock) {
     if clock.get_rules() < Rules::CURRENT {
         drop(service.propose_in_background(cell, SetRules(Rules::CURRENT)));
     }
+}
+
+/// Returns once `cell` has the current rules, for a read that depends on the conversion to them.
+pub(crate) async fn commit_current_rules(service: &Service, cell: CellId) -> Result<(), Error> {
+    if service.host.read_cell(cell)?.clock.get_rules() < Rules::CURRENT {
+        Box::pin(service.propose_command(cell, SetRules(Rules::CURRENT))).await?;
+    }
+    Ok(())
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {

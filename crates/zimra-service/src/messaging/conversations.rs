@@ -184,6 +184,7 @@ pub(super) async fn get_read_state(
     call: &GetReadState,
 ) -> Result<ReadState, Error> {
     let GetReadState { reader, conversation } = *call;
+    crate::clock::commit_current_rules(service, reader.cell).await?;
     recount_rows(service, reader, vec![conversation]).await?;
     let inboxes = &service.host.read_cell(reader.cell)?.messaging.inboxes;
     if inboxes.get_recount(reader, conversation).is_some() {

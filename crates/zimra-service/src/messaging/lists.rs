@@ -75,6 +75,7 @@ async fn read_list(
     intents: &[IntentId],
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
+    crate::clock::commit_current_rules(service, caller.cell).await?;
     let mut page = select_rows(service, caller, position, limit, intents)?;
     let mut outdated_rows = Vec::from_iter(
         service.host.read_cell(caller.cell)?.messaging.inboxes.list_recounts(caller),

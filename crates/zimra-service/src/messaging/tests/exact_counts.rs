@@ -121,6 +121,24 @@ fn first_read_after_an_upgrade_recounts_the_row() {
     }
 }
 
+#[test]
+fn read_that_precedes_the_upgrade_of_the_rules_has_the_exact_count() {
+    for is_listed in [true, false] {
+        let cluster = create_cluster();
+        cluster.set_old_rules(true);
+        let (reader, conversation_id) = create_fragmented_conversation(&cluster);
+        reader.list_history(conversation_id);
+        cluster.set_old_rules(false);
+        cluster.set_background_delay(Duration::from_secs(1));
+        cluster.move_lease(reader.key.cell);
+        let count = match is_listed {
+            false => reader.get_conversation(conversation_id).unwrap().unread_count,
+            true => get_listed_count(reader),
+        };
+        assert_eq!(count, LIVE_COUNT);
+    }
+}
+
 /// Returns the sender and the reader of a conversation from before the upgrade. It has `message_count`
 /// unread messages, of which the last but one is deleted.
 fn create_upgraded_conversation(
