@@ -19,3 +19,13 @@ saw that nginx passes the user's own header on by default, so a guesser could ch
 3. Then every other reply, 429 included, proves a guess wrong. Guesses have no limit, although 0.4.0 promises one.
 
 A delay instead of 429 changes nothing, because guesses can wait in parallel, and a queue is a lockout. A credential of the device would break the premise, but released apps send none, and a new device has none.
+
+A second model looked for a way around the proof. These were rejected by reasoning:
+
+| Option | Why it fails |
+|---|---|
+| A bucket for each `X-Forwarded-For` or `User-Agent` of an untrusted peer | The guesser chooses both, and gets 100 guesses from one source instead of the promised 10. |
+| Such a bucket only for values that have signed in before | A guesser who knows one gets 10 more guesses, and locks the owner out again. Whether a reply is 401 or 429 also reveals the owner's address. |
+| A throttled source gets 429 only for a wrong password | That passes the test, and is step 3: guesses have no limit. |
+
+One case did have a fix: [a trusted proxy that adds the user's port](forwarded-address-with-a-port.md).

@@ -9,7 +9,6 @@ Each test asserts the promise, and is expected to fail. No fix was built for any
 | Bug | What remains | Test | What a fix needs |
 |---|---|---|---|
 | [stress-4](unbounded-tail.md) | Events from other cells grow a full tail. | `events_from_another_cell_do_not_grow_a_full_tail` | Refusing notices, which also holds back the blocks and deletions in the same outbox |
-| [review 9](parse-errors-had-no-problem-document.md) | HTTP/2 sends an empty 431 above 256 KiB. | `headers_beyond_the_http2_decoder_limit_get_a_problem_document` | A hook in the h2 library |
 | [K17](mixed-form-password.md) | A mixed-form password matches only as typed until one sign-in. | `mixed_form_password_matches_in_every_form_before_a_sign_in` | No fix exists: the hash does not reveal the form. |
 
 ## Unchanged, and as promised

@@ -12,6 +12,16 @@
 | Return it without its text | Released apps would show a post that its author never wrote. |
 | End there, with a retry signal | Availability. This is today's choice. |
 
-A fix must replicate every body to every follower's cell, and erase it there too: 300 more replicated copies of a popular post. It was not built.
+**Attempt.** A cell that has lost two voters still has a replica. I built a call that asks the cell's scheduled voters for the post, at exactly the revision that the feed has, and caches the answer.
+In the simulator, with two voters paused:
+
+| Case | Without it | With it |
+|---|---|---|
+| The reader loads the feed at once | 503 | The page, from the second request |
+| The same, after the two voters have acknowledged the post's deletion | 503 | **The deleted post, still 51 s later** |
+| The first load is 11 s later, in the next tenure | 503 | 503 |
+
+A wider search for the replica could mend the last row. Nothing mends the second: the replica's state is the same with and without the deletion. A cached post has that fault already, and the change would extend it to
+every post. It trades a retry signal for a wrong answer, so it was not kept. A copy of each body in every follower's cell would do the same.
 
 **Test.** `feed_has_the_posts_of_reachable_cells_behind_an_unreachable_post` is expected to fail.
