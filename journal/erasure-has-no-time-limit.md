@@ -11,8 +11,6 @@ A departure or removal is admitted with any backlog, because the group's members
 
 **Cost.** Two checkpoint sections and a kind of notice. Other changes keep their bound, because every notice names the changes that its cell lacks.
 
-**Open.** An erasure still waits once a cell holds 131,072 deleted messages for unreachable cells. Each deletion is one event, so the cell must remember it, and its memory needs some bound.
-Only moving the backlog to the archive would remove that; it was not built. No fixed time limit can exist even then, because an account can have any number of messages.
+[Long histories](long-erasure-waited-for-an-unreachable-cell.md) needed a second fix. No fixed time limit can exist, because an account can have any number of messages.
 
 **Tests.** `erasure_finishes_despite_unreachable_member_cells` and `erasure_and_departures_take_little_memory_and_reach_cells_that_return` fail without the fix.
-`erasure_of_a_long_history_finishes_despite_an_unreachable_member_cell` is expected to fail.

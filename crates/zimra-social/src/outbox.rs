@@ -18,7 +18,7 @@ use zimra_protocol::{AccountKey, CellId, Timestamp};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::messaging::Series;
-pub use crate::outbox_series::DeferredSeries;
+pub use crate::outbox_series::{DeferredSeries, RestoreTopics, TopicChunk};
 use crate::table::FlatTable;
 use crate::{CellState, Effects, Rules, Table, define_requests, messaging, publishing, recovery};
 
@@ -172,6 +172,7 @@ define_requests! {
         Settle -> (),
         DateEntries -> (),
         RemoveEntries -> (),
+        RestoreTopics -> (),
     }
 }
 
@@ -456,6 +457,13 @@ pub(crate) fn apply_command(
             command.now = state.clock.resolve_time(command.now);
             let entries = state.outbox.get_queue(command.class).list_entries(0);
             let entries = Vec::from_iter(entries.take_while(|it| it.0 < command.end_position));
+            let topics = command
+                .deferred
+                .iter()
+                .map(|it| it.1)
+                .chain(command.redelivered.iter().map(|it| it.1));
+            let changed_series =
+                BTreeSet::from_iter(topics.filter_map(Series::from_topic).map(|it| it.0));
             let (records, rules) =
                 (&mut state.messaging.unsettled_records, state.clock.get_rules());
             state.outbox.settle_entries(command, |topic| {
@@ -466,7 +474,14 @@ pub(crate) fn apply_command(
                 })
             });
             messaging::settle_records(records, entries.into_iter());
+            for series in changed_series {
+                state.outbox.interactive.series.archive_topics(series, &mut state.streams);
+            }
             Outcome::Settle(())
+        }
+        Command::RestoreTopics(command) => {
+            state.outbox.interactive.series.restore_topics(command);
+            Outcome::RestoreTopics(())
         }
         Command::DateEntries(command) => {
             state.outbox.date_entries(command);

@@ -99,9 +99,11 @@ checkpoint_fields!(CellState {
     messaging.inboxes.exclusions.deferred_recounts,
     messaging.inboxes.evictions.order,
     messaging.inboxes.evictions.rows,
-    outbox.interactive.series,
+    outbox.interactive.series.topics,
+    outbox.interactive.series.ranges,
     archive_mismatch_count,
     post_recounts,
+    outbox.interactive.series.chunks,
 });
 
 impl CellState {

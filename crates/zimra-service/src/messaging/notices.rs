@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
-use zimra_protocol::{CellId, ConversationKey};
+use zimra_protocol::{CellId, ConversationKey, Error};
 use zimra_social::CellState;
 use zimra_social::messaging::{
     self, Preview, SeriesRetry, Topic, build_names_notices, build_notices, build_series_retry,
 };
-use zimra_social::outbox::{Notice, Versions};
+use zimra_social::outbox::{Notice, RestoreTopics, TopicChunk, Versions};
 use zimra_social::streams::Record;
 
 use super::event_batch::MAX_BATCH_BYTES;
@@ -61,7 +61,9 @@ pub(crate) fn build_envelopes(
 }
 
 /// Returns the envelope of a [`SeriesRetry`] and its last topic, if `topic` starts a range of `cell`.
+/// It also starts to restore the topics that follow.
 pub(crate) fn build_series_envelope(
+    service: &Service,
     state: &CellState,
     (topic, versions): (Topic, Versions),
     cell: CellId,
@@ -69,14 +71,24 @@ pub(crate) fn build_series_envelope(
 ) -> Option<(Option<outbox::Envelope>, Topic)> {
     let conversation = topic.get_conversation()?;
     let preview = Preview::from_state(state, conversation);
-    let SeriesRetry { notice, last_topic, versions } =
+    let SeriesRetry { notice, last_topic, versions, chunk } =
         build_series_retry(state, (topic, versions), cell, &preview, max_bytes)?;
+    if let Some(chunk) = chunk {
+        // If that fails, the next retry names the chunk again.
+        service.spawn_task(async move |service| drop(restore_chunk(&service, chunk).await));
+    }
     let envelope = notice.map(|notice| {
         let attachment = build_attachment(state, conversation, preview, versions);
         let attachment = Some(outbox::Attachment::Messaging(attachment));
         outbox::Envelope { notice, attachment, destinations: smallvec![cell] }
     });
     Some((envelope, last_topic))
+}
+
+async fn restore_chunk(service: &Service, chunk: TopicChunk) -> Result<(), Error> {
+    let stream = chunk.get_stream();
+    let record = service.read_record(stream, chunk.sequence).await?;
+    service.propose_command(stream.get_home_cell(), RestoreTopics::new(chunk, record)).await
 }
 
 fn build_attachment(

@@ -106,12 +106,13 @@ fn check_capacity(service: &Service, conversation: ConversationKey) -> Result<()
 }
 
 /// Like [`admit_deletion`], for an erasure, which waits while a member's cell that answers
-/// has any backlog. So it advances at the rate of the slowest such cell.
+/// has any backlog. So it advances at the rate of the slowest such cell. It waits for no unreachable
+/// cell, because the deletions that those lack move to the archive.
 pub(crate) fn check_spare_capacity(
     service: &Service,
     conversation: ConversationKey,
 ) -> Result<(), Error> {
-    check_deletion_capacity(service, conversation)?;
+    check_capacity(service, conversation)?;
     let (cell, class) = (conversation.get_home_cell(), DeliveryClass::Interactive);
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
     let is_behind = |destination| {

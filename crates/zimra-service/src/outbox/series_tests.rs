@@ -7,6 +7,7 @@ use zimra_protocol::api::{ConversationRequest, Event, EventBody, MessageContent,
 use zimra_protocol::hash::hash_integer;
 use zimra_protocol::{ErrorCode, SatelliteId};
 use zimra_social::outbox::DeliveryClass;
+use zimra_social::streams::StreamKey;
 
 use super::backlog_tests::{
     count_backlog, create_cluster, create_group, create_members, get_row, locate_cell,
@@ -178,17 +179,54 @@ fn unreachable_cell_with_many_members_slows_deletions_without_stopping_them() {
 }
 
 #[test]
-#[should_panic(expected = "the erasure waits for the unreachable cell")]
-fn erasure_of_a_long_history_finishes_despite_an_unreachable_member_cell() {
+fn erasure_of_a_long_history_finishes_despite_unreachable_member_cells() {
+    const MESSAGE_COUNT: u64 = 150_000;
     let cluster = create_cluster();
     let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
-    let member = TestUser::sign_up(&cluster, "member", LIMA);
-    send_messages(admin, create_group(admin, &[member]), 150_000);
-    cluster.move_lease_to(member.key.cell, SatelliteId(20));
-    member.set_cell_reachable(false);
+    let members =
+        [0, 1].map(|it| TestUser::sign_up(&cluster, &format!("member{it}"), locate_cell(it)));
+    let conversation_id = create_group(admin, &members);
+    send_messages(admin, conversation_id, MESSAGE_COUNT as usize);
+    for (member, satellite) in members.iter().zip(20..) {
+        cluster.move_lease_to(member.key.cell, SatelliteId(satellite));
+        member.set_cell_reachable(false);
+    }
+    let run_with_failovers = || {
+        for second in 0..900 {
+            cluster.advance_time(Duration::from_secs(1));
+            assert!(count_stored_entries(admin) < 70_000);
+            if second % 13 == 0 {
+                cluster.move_lease_to(admin.key.cell, SatelliteId(second % 10));
+            }
+        }
+    };
     admin.delete_account(PASSWORD).unwrap();
-    cluster.advance_time(Duration::from_secs(900));
-    assert!(count_backlog(admin) >= 128 * 1024);
+    run_with_failovers();
     let is_erased = cluster.get_state(admin.key.cell).erasures.is_empty();
-    assert!(is_erased, "the erasure waits for the unreachable cell");
+    assert!(is_erased, "the erasure waits for the unreachable cells");
+    let chunks = StreamKey::DeferredDeletions(admin.key);
+    assert!(cluster.get_state(admin.key.cell).streams.get_archived_sequence(chunks) > 0);
+
+    // The topics that the first cell gets must stay archived for the second.
+    for member in members {
+        member.set_cell_reachable(true);
+        let stream = member.subscribe(None);
+        run_with_failovers();
+        // The records include a departure and a promotion.
+        assert_eq!(get_row(member, conversation_id), (MESSAGE_COUNT + 2, 0));
+        let mut events = stream.take_events();
+        drop(stream);
+        // A test stream acknowledges no event, so it ends with its window.
+        for _ in 0..3 {
+            let stream = member.resume_stream(events.last().map(|event| event.cursor));
+            cluster.advance_time(Duration::from_secs(300));
+            events.extend(stream.take_events());
+        }
+        assert!(
+            list_deletions(&events).into_iter().eq(1..=MESSAGE_COUNT),
+            "got {} events",
+            events.len()
+        );
+    }
+    assert_eq!(count_stored_entries(admin), 0);
 }

@@ -89,8 +89,13 @@ impl Step {
         };
         let start = self.envelopes.len();
         if let (Delivery::Retry(retry), Topic::Messaging(topic)) = (&mut delivery, topic)
-            && let Some((envelope, last_topic)) =
-                build_series_envelope(state, (topic, versions), retry.destination, retry.max_bytes)
+            && let Some((envelope, last_topic)) = build_series_envelope(
+                service,
+                state,
+                (topic, versions),
+                retry.destination,
+                retry.max_bytes,
+            )
         {
             retry.last_topic = Topic::Messaging(last_topic);
             self.envelopes.extend(envelope);

@@ -10,7 +10,7 @@ use super::deletions::DeletionId;
 use super::delivery::{OvertakingNotice, Topic, build_notices};
 use super::previews::Preview;
 use crate::CellState;
-use crate::outbox::{self, Versions};
+use crate::outbox::{self, TopicChunk, Versions};
 
 /// Bounds the work of one retry, also if its cell has no recipient of these topics.
 const MAX_RETRIED_TOPICS: usize = 256;
@@ -56,6 +56,8 @@ pub struct SeriesRetry {
     pub last_topic: Topic,
     /// The sequence numbers of the covered topics.
     pub versions: Versions,
+    /// The chunk that starts with `last_topic`, which the next retry needs.
+    pub chunk: Option<TopicChunk>,
 }
 
 /// Returns the retry of the range of `cell` that starts with `first_topic`, if there is one. It
@@ -70,6 +72,7 @@ pub fn build_series_retry(
     let (series, first_number) = Series::from_topic(outbox::Topic::Messaging(first_topic))?;
     let deferred = &state.outbox.interactive.series;
     let range = deferred.get_range(series, cell).filter(|it| *it.start() == first_number)?;
+    let chunk = deferred.find_chunk(series, cell);
     let topics = match series {
         Series::Changes(conversation) => {
             let members = state.messaging.conversations.list_participants(conversation, Some(cell));
@@ -80,6 +83,8 @@ pub fn build_series_retry(
         }
         Series::Deletions(..) => {
             let topics = deferred.list_topics(series, cell).take(MAX_RETRIED_TOPICS);
+            let topics =
+                topics.take_while(|it| chunk.is_none_or(|chunk| it.0 <= chunk.first_number));
             topics.map(|(number, sequence, _)| (number, sequence)).collect()
         }
     };
@@ -106,5 +111,6 @@ pub fn build_series_retry(
         notices.push(notice);
     }
     let notice = (!notices.is_empty()).then_some(outbox::Notice::Series(notices));
-    Some(SeriesRetry { notice, last_topic, versions })
+    let chunk = chunk.filter(|chunk| series.get_topic(chunk.first_number) == last_topic);
+    Some(SeriesRetry { notice, last_topic, versions, chunk })
 }

@@ -94,6 +94,7 @@ impl Gaps {
             StreamKey::Replies(_)
             | StreamKey::Changes(_)
             | StreamKey::Passes(_)
+            | StreamKey::DeferredDeletions(_)
             | StreamKey::ReplyHeaders(_)
             | StreamKey::Results(..) => 0,
         }

@@ -21,6 +21,7 @@ const GROUP_KIND: u64 = 2;
 const DIRECT_KIND: u64 = 3;
 /// Above the discriminant of every [`ResultKind`].
 const PASSES_VALUE: u64 = 31;
+const DEFERRED_DELETIONS_VALUE: u64 = 30;
 
 /// A stream of numbered records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +40,8 @@ pub enum StreamKey {
     Results(AccountKey, ResultKind),
     /// The passes of an account's event streams.
     Passes(AccountKey),
+    /// Deletions that other cells lack, in the conversations that are stored under an account.
+    DeferredDeletions(AccountKey),
 }
 
 impl StreamKey {
@@ -49,6 +52,7 @@ impl StreamKey {
             Self::Posts(account)
             | Self::Changes(account)
             | Self::Passes(account)
+            | Self::DeferredDeletions(account)
             | Self::ReplyHeaders(account)
             | Self::Results(account, _) => account.cell,
             Self::Replies(post) => post.author.cell,
@@ -68,6 +72,7 @@ impl StreamKey {
             Self::ReplyHeaders(author) => (author, ACCOUNT_KIND, 2),
             Self::Results(account, kind) => (account, ACCOUNT_KIND, kind as u64),
             Self::Passes(account) => (account, ACCOUNT_KIND, PASSES_VALUE),
+            Self::DeferredDeletions(account) => (account, ACCOUNT_KIND, DEFERRED_DELETIONS_VALUE),
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
             Self::Conversation(ConversationKey::Group { creator, number }) => {
                 (creator, GROUP_KIND, number.into())
