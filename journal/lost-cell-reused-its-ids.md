@@ -16,4 +16,7 @@ The first version always skipped one range, and a model tester got the same id t
 **Limits** (by reasoning). Other cells keep the lost cell's follower counts, and list its groups until they are opened. The lost cell's own recoveries
 were [counted only later](recovered-cell-lost-entirely.md).
 
+**Open.** `follows_end_when_their_cell_is_lost_with_its_entry` is expected to fail. With the announcement enabled, the count fell to 0. That change was dropped for costs that were reasoned, not measured:
+each later new cell of the shard would make every cell visit its state and keep an entry for it. It also repairs nothing until somebody signs up in the lost cell.
+
 **Test.** `cell_that_is_lost_with_its_directory_entry_is_not_created_again`, on real processes, failed without the fix.

@@ -18,7 +18,8 @@ and a new cell skips that many ranges more. These are the two sources that the g
 
 **Cost.** One request to each satellite for a shard's recovery, and one directory entry for each such cell.
 
-**Limits** (by reasoning). Satellites keep the operator's counts in memory, so they are lost if all satellites restart before the shard's first pass over them. The lease numbers of 0.4.0's recoveries hold no count.
+**Open.** Satellites keep the operator's counts in memory, so they are lost if all satellites restart before the shard's first pass over them.
+`operator_counts_outlast_a_restart_before_the_registration` is expected to fail; storing the counts was not tried. A recovery by 0.4.0 left no count outside the cell, so none survives its loss.
 
 **Tests.** `recovered_cell_that_is_then_lost_entirely_reuses_no_account_id`, on real processes, and `cell_that_replaces_a_lost_one_skips_the_recoveries_that_arbiters_recorded` failed without the fix.
 They replace an expected failure that passed the count 1 to the state machine itself. The tester's script reused no id in two runs, nor in its control.

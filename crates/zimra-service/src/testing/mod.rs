@@ -159,10 +159,16 @@ impl TestCluster {
             for _ in count_recoveries(&state)..=count_recoveries(&self.get_state(cell)) {
                 state.execute_command(Command::SkipLostNumbers);
             }
-            self.move_lease(cell);
-            self.world.cells.borrow_mut().get_mut(&cell).unwrap().state = state;
-            self.move_lease(cell);
+            self.replace_state(state);
         }
+    }
+
+    /// Gives the cell of `state` a new holder, which starts from `state`.
+    pub(crate) fn replace_state(&self, state: CellState) {
+        let cell = state.cell;
+        self.move_lease(cell);
+        self.world.cells.borrow_mut().get_mut(&cell).unwrap().state = state;
+        self.move_lease(cell);
     }
 
     /// Drops, or stops dropping, all calls between `satellite` and other satellites.

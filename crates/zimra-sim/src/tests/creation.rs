@@ -212,3 +212,38 @@ fn cell_that_replaces_a_lost_one_skips_the_recoveries_that_arbiters_recorded() {
     assert_sign_up_succeeds(cluster, survivor, Duration::from_secs(10));
     assert_eq!(list_cell_replicas(cluster)[0].2, 2, "the range of ids is reused");
 }
+
+#[test]
+fn operator_counts_reach_a_recovered_shard() {
+    check_operator_counts(|_| {});
+}
+
+/// See journal/recovered-cell-lost-entirely.md.
+#[test]
+#[should_panic(expected = "the range of ids is reused")]
+fn operator_counts_outlast_a_restart_before_the_registration() {
+    check_operator_counts(|cluster| cluster.stop_all(Duration::from_secs(1)));
+}
+
+/// `inject_fault` runs while the registration waits for a paused satellite.
+fn check_operator_counts(inject_fault: impl FnOnce(&mut Cluster)) {
+    let cluster = &mut start_slow_cluster();
+    let [survivor, lost_voters @ ..] = cluster.schedule.get_directory_satellites(0);
+    clear_disks(cluster, &lost_voters);
+    let request = CoreRequest::SetRecoveryCounts(vec![(build_sign_up().0, 1)]);
+    let satellites = Vec::from_iter(cluster.schedule.get_constellation().list_satellites());
+    let _replies = Vec::from_iter(satellites.iter().map(|&satellite| {
+        cluster.send_admin_request(WorkerAddress { satellite, worker: 0 }, request.clone())
+    }));
+    let paused = satellites.iter().rfind(|&it| *it != survivor && !lost_voters.contains(it));
+    cluster.add_condition(*paused.unwrap(), Condition::Paused, Duration::from_secs(3));
+    let request =
+        CoreRequest::ForceRecovery { group: GroupId::Directory(0), previous_lease_number: 0 };
+    let _reply =
+        cluster.send_admin_request(WorkerAddress { satellite: survivor, worker: 0 }, request);
+    run_for(cluster, Duration::from_millis(1200));
+    inject_fault(cluster);
+    run_for(cluster, Duration::from_secs(5));
+    assert_sign_up_succeeds(cluster, survivor, Duration::from_secs(20));
+    assert_eq!(list_cell_replicas(cluster)[0].2, 2, "the range of ids is reused");
+}

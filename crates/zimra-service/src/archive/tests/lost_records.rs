@@ -479,3 +479,25 @@ fn text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders() {
         assert!(!has_text, "a holder keeps the text");
     }
 }
+
+/// See journal/lost-batches-kept-their-text.md.
+#[test]
+#[should_panic(expected = "the holders keep the text")]
+fn text_of_a_batch_abandoned_by_0_4_0_leaves_the_holders() {
+    let cluster = create_cluster();
+    cluster.set_old_rules(true);
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["kept"]);
+    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.archive_texts(&["secret"]);
+    let mut chunks = chat.edit_store(0, |entries| entries.clone());
+    chunks.retain(|_, value| String::from_utf8_lossy(value).contains("secret"));
+    recover_cell();
+    chat.archive_texts(&["later"]);
+    // That version emptied only the manifest.
+    (0..3).for_each(|index| chat.edit_store(index, |entries| entries.extend(chunks.clone())));
+    cluster.set_old_rules(false);
+    chat.move_lease();
+    chat.archive_texts(&[]);
+    assert_eq!(chat.count_copies("secret"), 0, "the holders keep the text");
+}

@@ -186,3 +186,18 @@ fn lost_erasure_of_an_account_of_another_cell_is_repeated() {
     assert_eq!(messages[0].content, MessageContent::Deleted);
     assert_eq!(messages.len(), 2, "the deleted account has not left the group");
 }
+
+/// See journal/lost-cell-reused-its-ids.md.
+#[test]
+#[should_panic(expected = "a lost account counts as a follower")]
+fn follows_end_when_their_cell_is_lost_with_its_entry() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    wait_for_delivery(&cluster);
+    let mut state = zimra_social::CellState::from_cell(bob.key.cell);
+    state.execute_command(zimra_social::recovery::SkipLostCell(1).into());
+    cluster.replace_state(state);
+    (0..3).for_each(|_| wait_for_delivery(&cluster));
+    assert_eq!(get_profile(alice).follower_count, 0, "a lost account counts as a follower");
+}
