@@ -130,9 +130,18 @@ pub(crate) async fn commit_hidden_names(
         )
     };
     let calls = stream::iter(updates)
-        .map(|(cell, update)| service.call_cell(cell, MergeNames(vec![update])))
+        .map(async |(cell, update)| {
+            // A request that waits holds a permit that other accounts' sign-ins need.
+            let call = service.call_monitored_cell(cell, MergeNames(vec![update]));
+            service
+                .skip_if_unreachable(cell, call)
+                .await
+                .ok()
+                .flatten()
+                .ok_or(ErrorCode::OutcomeUnknown)
+        })
         .buffer_unordered(STEP_ITEM_COUNT);
-    calls.try_collect().await.map_err(|_| ErrorCode::OutcomeUnknown.into())
+    calls.try_collect().await.map_err(Error::from)
 }
 
 /// Closes the direct conversation of `caller` and `account` if the latter is deleted. Its own cell

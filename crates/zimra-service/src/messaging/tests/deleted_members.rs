@@ -117,9 +117,23 @@ fn deletion_is_acknowledged_only_after_the_cell_of_a_peer_learns_of_the_deletion
         cluster.move_lease(deleted.key.cell);
         assert_eq!(deleted.delete_account(PASSWORD), Err(ErrorCode::OutcomeUnknown));
         sender.set_cell_reachable(true);
+        // The next holder has not marked the cell as unreachable.
+        cluster.move_lease(deleted.key.cell);
         deleted.delete_account(PASSWORD).unwrap();
         assert_eq!(sender.send_text(direct, "text").map(drop), Err(ErrorCode::Blocked));
     }
+}
+
+#[test]
+fn repeat_of_a_deletion_does_not_wait_for_an_unreachable_cell() {
+    let cluster = create_cluster();
+    let (peer, deleted, _) = create_far_pair(&cluster);
+    peer.set_cell_reachable(false);
+    let [first_end, second_end] = [(); 2].map(|()| {
+        assert_eq!(deleted.delete_account(PASSWORD), Err(ErrorCode::OutcomeUnknown));
+        cluster.get_time().monotonic
+    });
+    assert_eq!(second_end - first_end, Duration::ZERO);
 }
 
 #[test]
