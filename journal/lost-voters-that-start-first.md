@@ -22,7 +22,7 @@ because the operator must stop the satellites that a recovery does not reach.
 | A list of recoveries in `cluster.toml` | It works only if the operator copies the file to the lost hosts first. |
 
 **Tests.** `lost_voters_that_start_first_elect_no_holder` and `arbiter_without_a_replica_keeps_the_lost_voters_from_electing_a_holder` fail without the fix.
-The tester's script lost 0 of 388 messages. `recovery_on_good_disks_does_not_need_the_other_satellites` demanded the opposite of the first test from the same three nodes.
+The tester's script lost 0 of 388 messages. An earlier test demanded the opposite of the first test from the same three nodes.
 It became one test with a surviving voter and one with half of the arbiters.
 
 **Cost.** When all three voters restart while more than half of the arbiters are down, the cell waits for them, or for `zimra recover`. So does a cluster that was recovered on one

@@ -260,14 +260,16 @@ impl Groups {
     }
 
     /// Returns the time that queues add to the round trips of all followers. A delay that only some
-    /// of them have is theirs, and refusing work here would not shorten it.
+    /// of them have is theirs, and refusing work here would not shorten it. A holder has at least two
+    /// followers, so a single peer is one that this worker only probes or notifies.
     pub(crate) fn measure_network_delay(&self) -> Duration {
         let (Worker { schedule, address, .. }, engine) = (&*self.worker, self.engine.borrow());
         if self.network_delay.get().1 != engine.get_next_heartbeat() {
             let delays = engine.list_round_trips().map(|(satellite, round_trip)| {
                 round_trip.saturating_sub(2 * schedule.estimate_delay(address.satellite, satellite))
             });
-            self.network_delay.set((delays.min().unwrap_or_default(), engine.get_next_heartbeat()));
+            let delay = delays.min().filter(|_| engine.count_peers() > 1);
+            self.network_delay.set((delay.unwrap_or_default(), engine.get_next_heartbeat()));
         }
         self.network_delay.get().0
     }

@@ -269,6 +269,11 @@ impl<M: StateMachine> Engine<M> {
         self.update_replica(group, |replica, context| replica.force_recovery(context));
     }
 
+    /// Returns the number of satellites to which this engine sends heartbeats.
+    pub fn count_peers(&self) -> usize {
+        self.context.peers.iter().count()
+    }
+
     /// Lists the satellites that answer this engine's heartbeats, each with the moving average of
     /// its round trip.
     pub fn list_round_trips(&self) -> impl Iterator<Item = (SatelliteId, Duration)> {

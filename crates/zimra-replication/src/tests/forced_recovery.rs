@@ -254,6 +254,7 @@ fn count_replaced_commands(survivor: usize, interrupt_survivor: fn(&mut Cluster,
     (0..4).filter(|&node| node != survivor).for_each(|node| cluster.crash(node));
     cluster.cut_links.clear();
     recover_group(&mut cluster, survivor, [survivor, 4, 5], 0);
+    assert_eq!(cluster.count_commands(survivor), Some(committed_count + 1));
     count_commands_in_place(&cluster, survivor).unwrap() - committed_count
 }
 
@@ -282,6 +283,7 @@ fn recovery_reuses_no_id_for_commands_that_an_outbound_cutoff_kept_from_the_othe
     cluster.cut_links.clear();
     recover_group(&mut cluster, 0, [0, 4, 5], 0);
     assert_eq!(count_commands_in_place(&cluster, 0), committed_count);
+    assert_eq!(cluster.count_commands(0), committed_count.map(|count| count + 1));
 }
 
 #[test]

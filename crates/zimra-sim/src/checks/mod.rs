@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use zimra_history::{CheckOptions, Checker, Record, Statistics, Translator, Violations};
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::Password;
-use zimra_protocol::{CellId, IdCipher, SatelliteId, Timestamp};
+use zimra_protocol::{CellId, GroupId, IdCipher, SatelliteId, Timestamp};
 
 pub(crate) use self::convergence::{
     Subject, check_archive_copies, check_redundancy, list_unconverged,
@@ -92,6 +92,16 @@ impl Checks {
         }
         if let Observation::Lease(_, LeaseEvent::Released { cell, successor, .. }) = *observation {
             self.holders.entry(cell).or_default().extend(successor.map(|it| (time, it)));
+        }
+        // No event names a cell's creator.
+        if let Observation::Written { address, group: group @ GroupId::Cell { cell, .. }, .. } =
+            *observation
+            && !self.holders.contains_key(&cell)
+            && let Some(core) = cluster.find_core(address)
+            && core.get_cell_state(group).is_some()
+            && let Some(creator) = core.get_group_status(group).and_then(|status| status.holder)
+        {
+            self.holders.insert(cell, vec![(time, creator)]);
         }
         let result = self.invariants.check_observation(cluster, observation);
         self.record_result(time, result);

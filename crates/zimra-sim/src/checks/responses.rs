@@ -107,8 +107,7 @@ impl Checks {
             return Ok(());
         };
         let older_count = holders.partition_point(|(time, _)| *time + FAILOVER_TIMEOUT <= start);
-        // No event names a cell's creator.
-        let Some(first_index) = older_count.checked_sub(1) else { return Ok(()) };
+        let first_index = older_count.saturating_sub(1);
         let recent_holders = holders[first_index..].iter().map(|(_, it)| *it);
         if is_within_cell
             && self.other_cells_available_since.is_some_and(|time| time <= start)

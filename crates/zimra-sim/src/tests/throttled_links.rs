@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use zimra_config::ClusterConfig;
 use zimra_protocol::api::{ClientFrame, PostRequest, Request, Response, ServerFrame};
 use zimra_protocol::{CellId, GroupId, IdempotencyKey, SatelliteId, WorkerAddress};
 use zimra_replication::Role;
 
 use super::assert_seeds_pass;
-use super::failover::{build_sign_up, run_for, start_cluster};
+use super::failover::{build_sign_up, run_for, start_cluster, start_cluster_with};
+use super::requests::{send_request, sign_up};
 use crate::FaultKind;
 use crate::cluster::{Cluster, Condition, NetworkQuality};
 use crate::parameters::FaultMode;
@@ -120,9 +122,33 @@ fn holder_whose_link_is_full_passes_its_cell_on() {
     }
 }
 
+/// The follower holds no lease, so it sends heartbeats only to the holder that it has lost.
+#[test]
+fn follower_that_probes_a_throttled_satellite_refuses_no_write() {
+    for bytes_per_second in (500..5000).step_by(250) {
+        let config =
+            ClusterConfig { time_scale: 0.01, worker_count: 1, ..ClusterConfig::load_dev() };
+        let cluster = &mut start_cluster_with(config);
+        let token = Some(sign_up(cluster, "lagos", 6.5, 3.4).token);
+        run_for(cluster, Duration::from_secs(2));
+        let [holder, followers @ ..] =
+            cluster.schedule.select_voters(build_sign_up().0, cluster.get_time(), |_| true);
+        cluster.add_condition(holder, Condition::OutboundCutoff, Duration::from_secs(2));
+        for condition in [Condition::Draining, Condition::LinkThrottle { bytes_per_second }] {
+            run_for(cluster, Duration::from_secs(1));
+            cluster.add_condition(holder, condition, Duration::from_secs(60));
+        }
+        for satellite in followers.into_iter().cycle().take(50) {
+            run_for(cluster, Duration::from_millis(100));
+            let post = PostRequest::CreatePost { text: "text".into(), reply_to: None };
+            let result = send_request(cluster, satellite, token, post);
+            assert!(result.is_ok(), "{result:?} at {bytes_per_second} bytes a second");
+        }
+    }
+}
+
 #[test]
 #[ignore = "takes minutes: cargo test --release -p zimra-sim throttle_fails_no_write -- --ignored"]
-#[should_panic(expected = "a retry signal in a cell whose holders have no fault")]
 fn throttle_fails_no_write_in_the_cells_of_other_holders() {
     use FaultKind::{CpuShortage, Kill, LinkThrottle};
     assert_seeds_pass(10_000, |parameters| {

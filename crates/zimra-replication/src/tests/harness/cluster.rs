@@ -366,9 +366,8 @@ impl Cluster {
             }
             Event::Readable { .. } => self.nodes[node].is_readable_owed = false,
             Event::ReplicaInstalled { .. } => self.statistics.installation_count += 1,
-            Event::SuspicionChanged { .. } | Event::ElectionStalled { .. } => {
-                self.statistics.suspicion_change_count += 1
-            }
+            Event::SuspicionChanged { .. } => self.statistics.suspicion_change_count += 1,
+            Event::ElectionStalled { .. } => {}
             Event::HolderChanged { .. }
             | Event::MembershipChanged { .. }
             | Event::ReplicaRemoved { .. } => {
