@@ -7,8 +7,8 @@ use zimra_protocol::{
     AccountKey, CellId, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp,
 };
 use zimra_social::messaging::{
-    AppendMessage, Content, RefuseMessage, View, decode_content, encode_text, get_view,
-    list_unchecked_recipients, needs_deletion_check,
+    AppendMessage, Content, RefuseMessage, View, decode_content, encode_text, find_peer_names,
+    get_view, list_unchecked_recipients, needs_deletion_check,
 };
 use zimra_social::streams::{Body, Record};
 
@@ -79,10 +79,7 @@ pub(super) async fn send_message(
             && (service.host.peek_cell(caller.cell))
                 .is_some_and(|state| needs_deletion_check(&state, caller, peer))
         {
-            let check = close_if_deleted(service, caller, peer);
-            Box::pin(service.skip_if_unreachable(peer.cell, check))
-                .await?
-                .ok_or(ErrorCode::Unavailable)?;
+            Box::pin(check_peer(service, caller, peer)).await?;
         }
         append_message(service, message).await?
     } else {
@@ -91,6 +88,18 @@ pub(super) async fn send_message(
     service.messaging.send_count.update(|count| count + 1);
     let message = build_message(membership, stored.sequence, &stored.record)?;
     Ok(Response::Message(message, Some(stored.receipt)))
+}
+
+/// Closes the conversation with `peer` if that is deleted, and fetches its names if the cell of
+/// `sender` lacks them, so that later sends need no check.
+async fn check_peer(service: &Service, sender: AccountKey, peer: AccountKey) -> Result<(), Error> {
+    let check = close_if_deleted(service, sender, peer);
+    service.skip_if_unreachable(peer.cell, check).await?.ok_or(ErrorCode::Unavailable)?;
+    if service.host.peek_cell(sender.cell).is_some_and(|it| find_peer_names(&it, peer).is_none()) {
+        service
+            .spawn_task(async move |service| drop(service.read_summaries(sender, &[peer]).await));
+    }
+    Ok(())
 }
 
 async fn send_to_other_cell(

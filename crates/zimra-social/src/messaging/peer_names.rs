@@ -196,7 +196,8 @@ pub(super) fn handle_row_changes(
         };
         outbox.publish_topic(outbox::Topic::Messaging(topic), 0);
     }
-    if let Some(peer) = evicted_peer {
+    // Other accounts of the cell may have the same peer.
+    if let Some(peer) = evicted_peer.filter(|_| rules < Rules::V0_5) {
         peer_names.remove(&peer);
     }
 }
@@ -296,4 +297,23 @@ pub(super) fn import_handle(state: &mut CellState, account: AccountKey, handle: 
         account,
         VersionedNames::new(0, Some(Names { handle, display_name: handle })),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn eviction_keeps_the_names_for_other_accounts_of_the_cell() {
+        let [owner, peer] = [1, 2].map(|it| AccountKey { cell: CellId(it), index: 0 });
+        let has_names = [Rules::V0_4, Rules::V0_5].map(|rules| {
+            let mut state = CellState::from_cell(owner.cell);
+            import_handle(&mut state, peer, "peer");
+            let changes = RowChanges { evicted_peer: Some(peer), ..RowChanges::default() };
+            let names = &mut state.messaging.peer_names;
+            handle_row_changes(owner, changes, names, &mut state.outbox, &state.publishing, rules);
+            find_peer_names(&state, peer).is_some()
+        });
+        assert_eq!(has_names, [false, true]);
+    }
 }

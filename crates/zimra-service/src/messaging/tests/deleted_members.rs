@@ -183,3 +183,15 @@ fn recovered_cell_regains_an_empty_direct_conversation_and_closes_it_at_the_dele
     });
     assert_eq!(errors, [Some(ErrorCode::Blocked); 2]);
 }
+
+#[test]
+fn only_the_first_send_after_a_recovery_needs_the_cell_of_the_peer() {
+    let cluster = create_cluster();
+    let (sender, peer, direct) = create_far_pair(&cluster);
+    cluster.prepare_forced_recovery(peer.key.cell)();
+    cluster.advance_time(60 * DELIVERY_TIME);
+    sender.send_text(direct, "first").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    peer.set_cell_reachable(false);
+    assert_eq!(sender.send_text(direct, "second").err(), None);
+}
