@@ -23,7 +23,7 @@ use super::calls::{BACKGROUND_OPTIONS, WriteBatch};
 use super::early_erasures::send_early_erasures;
 use super::holder::Batch;
 use super::reader::estimate_reply_time;
-use super::{PartitionId, audit};
+use super::{PartitionId, audit, lost_records};
 use crate::Service;
 use crate::service::EXPIRY_INTERVAL;
 
@@ -345,7 +345,7 @@ async fn archive_sealed_batch(service: &Service, partition: PartitionId) -> Resu
         FuturesUnordered::from_iter(calls).filter(|result| std::future::ready(result.is_ok()));
     let copy_count = acknowledgements.by_ref().take(2).count().await;
     if copy_count == 0 {
-        partition.warn_of_no_holder();
+        lost_records::start_loss_check(service, partition);
     }
     if copy_count < 2 {
         return Err(ErrorCode::Unavailable.into());

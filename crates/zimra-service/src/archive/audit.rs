@@ -13,6 +13,7 @@ use super::PartitionId;
 use super::archiver::{compute_period, get_inspection_interval, get_partition};
 use super::calls::{AuditPartition, BACKGROUND_OPTIONS};
 use super::lost_erasures::repeat_lost_erasures;
+use super::lost_records::start_loss_check;
 use crate::Service;
 use crate::steps::Pacer;
 
@@ -81,7 +82,7 @@ async fn check_holders(
     let failed_holders = (0..).zip(&replies).filter(|(_, reply)| reply.is_err());
     let failed_holders = Vec::from_iter(failed_holders.map(|(index, _)| index));
     if failed_holders.len() == replies.len() {
-        id.warn_of_no_holder();
+        start_loss_check(service, id);
     }
     let is_under_replicated = !failed_holders.is_empty();
     if is_under_replicated != partition.is_under_replicated {

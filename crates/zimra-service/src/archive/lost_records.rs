@@ -44,7 +44,10 @@ pub(crate) async fn replace_lost_records(service: &Service, cell: CellId) -> Res
     for number in numbers {
         let partition = PartitionId { cell, number };
         let lost_version = get_partition(service, partition)?.version;
-        let Some(copy) = confirm_loss(service, partition, lost_version).await? else { continue };
+        let loss = confirm_loss(service, partition, lost_version).await;
+        // The probe starts the repairs that a later attempt waits for.
+        let loss = loss.inspect_err(|_| audit::start_probe(service, partition))?;
+        let Some(copy) = loss else { continue };
         let now = service.host.get_time().wall;
         let command = ReserveVersions { partition: number, lost_version, now };
         let versions = service.propose_command(cell, command).await?;
@@ -56,6 +59,17 @@ pub(crate) async fn replace_lost_records(service: &Service, cell: CellId) -> Res
         result = Ok(());
     }
     result
+}
+
+/// Logs a confirmed loss in `partition` for the operator, who must then recover its cell.
+pub(super) fn start_loss_check(service: &Service, partition: PartitionId) {
+    let Ok(version) = get_partition(service, partition).map(|it| it.version) else { return };
+    service.spawn_task(async move |service| {
+        if let Ok(Some(_)) = confirm_loss(&service, partition, version).await {
+            let PartitionId { cell, number } = partition;
+            tracing::warn!(%cell, partition = number, "no archive holder is current");
+        }
+    });
 }
 
 /// Returns the newest copy if no repair can reach `lost_version`, and `None` if a holder has it. A
@@ -97,7 +111,6 @@ async fn confirm_loss(
     // A holder that has found damage has version 0, but supplies its intact batches.
     let replies = try_join_all(holders.iter().map(|&holder| probe_copy(holder, version))).await?;
     if replies.iter().any(|copy| copy.has_next_batch) {
-        audit::start_probe(service, partition);
         return Err(Error::new(ErrorCode::Unavailable, "the archive holders are still repairing"));
     }
     Ok(newest)

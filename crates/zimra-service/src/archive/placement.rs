@@ -61,11 +61,6 @@ impl PartitionId {
         Ok(audit.spared_holder.map(|holder_index| self.get_spare(service, holder_index)))
     }
 
-    /// Names the cell for the operator, who must recover it if every copy of a batch is lost.
-    pub(super) fn warn_of_no_holder(self) {
-        tracing::warn!(cell = %self.cell, partition = self.number, "no archive holder is current");
-    }
-
     fn locate_worker(self, service: &Service, satellite: SatelliteId) -> WorkerAddress {
         let worker = self.cell.select_worker(service.cluster.get_worker_layout());
         WorkerAddress { satellite, worker }

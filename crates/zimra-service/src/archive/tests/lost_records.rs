@@ -105,6 +105,30 @@ fn recovery_replaces_no_batch_that_a_silent_or_damaged_holder_has() {
 }
 
 #[test]
+fn loss_is_logged_only_if_every_holder_lacks_a_batch() {
+    let log_file = tempfile::NamedTempFile::new().unwrap();
+    let subscriber = tracing_subscriber::fmt().with_writer(log_file.reopen().unwrap()).finish();
+    let _guard = tracing::subscriber::set_default(subscriber);
+    // With only one dispatcher, another test's thread could disable the callsite for all threads.
+    let _second_dispatcher = tracing::Dispatch::new(tracing_subscriber::registry());
+    let is_loss_logged =
+        || std::fs::read_to_string(&log_file).unwrap().contains("no archive holder is current");
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+
+    chat.set_reachable_holders(&[]);
+    chat.send_request(&chat.build_send("new")).unwrap();
+    cluster.advance_time(AUDIT_TIME);
+    assert!(!is_loss_logged(), "unreachable holders were reported as a loss");
+
+    chat.keep_one_store(Entries::new());
+    chat.set_reachable_holders(&[0, 1, 2]);
+    cluster.advance_time(AUDIT_TIME);
+    assert!(is_loss_logged());
+}
+
+#[test]
 fn interrupted_recoveries_replace_many_batches() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
