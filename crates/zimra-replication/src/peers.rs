@@ -94,6 +94,10 @@ impl Peer {
             && self.response.is_some_and(|last| !last.disk.is_stalled())
     }
 
+    pub(crate) fn is_disk_stalled(&self) -> bool {
+        self.response.is_some_and(|last| last.disk.is_stalled())
+    }
+
     pub(crate) fn has_epoch(&self, epoch: Option<Epoch>) -> bool {
         self.response.is_some_and(|last| Some(last.epoch) == epoch)
     }

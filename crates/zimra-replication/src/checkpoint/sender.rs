@@ -4,6 +4,10 @@
 //! transferred the lease. The receiver acknowledges parts once they are synced, so the window also
 //! bounds its disk queue. After silence the sender asks what is missing instead of resending, so a
 //! slow link never carries a chunk twice.
+//!
+//! On a slow link, the windows are a queue in front of all other bulk frames, such as the archive
+//! batches that would make the state small enough to copy. So a late acknowledgement halves the window.
+//! A receiver that reports a stalled disk needs all of it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,6 +22,7 @@ use crate::message::{CheckpointHeader, GroupMessage, StreamMessage, StreamOutcom
 use crate::outbox::Outbox;
 
 const WINDOW_BYTES: u64 = 1 << 20;
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
 const MAX_STREAM_COUNT: usize = 32;
 const MAX_STREAMS_PER_DESTINATION: usize = 8;
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,9 +40,10 @@ struct Stream {
     receiver: Member,
     /// `None` once `StreamPart::End` is in the window.
     chunks: Option<Chunks>,
-    /// The encoded parts from sequence number `synced_count` on.
-    window: VecDeque<StreamPart>,
+    /// The encoded parts from sequence number `synced_count` on, each with the time of its encoding.
+    window: VecDeque<(StreamPart, MonotonicTime)>,
     window_bytes: u64,
+    max_window_bytes: u64,
     synced_count: u64,
     next_sequence: u64,
     round: u32,
@@ -56,7 +62,7 @@ impl Stream {
 
     fn can_send(&self) -> bool {
         self.next_sequence < self.get_encoded_count()
-            || (self.chunks.is_some() && self.window_bytes < WINDOW_BYTES)
+            || (self.chunks.is_some() && self.window_bytes < self.max_window_bytes)
     }
 
     /// Returns whether this stream goes before `other`: a needed voter goes first, and a group gets
@@ -87,9 +93,9 @@ impl Stream {
             }
             let part = chunk.map_or(StreamPart::End, StreamPart::Chunk);
             self.window_bytes += measure_part(&part);
-            self.window.push_back(part);
+            self.window.push_back((part, now));
         }
-        let part = self.window[(self.next_sequence - self.synced_count) as usize].clone();
+        let part = self.window[(self.next_sequence - self.synced_count) as usize].0.clone();
         let size_bytes = measure_part(&part);
         self.send(now, outbox, Some(part));
         self.next_sequence += 1;
@@ -97,14 +103,25 @@ impl Stream {
     }
 
     /// Returns whether the stream continues.
-    fn handle_outcome(&mut self, now: MonotonicTime, outcome: StreamOutcome) -> bool {
+    fn handle_outcome(
+        &mut self,
+        now: MonotonicTime,
+        outcome: StreamOutcome,
+        is_disk_stalled: bool,
+    ) -> bool {
         self.responded_at = now;
         match outcome {
             StreamOutcome::Synced { part_count } => {
                 while self.synced_count < part_count
-                    && let Some(part) = self.window.pop_front()
+                    && let Some((part, encoded_at)) = self.window.pop_front()
                 {
                     self.window_bytes -= measure_part(&part);
+                    let is_late = now - encoded_at > MAX_ACKNOWLEDGEMENT_DELAY;
+                    self.max_window_bytes = if is_late && !is_disk_stalled {
+                        self.max_window_bytes.div_ceil(2)
+                    } else {
+                        WINDOW_BYTES.min(self.max_window_bytes + measure_part(&part))
+                    };
                     self.synced_count += 1;
                 }
                 self.next_sequence = self.next_sequence.max(self.synced_count);
@@ -182,8 +199,9 @@ impl CheckpointSender {
             group,
             receiver,
             chunks: Some(chunks),
-            window: VecDeque::from([StreamPart::Begin(header)]),
+            window: VecDeque::from([(StreamPart::Begin(header), now)]),
             window_bytes: 0,
+            max_window_bytes: WINDOW_BYTES,
             synced_count: 0,
             next_sequence: 0,
             round: 0,
@@ -206,8 +224,16 @@ impl CheckpointSender {
         self.streams.retain(|stream| stream.group != group || stream.receiver.satellite != to);
     }
 
-    pub(crate) fn handle_response(&mut self, now: MonotonicTime, id: u64, outcome: StreamOutcome) {
-        self.streams.retain_mut(|stream| stream.id != id || stream.handle_outcome(now, outcome));
+    pub(crate) fn handle_response(
+        &mut self,
+        now: MonotonicTime,
+        id: u64,
+        outcome: StreamOutcome,
+        is_disk_stalled: bool,
+    ) {
+        self.streams.retain_mut(|stream| {
+            stream.id != id || stream.handle_outcome(now, outcome, is_disk_stalled)
+        });
     }
 
     pub(crate) fn remove_timed_out(&mut self, now: MonotonicTime) {

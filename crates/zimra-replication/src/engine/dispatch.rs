@@ -169,7 +169,11 @@ impl<M: StateMachine> Engine<M> {
         }
         if let GroupMessage::StreamResponse { stream_id, outcome } = message {
             let now = self.context.now;
-            return self.context.checkpoint_sender.handle_response(now, stream_id, outcome);
+            let is_stalled = self.context.peers.get(from).is_some_and(|it| it.is_disk_stalled());
+            return self
+                .context
+                .checkpoint_sender
+                .handle_response(now, stream_id, outcome, is_stalled);
         }
         if !self.replicas.contains_key(&group) {
             return self.handle_without_replica(sender, group, message);

@@ -6,6 +6,7 @@ mod confirmation;
 mod election;
 mod follower;
 mod install;
+mod interim_voter;
 mod leader;
 mod minority_suffix;
 mod placement;

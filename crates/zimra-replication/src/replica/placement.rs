@@ -57,7 +57,10 @@ impl<M: StateMachine> Replica<M> {
             Membership::from_voters(voters.clone())
         } else if let Some(successor) = self.select_successor(context, leader) {
             return Some(successor);
-        } else if let Some(voters) = self.select_voters(context, leader) {
+        } else if let Some(voters) = self
+            .select_voters(context, leader)
+            .or_else(|| self.select_interim_voters(context, leader))
+        {
             Membership { voters, outgoing: current.voters.clone() }
         } else {
             self.retire_unnamed_followers(context);
@@ -67,7 +70,7 @@ impl<M: StateMachine> Replica<M> {
         None
     }
 
-    fn find_caught_up(
+    pub(super) fn find_caught_up(
         &self,
         context: &Context<M>,
         leader: &Leader,
@@ -106,6 +109,11 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    pub(super) fn may_share_host(&self, context: &Context<M>, leader: &Leader) -> bool {
+        !context.are_hosts_distinct(self.list_target_satellites(leader))
+            || !context.are_hosts_distinct(self.log.get_membership().list_satellites())
+    }
+
     /// Returns the next set of voters, if a change is needed and possible now.
     fn select_voters(&self, context: &Context<M>, leader: &Leader) -> Option<Voters> {
         let targets = self.list_target_satellites(leader);
@@ -124,8 +132,7 @@ impl<M: StateMachine> Replica<M> {
         }
 
         let mut voters = current.voters.clone();
-        let may_share_host = !context.are_hosts_distinct(targets.clone())
-            || !context.are_hosts_distinct(current.list_satellites());
+        let may_share_host = self.may_share_host(context, leader);
         for &satellite in &targets {
             if voters.iter().all(|voter| voter.satellite != satellite)
                 && let Some(member) = self.find_caught_up(context, leader, satellite)
@@ -194,14 +201,21 @@ impl<M: StateMachine> Replica<M> {
         self.select_first_voters(context, leader, &targets)
     }
 
+    /// Returns whether neither the membership nor an existing placement names `satellite`.
+    pub(super) fn is_unnamed(&self, leader: &Leader, satellite: SatelliteId) -> bool {
+        leader.placement.as_ref().is_some_and(|placement| {
+            !placement.voters.contains(&satellite) && !placement.learners.contains(&satellite)
+        }) && !self.log.get_membership().contains_satellite(satellite)
+    }
+
     fn retire_unnamed_followers(&mut self, context: &mut Context<M>) {
-        while let RoleState::Leader(leader) = &mut self.role
-            && let Some(placement) = &leader.placement
+        self.update_interim_voter(context);
+        while let RoleState::Leader(leader) = &self.role
             && let Some(index) = leader.followers.iter().position(|progress| {
-                !placement.voters.contains(&progress.satellite)
-                    && !placement.learners.contains(&progress.satellite)
-                    && !self.log.get_membership().contains_satellite(progress.satellite)
+                self.is_unnamed(leader, progress.satellite)
+                    && leader.interim_voter != Some(progress.satellite)
             })
+            && let RoleState::Leader(leader) = &mut self.role
         {
             let progress = leader.followers.remove(index);
             let history = self.get_history();

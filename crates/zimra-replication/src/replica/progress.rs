@@ -167,6 +167,10 @@ impl Progress {
             && (self.match_index >= commit_index || self.lag.max(current_lag) <= max_lag)
     }
 
+    pub(super) fn is_installing(&self) -> bool {
+        matches!(self.mode, Mode::Installing { .. })
+    }
+
     /// Forgets the replica, because the satellite now has another one or none.
     pub(super) fn reset<M: StateMachine>(
         &mut self,

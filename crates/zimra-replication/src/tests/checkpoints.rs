@@ -237,3 +237,41 @@ fn replacement_of_a_lost_voter_keeps_its_rate_and_precedence_after_a_transfer() 
     cluster.set_placement(build_placement(1, [1, 0, 4], &[3]));
     cluster.wait_until(from_ms(10_000), |cluster| cluster.get_role(4) == Some(Role::Follower));
 }
+
+#[test]
+fn checkpoints_queue_at_most_three_seconds_of_a_slow_link() {
+    const CHUNKS_PER_SECOND: usize = 10;
+    let mut cluster = Cluster::start();
+    (0..256).for_each(|_| cluster.write(0, CHUNK_BYTES));
+    cluster.intercept = |frame| frame.contains(|it| matches!(it, GroupMessage::Stream(_)));
+    cluster.set_placement(build_placement(3, [3, 4, 5], &[]));
+    let mut queue = Vec::new();
+    for step in 0..30 * CHUNKS_PER_SECOND {
+        cluster.run_for(from_ms(1000 / CHUNKS_PER_SECOND as u64));
+        queue.append(&mut cluster.intercepted);
+        let chunk_count = queue.iter().filter(|frame| is_chunk(frame)).count();
+        let is_bounded = (1..=3 * CHUNKS_PER_SECOND).contains(&chunk_count);
+        assert!(is_bounded || step < 10 * CHUNKS_PER_SECOND, "{chunk_count} chunks are queued");
+        let frame_count = queue.iter().position(is_chunk).map_or(queue.len(), |index| index + 1);
+        cluster.intercepted.extend(queue.drain(..frame_count));
+        let intercept = cluster.intercept;
+        cluster.deliver_intercepted();
+        cluster.intercept = intercept;
+    }
+}
+
+#[test]
+fn lost_voter_is_replaced_although_each_placement_ends_before_its_checkpoints() {
+    let staging_bytes_per_second = STATE_BYTES as u64 / 2;
+    let mut cluster =
+        Cluster::start_with(7, Config { staging_bytes_per_second, ..Config::default() }, 1);
+    (0..CHUNK_COUNT).for_each(|_| cluster.write(0, CHUNK_BYTES));
+    cluster.crash(2);
+    for node in (3..7).cycle().take(8) {
+        cluster.set_placement(build_placement(0, [0, 1, node], &[]));
+        cluster.run_for(from_ms(1000));
+    }
+    let voters = cluster.get_status(0).unwrap().voters;
+    assert!(voters.iter().all(|voter| voter.0 != 2), "the voters are {voters:?}");
+    cluster.heal_and_check().unwrap();
+}
