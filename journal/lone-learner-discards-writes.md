@@ -13,6 +13,14 @@ The longest log wins the recovery again, and keeps in place whatever another sur
 
 **Result.** In 48 runs of the tester's script, changed to compare texts, 4 hit the window, and kept all of their 16 messages under new numbers. The scripts of core9-2, core9-5, core9-7 and state10-1 pass.
 
-**Cost.** Such a post gets a new id and such a message a new number, so a device that has the old one can show it twice. A lost deletion of it is not repeated. The token of such a sign-in is invalid.
+**Cost.** Such a post gets a new id and such a message a new number, so a device that has the old one can show it twice. A group gets a new id too. The token of such a sign-in is invalid.
 
-**Tests.** `recovery_keeps_the_last_write_of_a_learner_that_survives_alone` and `recovery_from_a_cut_off_holder_keeps_its_last_post_and_reuses_no_id` failed without the fix.
+**Test.** `recovery_keeps_the_last_write_of_a_learner_that_survives_alone` failed without the fix.
+
+## A deleted text came back (state13-1)
+
+A model tester of this fix found that regression on real processes. The first version also kept a cut-off holder's own entries. Its successor had acknowledged their retries, and the author had deleted them.
+A holder knows that it acknowledged none of its entries, so it omits them again (`recovery_from_a_cut_off_holder_omits_its_last_post_and_reuses_no_id`).
+
+**Open for a learner** that was cut off before the deletion. The archive's erasure names the old number, and only the lost log could map that to the new one. Matching the archive's tombstones by
+sender and key was not tried, for lack of time. Omitting the learner's entries loses acknowledged writes. `lost_deletion_is_repeated_for_a_renumbered_message` is expected to fail.

@@ -8,7 +8,7 @@ In a directory shard, handles named accounts whose sign-up had failed.
 **Cause.** The recovery committed the survivor's whole log before it skipped the numbers. The other voters had replaced its last entries, and had given the same numbers to other writes.
 
 **Fix.** A replica that loses its leader records its first uncommitted entry of that term, if the other voters are a quorum without it and that leader. That is so for the leader itself, and for a learner.
-A forced recovery omitted those entries, unless a leader had continued them. It now [commits them under new ids](lone-learner-discards-writes.md).
+A forced recovery omitted those entries, unless a leader had continued them. A learner now [commits them under new ids](lone-learner-discards-writes.md).
 The first version missed a holder that hears its successor before it resigns, so the script of core9-7 still failed.
 A model tester then found a regression (state10-1): a learner won the recovery with entries that it went on to omit, although a surviving voter had them. Those now stay in place
 (`recovery_keeps_the_last_write_of_a_voter_that_survives_with_a_learner`).

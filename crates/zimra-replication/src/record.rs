@@ -37,8 +37,17 @@ pub(crate) enum Record {
         term: Term,
         history: History,
     },
-    /// The first of the entries that a forced recovery omits.
-    MinoritySuffix(Position),
+    MinoritySuffix(MinoritySuffix),
+}
+
+/// The uncommitted entries that a quorum may have lacked when a replica last lost its leader.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MinoritySuffix {
+    pub(crate) first_index: u64,
+    /// An entry of a later term shows that another leader has continued them.
+    pub(crate) last_term: Term,
+    /// Whether the replica proposed them, and so knows that it has acknowledged none.
+    pub(crate) is_own: bool,
 }
 
 impl Record {
@@ -66,7 +75,7 @@ pub(crate) struct StoredReplica<M> {
     pub(crate) state: M,
     pub(crate) log: Log,
     pub(crate) commit_index: u64,
-    pub(crate) minority_suffix_start: Option<Position>,
+    pub(crate) minority_suffix: Option<MinoritySuffix>,
     pub(crate) checkpoint_bytes: u64,
 }
 
@@ -154,7 +163,7 @@ fn load_replica<M: StateMachine>(
         state: M::new(group),
         log: Log::new(header.position, header.membership),
         commit_index: header.position.index,
-        minority_suffix_start: None,
+        minority_suffix: None,
         checkpoint_bytes: 0,
     });
     // Chunks after the end belong to a later checkpoint, which is incomplete.
@@ -166,7 +175,7 @@ fn load_replica<M: StateMachine>(
                 replica.checkpoint_bytes += chunk.len() as u64;
             }
             Record::CheckpointEnd { .. } => has_ended = true,
-            Record::MinoritySuffix(start) => replica.minority_suffix_start = Some(start),
+            Record::MinoritySuffix(suffix) => replica.minority_suffix = Some(suffix),
             Record::Entries { previous, entries, commit_index }
                 if replica.log.contains(previous) =>
             {

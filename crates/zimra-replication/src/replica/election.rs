@@ -95,8 +95,11 @@ impl<M: StateMachine> Replica<M> {
     /// A deposed leader can append a promotion, so only a committed one shows that no skipped term
     /// had a leader before.
     fn get_min_vote_term(&self) -> Term {
-        let is_promoted = self.log.get_membership_at(self.commit.index).contains(self.member);
-        1 + if is_promoted { self.term } else { self.term.max(self.skipped_term) }
+        1 + if self.is_promoted() { self.term } else { self.term.max(self.skipped_term) }
+    }
+
+    pub(super) fn is_promoted(&self) -> bool {
+        self.log.get_membership_at(self.commit.index).contains(self.member)
     }
 
     /// Enters `term` to vote in it, and returns the batch that must be synced before that is known.
@@ -460,6 +463,7 @@ impl<M: StateMachine> Replica<M> {
                     Payload::Membership(membership)
                 }
             };
+            self.extend_minority_suffix(context);
             self.acquire_lease(context, false);
             for (satellite, position) in commit_positions {
                 self.replicate_after(satellite, position);
@@ -546,6 +550,9 @@ impl<M: StateMachine> Replica<M> {
             self.force_recovery(context);
         } else if let RoleState::Leaderless(election) = &mut self.role {
             election.force_at = None;
+        }
+        // A learner that has crashed has marked nothing.
+        if is_granted && self.is_on_voter_satellite() {
             let message = GroupMessage::UnmarkedPosition(self.get_last_unmarked());
             context.outbox.send_to_group(from, self.group, message);
         }

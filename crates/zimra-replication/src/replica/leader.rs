@@ -280,6 +280,7 @@ impl<M: StateMachine> Replica<M> {
         self.stored_on =
             own_copy.into_iter().chain(other_copies.map(|it| it.satellite)).take(3).collect();
         context.catch_up.entry_count += index - self.commit.index;
+        self.clear_minority_suffix(context);
         self.commit_through(context, index);
     }
 

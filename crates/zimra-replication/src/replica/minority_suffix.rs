@@ -4,9 +4,10 @@
 //! acknowledged other commands at their indexes, with the ids that these would get.
 //!
 //! - A replica that loses its leader knows whether that is possible: it is not if the replica and
-//!   that leader together are part of every quorum. Otherwise it marks the entries, and the recovery
-//!   commits their commands after the data loss, with new ids. None of them names another's result,
-//!   because an entry arrives with a commit index at least as high as its proposer's.
+//!   that leader together are part of every quorum. Otherwise it marks the entries. A recovery omits
+//!   those that it proposed itself, and so did not acknowledge. It commits the others' commands after
+//!   the data loss, with new ids. None of them names another's result, because an entry arrives with
+//!   a commit index at least as high as its proposer's.
 //! - A replica that has crashed does not know, and its last entry may have been acknowledged long
 //!   ago. Its commands stay in place.
 //!
@@ -18,7 +19,7 @@ use zimra_protocol::{RecoveryOrder, StateMachine};
 use super::{Replica, RoleState};
 use crate::context::Context;
 use crate::log::{Payload, Position};
-use crate::record::Record;
+use crate::record::{MinoritySuffix, Record};
 
 impl<M: StateMachine> Replica<M> {
     /// Records the uncommitted entries of the leader that is being lost, if a quorum may lack them.
@@ -34,17 +35,41 @@ impl<M: StateMachine> Replica<M> {
             membership
                 .has_quorum(|voter| ![leader, self.member.satellite].contains(&voter.satellite))
         });
-        let mut positions =
-            (self.commit.index + 1..=last.index).filter_map(|index| self.log.get_position(index));
-        if may_be_replaced && let Some(start) = positions.find(|it| it.term == last.term) {
-            self.minority_suffix_start = Some(start);
+        let is_own = leader == self.member.satellite;
+        // A leader has its earlier entries from their leader, as a voter, unless they are marked.
+        let first_index = (self.commit.index + 1..=last.index).find(|&index| {
+            !is_own || self.log.get_position(index).is_some_and(|it| it.term == last.term)
+        });
+        if may_be_replaced
+            && self.find_minority_suffix().is_none()
+            && let Some(first_index) = first_index
+        {
+            self.minority_suffix =
+                Some(MinoritySuffix { first_index, last_term: last.term, is_own });
             self.write_minority_suffix(context);
         }
     }
 
+    /// Keeps the mark in the term that this replica has won, whose entries may reach nobody either.
+    pub(super) fn extend_minority_suffix(&mut self, context: &mut Context<M>) {
+        if let Some(suffix) = self.find_minority_suffix() {
+            self.minority_suffix = Some(MinoritySuffix { last_term: self.term, ..suffix });
+            self.write_minority_suffix(context);
+        }
+    }
+
+    /// Removes the mark from the disk of a leader that commits, whose commit index follows only with
+    /// the next entry.
+    pub(super) fn clear_minority_suffix(&mut self, context: &mut Context<M>) {
+        if let Some(suffix) = self.minority_suffix.take_if(|it| it.last_term == self.term) {
+            let cleared = MinoritySuffix { first_index: 0, ..suffix };
+            self.write_record(context, &Record::MinoritySuffix(cleared));
+        }
+    }
+
     pub(super) fn write_minority_suffix(&mut self, context: &mut Context<M>) {
-        if let Some(start) = self.find_minority_suffix() {
-            self.write_record(context, &Record::MinoritySuffix(start));
+        if let Some(suffix) = self.find_minority_suffix() {
+            self.write_record(context, &Record::MinoritySuffix(suffix));
         }
     }
 
@@ -62,13 +87,15 @@ impl<M: StateMachine> Replica<M> {
             convert_command(index, RecoveryOrder::BeforeDataLoss).as_ref() != get_command(index)
         };
         let marked_index = self.get_last_unmarked().index + 1;
-        let has_restarted = self.is_from_disk && !self.is_voter();
+        let has_restarted = self.is_from_disk && !self.is_promoted();
+        let is_own = self.find_minority_suffix().is_some_and(|suffix| suffix.is_own);
+        let end_index = if is_own { marked_index } else { self.log.get_last().index + 1 };
         let first_index = (self.commit.index + 1..marked_index)
             .find(|index| has_restarted && is_changed(index))
             .unwrap_or(marked_index);
         let commands = [
             (first_index..marked_index, RecoveryOrder::BeforeDataLoss),
-            (marked_index..self.log.get_last().index + 1, RecoveryOrder::AfterDataLoss),
+            (marked_index..end_index, RecoveryOrder::AfterDataLoss),
         ]
         .map(|(indexes, order)| indexes.filter_map(|it| convert_command(it, order)).collect());
         self.abandon_proposals(context, first_index);
@@ -79,26 +106,26 @@ impl<M: StateMachine> Replica<M> {
 
     /// Removes the mark up to `position`, which is another replica's last unmarked entry.
     pub(crate) fn handle_unmarked_position(&mut self, position: Position) {
-        if self.find_minority_suffix().is_some_and(|start| start <= position)
+        if let Some(suffix) = &mut self.minority_suffix
             && self.log.contains(position)
         {
-            self.minority_suffix_start = self.log.get_position(position.index + 1);
+            suffix.first_index = suffix.first_index.max(position.index + 1);
         }
     }
 
     /// Returns the last entry before the marked ones.
     pub(super) fn get_last_unmarked(&self) -> Position {
         let previous =
-            self.find_minority_suffix().and_then(|it| self.log.get_position(it.index - 1));
+            self.find_minority_suffix().and_then(|it| self.log.get_position(it.first_index - 1));
         previous.unwrap_or_else(|| self.log.get_last())
     }
 
-    /// Returns the first marked entry, unless a leader has committed or continued it since.
-    fn find_minority_suffix(&self) -> Option<Position> {
-        self.minority_suffix_start.filter(|&start| {
-            start > self.commit
-                && start.term == self.log.get_last().term
-                && self.log.contains(start)
+    /// Returns the marked entries, unless a leader has committed or continued them since.
+    fn find_minority_suffix(&self) -> Option<MinoritySuffix> {
+        let last = self.log.get_last();
+        self.minority_suffix.filter(|suffix| {
+            (self.commit.index + 1..=last.index).contains(&suffix.first_index)
+                && last.term <= suffix.last_term
         })
     }
 }

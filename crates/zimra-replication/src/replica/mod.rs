@@ -34,7 +34,7 @@ use crate::context::Context;
 use crate::log::{Log, MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::message::{Commit, Sender};
-use crate::record::StoredReplica;
+use crate::record::{MinoritySuffix, StoredReplica};
 use crate::tombstones::{History, Tombstone};
 use crate::{Defect, Event, GroupStatus, LeaseHint, ProposalId, Role};
 
@@ -78,8 +78,7 @@ pub(crate) struct Replica<M> {
     log: Log,
     /// The last committed entry. Entries are applied as soon as they are committed.
     commit: Position,
-    /// The first entry that a quorum may have lacked when the replica last lost its leader.
-    minority_suffix_start: Option<Position>,
+    minority_suffix: Option<MinoritySuffix>,
     /// The last entry whose command was prefetched.
     prefetched_index: Cell<u64>,
     /// The satellites known to have synced `commit`.
@@ -118,7 +117,7 @@ impl<M: StateMachine> Replica<M> {
             contacted_at: context.now,
             log: Log::new(Position::default(), Membership::default()),
             commit: Position::default(),
-            minority_suffix_start: None,
+            minority_suffix: None,
             prefetched_index: Cell::new(0),
             stored_on: SmallVec::new(),
             state: None,
@@ -156,7 +155,7 @@ impl<M: StateMachine> Replica<M> {
         replica.is_from_disk = true;
         replica.storage = Storage::from_disk(&stored);
         replica.commit = stored.log.get_start();
-        replica.minority_suffix_start = stored.minority_suffix_start;
+        replica.minority_suffix = stored.minority_suffix;
         replica.log = stored.log;
         replica.state = Some(stored.state);
         replica.commit_through(context, stored.commit_index);

@@ -3,7 +3,8 @@
 use zimra_protocol::{SatelliteId, StateMachine};
 
 use super::harness::{Checker, Cluster, GROUP, build_placement, from_ms};
-use crate::Config;
+use crate::message::GroupMessage;
+use crate::{Config, Role};
 
 /// Returns a group that was recovered from its learner onto nodes 3 to 5, and has three commands.
 /// Its first voters, which `stop_node` stopped, have a longer log.
@@ -254,8 +255,10 @@ fn count_replaced_commands(survivor: usize, interrupt_survivor: fn(&mut Cluster,
     (0..4).filter(|&node| node != survivor).for_each(|node| cluster.crash(node));
     cluster.cut_links.clear();
     recover_group(&mut cluster, survivor, [survivor, 4, 5], 0);
-    assert_eq!(cluster.count_commands(survivor), Some(committed_count + 1));
-    count_commands_in_place(&cluster, survivor).unwrap() - committed_count
+    let in_place_count = count_commands_in_place(&cluster, survivor).unwrap();
+    // Only the learner cannot rule out an acknowledgement, and commits the command with new ids.
+    assert_eq!(cluster.count_commands(survivor), Some(in_place_count + usize::from(survivor == 3)));
+    in_place_count - committed_count
 }
 
 #[test]
@@ -272,7 +275,7 @@ fn recovery_reuses_no_id_for_commands_that_a_cutoff_kept_from_the_other_voters()
 
 /// The holder hears the others, so it follows its successor without having resigned.
 #[test]
-fn recovery_reuses_no_id_for_commands_that_an_outbound_cutoff_kept_from_the_other_voters() {
+fn recovery_omits_commands_that_an_outbound_cutoff_kept_from_the_other_voters() {
     let mut cluster = Cluster::start();
     let committed_count = cluster.count_commands(0);
     cluster.cut_links.extend((1..7).map(|other| (0, other)));
@@ -282,8 +285,59 @@ fn recovery_reuses_no_id_for_commands_that_an_outbound_cutoff_kept_from_the_othe
     cluster.run_for(from_ms(1500));
     cluster.cut_links.clear();
     recover_group(&mut cluster, 0, [0, 4, 5], 0);
-    assert_eq!(count_commands_in_place(&cluster, 0), committed_count);
-    assert_eq!(cluster.count_commands(0), committed_count.map(|count| count + 1));
+    assert_eq!(cluster.count_commands(0), committed_count);
+}
+
+#[test]
+fn recovery_reuses_no_id_after_an_election_whose_entries_reach_no_voter() {
+    let elect_holder = |cluster: &mut Cluster, _| {
+        cluster.cut_links.extend([(1, 2), (2, 1)]);
+        cluster.run_for(from_ms(1500));
+        cluster.intercept =
+            |frame| frame.to == 1 && frame.contains(|it| matches!(it, GroupMessage::Append(_)));
+        cluster.cut_links.retain(|link| ![(0, 1), (1, 0)].contains(link));
+        cluster.wait_until(from_ms(3000), |it| it.get_role(0) == Some(Role::Holder));
+        cluster.run_for(from_ms(100));
+        cluster.intercepted.clear();
+        cluster.intercept = |_| false;
+        cluster.cut_links.extend([(0, 1), (1, 0)]);
+        cluster.cut_links.retain(|link| ![(1, 2), (2, 1)].contains(link));
+        cluster.run_for(from_ms(1500));
+    };
+    assert_eq!([0, 3].map(|survivor| count_replaced_commands(survivor, elect_holder)), [0, 0]);
+}
+
+#[test]
+fn recovery_keeps_a_marked_command_that_its_re_elected_holder_has_committed() {
+    let mut cluster = Cluster::start();
+    let expected_count = cluster.count_commands(0).map(|count| count + 1);
+    (0..3).for_each(|node| cluster.isolate(node));
+    cluster.propose(0, 0).unwrap();
+    cluster.run_for(from_ms(1500));
+    cluster.crash(2);
+    cluster.cut_links.clear();
+    cluster.wait_until(from_ms(3000), |it| it.count_commands(0) == expected_count);
+    cluster.run_for(from_ms(100));
+    cluster.crash(1);
+    cluster.restart(0);
+    recover_group(&mut cluster, 0, [0, 4, 5], 0);
+    assert_eq!(cluster.count_commands(0), expected_count);
+}
+
+#[test]
+fn crashed_learner_does_not_vouch_for_the_commands_of_a_cut_off_holder() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    let committed_count = cluster.count_commands(0);
+    (1..3).for_each(|node| cluster.crash(node));
+    cluster.propose(0, 0).unwrap();
+    cluster.run_for(from_ms(100));
+    cluster.crash(3);
+    cluster.run_for(from_ms(1500));
+    cluster.restart(3);
+    recover_group(&mut cluster, 0, [0, 4, 5], 0);
+    assert_eq!(cluster.count_commands(0), committed_count);
 }
 
 #[test]

@@ -87,12 +87,11 @@ fn read_after_recovery(conditions: &[Condition]) -> [Result<Response, ErrorCode>
 }
 
 #[test]
-fn recovery_from_a_cut_off_holder_keeps_its_last_post_and_reuses_no_id() {
+fn recovery_from_a_cut_off_holder_omits_its_last_post_and_reuses_no_id() {
     let [account, post, posts] = read_after_recovery(&[]);
     assert_eq!([account, post], [const { Err(ErrorCode::NotFound) }; 2]);
     let Ok(Response::Posts(page)) = posts else { panic!("expected posts, got {posts:?}") };
-    let texts = Vec::from_iter(page.items.iter().map(|post| post.decode().unwrap().text));
-    assert_eq!(texts, ["replaced"]);
+    assert_eq!(page.items, []);
 }
 
 #[test]

@@ -525,3 +525,23 @@ fn text_of_a_batch_abandoned_by_0_4_0_leaves_the_holders() {
     chat.archive_texts(&[]);
     assert_eq!(chat.count_copies("secret"), 0, "the holders keep the text");
 }
+
+/// The repeated request has the command that a recovery from a learner would commit again.
+#[test]
+#[should_panic(expected = "the deleted text is back")]
+fn lost_deletion_is_repeated_for_a_renumbered_message() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+    let request = chat.build_send("secret");
+    let sequence = chat.send_request(&request).unwrap().sequence;
+    chat.archive_texts(&[]);
+    chat.delete_message(sequence).unwrap();
+    chat.archive_texts(&[]);
+    chat.recover_cell(recover_cell);
+    chat.send_request(&request).unwrap();
+    chat.archive_texts(&[]);
+    let content = chat.send_request(&request).unwrap().content;
+    assert!(!matches!(content, MessageContent::Text(_)), "the deleted text is back");
+}
