@@ -175,12 +175,10 @@ impl<M: StateMachine> Engine<M> {
             .unwrap_or(Err(ProposeError::NotHolder))
     }
 
-    /// Returns whether the group's uncommitted commands have half of their maximum size. The caller
-    /// should then start no new work, which leaves the other half to the work in progress.
+    /// Returns whether the group's uncommitted commands have half of their maximum size, or less if
+    /// they commit slowly. The caller should then start no new work, so that the work in progress ends.
     pub fn is_backlogged(&self, group: GroupId) -> bool {
-        self.replicas.get(&group).is_some_and(|replica| {
-            replica.count_uncommitted_bytes() >= self.context.config.max_uncommitted_bytes / 2
-        })
+        self.replicas.get(&group).is_some_and(|replica| replica.is_backlogged(&self.context))
     }
 
     /// Returns the group's state if this satellite holds its read lease. The state then includes

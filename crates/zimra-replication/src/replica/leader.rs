@@ -5,6 +5,7 @@
 //! revealed. Commitment depends on no clock.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use bytes::Bytes;
 use zimra_protocol::{MonotonicTime, Priority, SatelliteId, StateMachine};
@@ -20,6 +21,11 @@ use crate::message::{AppendResponse, Notice};
 use crate::peers::Peers;
 use crate::tombstones::History;
 use crate::{Defect, Event, Placement, ProposalId, ProposeError};
+
+/// A proposal that takes this long has waited in a queue.
+const SLOW_COMMIT_THRESHOLD: Duration = Duration::from_millis(200);
+/// The backlog of a congested group. A full one would outlast `proposal_timeout`, and be proposed again.
+const CONGESTED_BACKLOG_BYTES: u64 = 512 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CatchUpState {
@@ -46,6 +52,8 @@ pub(super) struct Leader {
     /// Set in a fixed group, and in the term of a forced recovery.
     pub(super) announcement: Option<Box<TermAnnouncement>>,
     catch_up: CatchUpState,
+    /// Until this time, [`CONGESTED_BACKLOG_BYTES`] applies.
+    congested_until: MonotonicTime,
     /// Whether `Event::Readable` is owed: the lease is new, or a read was refused.
     is_readable_awaited: Cell<bool>,
 }
@@ -84,6 +92,7 @@ impl<M: StateMachine> Replica<M> {
             resign_at: None,
             announcement,
             catch_up: CatchUpState::Idle,
+            congested_until: MonotonicTime(0),
             is_readable_awaited: Cell::new(true),
         };
         let previous = self.log.get_position(leader.term_start_index.saturating_sub(1));
@@ -173,7 +182,29 @@ impl<M: StateMachine> Replica<M> {
         Ok(id)
     }
 
-    pub(crate) fn count_uncommitted_bytes(&self) -> u64 {
+    pub(crate) fn is_backlogged(&self, context: &Context<M>) -> bool {
+        let is_congested =
+            matches!(&self.role, RoleState::Leader(leader) if context.now < leader.congested_until);
+        let size_bytes = self.count_uncommitted_bytes();
+        size_bytes >= context.config.max_uncommitted_bytes / 2
+            || (is_congested && size_bytes >= CONGESTED_BACKLOG_BYTES)
+    }
+
+    /// Records whether a large backlog commits slowly.
+    fn detect_congestion(&mut self, context: &Context<M>) {
+        let expires_at = context.now + context.config.proposal_timeout;
+        if self
+            .proposals
+            .front()
+            .is_some_and(|it| expires_at - it.expires_at >= SLOW_COMMIT_THRESHOLD)
+            && self.count_uncommitted_bytes() >= CONGESTED_BACKLOG_BYTES
+            && let RoleState::Leader(leader) = &mut self.role
+        {
+            leader.congested_until = expires_at;
+        }
+    }
+
+    fn count_uncommitted_bytes(&self) -> u64 {
         self.log.count_bytes_after(self.commit.index)
     }
 
@@ -322,6 +353,7 @@ impl<M: StateMachine> Replica<M> {
         is_heartbeat_due: bool,
     ) -> Option<MonotonicTime> {
         self.resign_if_required(context);
+        self.detect_congestion(context);
         let RoleState::Leader(leader) = &self.role else { return None };
         let resign_at = leader.resign_at;
         let successor = self.converge_to_placement(context);

@@ -14,6 +14,7 @@ mod prefetch;
 mod progress;
 mod quorum_choice;
 mod resignation;
+mod send_window;
 mod storage;
 mod transfer;
 mod witnesses;

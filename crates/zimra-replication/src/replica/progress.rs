@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use zimra_protocol::{GroupId, MonotonicTime, Priority, SatelliteId, StateMachine};
 
+use super::send_window::SendWindow;
 use crate::context::Context;
 use crate::log::{Log, Position, Term};
 use crate::membership::{Member, ReplicaId};
@@ -14,9 +15,6 @@ use crate::message::{
     Append, AppendResponse, Commit, Epoch, GroupMessage, Message, Notice, Rejection,
 };
 use crate::peers::Peers;
-
-/// The size of the unacknowledged entries at which sending stops.
-const WINDOW_BYTES: u64 = 2 << 20;
 
 /// The size at which unsent entries stop waiting for others.
 const FULL_BATCH_BYTES: u64 = 32 << 10;
@@ -55,6 +53,7 @@ pub(super) struct Progress {
     /// The index up to which `replica` has synced the leader's log.
     pub(super) match_index: u64,
     pub(super) sent_index: u64,
+    window: SendWindow,
     mode: Mode,
     round: u32,
     /// The epoch of the promise under which `replica` follows this leader.
@@ -88,6 +87,7 @@ impl Progress {
             was_reset: false,
             match_index: 0,
             sent_index,
+            window: SendWindow::default(),
             mode: Mode::Replicating,
             round: 0,
             epoch: None,
@@ -199,7 +199,15 @@ impl Progress {
         self.replica = Some(response.replica);
         self.epoch = Some(response.epoch);
         match response.outcome {
-            Ok(last) if log.contains(last) => self.handle_acknowledgement(context.now, log, last),
+            Ok(last) if log.contains(last) => {
+                let size_bytes = (log.count_bytes_after(self.match_index))
+                    .saturating_sub(log.count_bytes_after(last.index));
+                if let Some(peer) = context.peers.get(self.satellite).filter(|_| size_bytes > 0) {
+                    let timeout = peer.get_response_timeout(&context.config);
+                    self.window.record_acknowledgement(context.now, size_bytes, timeout);
+                }
+                self.handle_acknowledgement(context.now, log, last);
+            }
             Err(rejection) if rejection.round == self.round => {
                 self.handle_rejection(context, group, log, &rejection);
             }
@@ -294,7 +302,7 @@ impl Progress {
         while self.mode == Mode::Replicating
             && self.sent_index < last_index
             && log.count_bytes_after(self.match_index) - log.count_bytes_after(self.sent_index)
-                < WINDOW_BYTES
+                < self.window.get_size_bytes()
             && context.peers.is_reachable(self.satellite)
         {
             if self.match_index == self.sent_index {

@@ -8,6 +8,7 @@ mod defects;
 mod failover;
 mod far_requests;
 mod forced_recovery;
+mod full_links;
 mod headings;
 mod host_partitions;
 mod large_groups;
