@@ -31,16 +31,31 @@ fn start_cluster(directory: &Path, config: ClusterConfig) -> Launcher {
     Launcher::start(&cluster, 0, &executable).unwrap()
 }
 
-/// Runs the tool in `directory`, and checks its exit code and that it printed `expected_text`.
-#[track_caller]
-fn assert_command(directory: &Path, arguments: &str, expected_code: i32, expected_text: &str) {
+/// Runs the tool in `directory`, and returns its exit code and output.
+fn run_command(directory: &Path, arguments: &str) -> (Option<i32>, String) {
     fs::write(directory.join("smoke.toml"), include_str!("smoke.toml")).unwrap();
     let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_zimra-bench").unwrap());
     let output =
         command.args(arguments.split_whitespace()).current_dir(directory).output().unwrap();
-    let text = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
-    assert_eq!(output.status.code(), Some(expected_code), "{text}");
+    (output.status.code(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
+}
+
+/// Runs the tool in `directory`, and checks its exit code and that it printed `expected_text`.
+#[track_caller]
+fn assert_command(directory: &Path, arguments: &str, expected_code: i32, expected_text: &str) {
+    let (code, text) = run_command(directory, arguments);
+    assert_eq!(code, Some(expected_code), "{text}");
     assert!(text.contains(expected_text), "{text}");
+}
+
+/// Each kind of failure has its own message, without the output, so that no other passes for it.
+fn assert_scenario_passes(directory: &Path, arguments: &str) {
+    let (code, text) = run_command(directory, arguments);
+    eprintln!("{text}");
+    let is_broken = |number| text.lines().any(|line| line.starts_with(&format!("P{number} ")));
+    assert!(![1, 2, 3, 4, 6].into_iter().any(is_broken), "the run broke a promise other than P5");
+    assert!(!is_broken(5) && !text.contains("behind its schedule"), "the run missed a time limit");
+    assert!(code == Some(0) && text.contains("PASSED"), "the run failed with exit code {code:?}");
 }
 
 /// Copies a history, with only one satellite in each receipt.
@@ -178,7 +193,7 @@ fn two_parts_share_a_run() {
 
 #[test]
 #[ignore = "takes minutes; run `cargo test --release --workspace saturated_core -- --ignored`"]
-#[should_panic(expected = "P5 ")]
+#[should_panic(expected = "the run missed a time limit")]
 fn satellites_on_one_saturated_core_keep_the_time_limits() {
     let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
     let (directory, base_port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
@@ -191,14 +206,14 @@ fn satellites_on_one_saturated_core_keep_the_time_limits() {
     sched_setaffinity(None, &all_cores).unwrap();
     let scenario = include_str!("../../../scenarios/saturation.toml");
     fs::write(directory.join("saturation.toml"), scenario).unwrap();
-    assert_command(directory, "run saturation.toml --join host", 0, "PASSED");
+    assert_scenario_passes(directory, "run saturation.toml --join host");
 }
 
 /// The whole peak needs many machines, each of which must serve its share. After the preload,
-/// the run breaks a promise or its generators fall behind.
+/// the run breaks P5 or its generators fall behind.
 #[test]
 #[ignore = "needs the whole machine; run `cargo test --release --workspace share_of_the_peak -- --ignored`"]
-#[should_panic(expected = "warming up")]
+#[should_panic(expected = "the run missed a time limit")]
 fn machine_serves_its_share_of_the_peak() {
     const PEAK_RATE: f64 = 2_450_000.0;
     /// The design has 20,000 operations a second for each core, and the generators need as many cores.
@@ -213,7 +228,7 @@ fn machine_serves_its_share_of_the_peak() {
         "run peak.toml --scale {scale} --duration 10 --base-port 3000 \
          --set population.account_count=4000000"
     );
-    assert_command(directory.path(), &arguments, 0, "PASSED");
+    assert_scenario_passes(directory.path(), &arguments);
 }
 
 #[test]
