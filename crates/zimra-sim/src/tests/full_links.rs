@@ -10,8 +10,6 @@ use super::failover::{build_sign_up, run_for, start_cluster_with};
 use super::requests::sign_up;
 use crate::cluster::{Cluster, Condition};
 
-/// For each follower: about half of 25 Mbit/s.
-const BYTES_PER_SECOND: u64 = 1_500_000;
 const CLIENT_COUNT: usize = 150;
 const TEXT_BYTES: u64 = 16_000;
 const LOAD_DURATION: Duration = Duration::from_secs(6);
@@ -23,13 +21,24 @@ fn count_elections(cluster: &Cluster) -> u64 {
 
 #[test]
 fn full_link_causes_no_election_and_keeps_its_goodput() {
+    assert_overload_is_shed(1_500_000);
+}
+
+#[test]
+#[should_panic(expected = "the goodput is")]
+fn link_of_10_mbit_keeps_its_goodput() {
+    assert_overload_is_shed(625_000);
+}
+
+/// Each of the two followers has `bytes_per_second`, which is half of the holder's link.
+fn assert_overload_is_shed(bytes_per_second: u64) {
     let mut config = ClusterConfig { time_scale: 0.01, ..ClusterConfig::load_dev() };
     config.limits.account_writes.burst = u32::MAX;
     let cluster = &mut start_cluster_with(config);
     let (cell, token) = (build_sign_up().0, Some(sign_up(cluster, "lagos", 6.5, 3.4).token));
     run_for(cluster, Duration::from_secs(2));
     for satellite in cluster.schedule.select_voters(cell, cluster.get_time(), |_| true) {
-        let throttle = Condition::LinkThrottle { bytes_per_second: BYTES_PER_SECOND };
+        let throttle = Condition::LinkThrottle { bytes_per_second };
         cluster.add_condition(satellite, throttle, 2 * LOAD_DURATION);
     }
     let address = WorkerAddress {
@@ -58,6 +67,6 @@ fn full_link_causes_no_election_and_keeps_its_goodput() {
         });
     }
     assert_eq!(count_elections(cluster), election_count);
-    let goodput_percent = 100 * stored_bytes / (BYTES_PER_SECOND * LOAD_DURATION.as_secs());
+    let goodput_percent = 100 * stored_bytes / (bytes_per_second * LOAD_DURATION.as_secs());
     assert!(goodput_percent >= 60, "the goodput is {goodput_percent}% of the link's rate");
 }
