@@ -16,10 +16,12 @@ and a new cell skips that many ranges more. These are the two sources that the g
 | Raising the shard's own count, as the tester suggested | The count orders the shard's terms. A later recovery from another data directory would lose to the earlier one. |
 | The maximum of both counts instead of their sum | A cell that is lost twice would get the same range twice. |
 
-**Cost.** One request to each satellite for a shard's recovery, and one directory entry for each such cell.
+**Cost.** At a shard's recovery, one request and tombstone on each satellite for each recovered cell. One directory entry for each lost one.
 
-**Open.** Satellites keep the operator's counts in memory, so they are lost if all satellites restart before the shard's first pass over them.
-`operator_counts_outlast_a_restart_before_the_registration` is expected to fail; storing the counts was not tried. A recovery by 0.4.0 left no count outside the cell, so none survives its loss.
+**A restart forgot the counts** (state13-3, found by a model tester of this fix). Satellites kept the operator's counts in memory until the shard's first pass over them.
+They now store each as a tombstone, like an arbiter. `operator_counts_outlast_a_restart_before_the_registration` failed before.
+
+**Open.** A recovery by 0.4.0 left no count outside the cell, so none survives its loss. That is the case of [a recovery that reaches nothing of the previous one](recovery-from-before-a-recovery.md).
 
 **Tests.** `recovered_cell_that_is_then_lost_entirely_reuses_no_account_id`, on real processes, and `cell_that_replaces_a_lost_one_skips_the_recoveries_that_arbiters_recorded` failed without the fix.
 They replace an expected failure that passed the count 1 to the state machine itself. The tester's script reused no id in two runs, nor in its control.

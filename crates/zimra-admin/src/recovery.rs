@@ -96,14 +96,21 @@ impl AdminClient {
         let Ok(files) = fs::read_dir(self.cluster.directory.get_recoveries_directory()) else {
             return;
         };
-        let counts = files.filter_map(|file| {
+        let requests = files.filter_map(|file| {
             let record = RecoveryRecord::load(&file.ok()?.path())?;
             let unfinished_count = u64::from(record.unfinished_on.is_some());
-            Some((record.cell?, record.lease_number / LEASES_PER_RECOVERY + unfinished_count))
+            let lease_number =
+                record.lease_number.saturating_add(unfinished_count * LEASES_PER_RECOVERY);
+            Some(AdminRequest::Core(CoreRequest::StorePastLease {
+                cell: record.cell?,
+                lease_number,
+            }))
         });
-        let request = AdminRequest::Core(CoreRequest::SetRecoveryCounts(counts.collect()));
         let reachable = status.satellites.iter().filter(|it| it.error.is_none()).map(|it| it.id);
-        self.broadcast_request(reachable.collect::<Vec<_>>(), &request, REQUEST_TIMEOUT).await;
+        let reachable = Vec::from_iter(reachable);
+        for request in Vec::from_iter(requests) {
+            self.broadcast_request(reachable.clone(), &request, REQUEST_TIMEOUT).await;
+        }
     }
 
     fn get_recovery_path(&self, name: GroupName) -> PathBuf {

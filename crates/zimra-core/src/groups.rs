@@ -48,8 +48,6 @@ pub(crate) struct Groups {
     pub(crate) is_disk_full: Cell<bool>,
     /// When the last report that this satellite's link is too slow expires.
     pub(crate) slow_link_expiry: Cell<Option<MonotonicTime>>,
-    /// The number of each cell's forced recoveries, as the operator last reported them.
-    pub(crate) recovery_counts: RefCell<Vec<(CellId, u64)>>,
     /// Notified when the holder, readability or membership of any local replica changes.
     pub(crate) replica_changed: Event,
     unconfirmed_reads: RefCell<UnconfirmedReads<oneshot::Sender<bool>>>,
@@ -73,7 +71,6 @@ impl Groups {
             is_draining: Cell::new(false),
             is_disk_full: Cell::new(false),
             slow_link_expiry: Cell::default(),
-            recovery_counts: RefCell::default(),
             replica_changed: Event::new(),
             unconfirmed_reads: RefCell::default(),
             network_delay: Cell::default(),

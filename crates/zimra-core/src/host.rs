@@ -186,7 +186,7 @@ impl Host for WorkerHost {
             .map(|group| CellReplica { group, is_active: self.groups.is_active(group) })
             .filter(|replica| replica.is_active || has_grown(replica.group))
             .collect();
-        let mut recovery_counts = self.groups.recovery_counts.borrow().clone();
+        let mut recovery_counts = Vec::new();
         for (group, count) in self.groups.engine.borrow().list_recorded_recoveries() {
             if let GroupId::Cell { cell, .. } = group {
                 recovery_counts.push((cell, count));

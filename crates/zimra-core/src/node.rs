@@ -547,8 +547,10 @@ async fn execute_admin_request(
             engine.force_recovery(now, group);
             Ok(())
         }
-        CoreRequest::SetRecoveryCounts(counts) => {
-            groups.recovery_counts.replace(counts);
+        CoreRequest::StorePastLease { cell, lease_number } => {
+            let (now, mut engine) = (worker.get_time().monotonic, groups.engine.borrow_mut());
+            // The operator does not know the attempt, and a registration counts all of a cell's.
+            engine.store_past_lease(now, GroupId::Cell { cell, attempt: 0 }, lease_number);
             Ok(())
         }
     }

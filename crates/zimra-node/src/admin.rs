@@ -129,8 +129,8 @@ impl Admin {
         let index = match &request {
             CoreRequest::Import { cell, .. }
             | CoreRequest::Archive { cell }
-            | CoreRequest::RecoverArchive { cell } => cell.select_worker(layout),
-            CoreRequest::SetRecoveryCounts(_) => 0,
+            | CoreRequest::RecoverArchive { cell }
+            | CoreRequest::StorePastLease { cell, .. } => cell.select_worker(layout),
             CoreRequest::ForceRecovery { group, .. } => group.select_worker(layout),
             CoreRequest::Suspend { .. } => 0,
         };

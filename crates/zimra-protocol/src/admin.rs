@@ -64,9 +64,9 @@ pub enum CoreRequest {
     /// Replaces the archived records of `cell` of which every copy is lost with tombstones, or fails
     /// with `NotFound` if there are none. Any worker of any satellite routes it.
     RecoverArchive { cell: CellId },
-    /// Gives any worker the number of forced recoveries of each cell that the operator has recovered.
-    /// It passes them to recovered directory shards until it restarts.
-    SetRecoveryCounts(Vec<(CellId, u64)>),
+    /// Makes the worker of `cell` on any satellite store `lease_number`, which counts the cell's forced
+    /// recoveries. It passes that count to recovered directory shards.
+    StorePastLease { cell: CellId, lease_number: LeaseNumber },
 }
 
 /// How an operator names an account.

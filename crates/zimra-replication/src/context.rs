@@ -14,6 +14,7 @@ use crate::checkpoint::{CheckpointSender, CheckpointWriter};
 use crate::confirmation::RetiredLeases;
 use crate::disk::{Completion, Disk};
 use crate::heartbeat_grid::HeartbeatGrid;
+use crate::log::Term;
 use crate::message::{Epoch, GroupMessage, Incarnation};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -147,6 +148,19 @@ impl<M: StateMachine> Context<M> {
             self.outbox.send_to_group(to, group, message);
         } else {
             self.disk.defer(batch_number, Completion::Send { to, group, message });
+        }
+    }
+
+    /// Writes `tombstone` with `term`, unless its own is as high.
+    pub(crate) fn raise_tombstone_term(
+        &mut self,
+        group: GroupId,
+        tombstone: Tombstone,
+        term: Term,
+    ) {
+        if term > tombstone.term {
+            let created_at = self.now;
+            self.write_tombstone(group, Tombstone { term, holder: None, created_at, ..tombstone });
         }
     }
 

@@ -300,11 +300,7 @@ impl<M: StateMachine> Engine<M> {
         message: GroupMessage,
     ) {
         let context = &mut self.context;
-        if term > tombstone.term {
-            let created_at = context.now;
-            context
-                .write_tombstone(group, Tombstone { term, holder: None, created_at, ..tombstone });
-        }
+        context.raise_tombstone_term(group, tombstone, term);
         context.send_after_sync(context.disk.get_newest_number(), to, group, message);
     }
 }

@@ -260,6 +260,20 @@ impl<M: StateMachine> Engine<M> {
         });
     }
 
+    /// Stores that a group without a local replica has had `lease_number`, as an arbiter does.
+    pub fn store_past_lease(
+        &mut self,
+        now: MonotonicTime,
+        group: GroupId,
+        lease_number: LeaseNumber,
+    ) {
+        self.set_time(now);
+        if !self.replicas.contains_key(&group) {
+            let tombstone = self.context.tombstones.get(group).cloned().unwrap_or_default();
+            self.context.raise_tombstone_term(group, tombstone, lease_number);
+        }
+    }
+
     /// Restarts a group that cannot elect a holder from the newest log that is reachable, which may
     /// lack acknowledged writes. The unreachable satellites must not be running the group.
     pub fn force_recovery(&mut self, now: MonotonicTime, group: GroupId) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use zimra_config::ClusterConfig;
 use zimra_protocol::admin::{CoreRequest, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
-use zimra_protocol::{GroupId, SatelliteId, WorkerAddress};
+use zimra_protocol::{GroupId, LEASES_PER_RECOVERY, SatelliteId, WorkerAddress};
 
 use super::failover::{build_sign_up, run_for, start_cluster, start_cluster_with};
 use crate::cluster::{Cluster, Condition};
@@ -218,9 +218,7 @@ fn operator_counts_reach_a_recovered_shard() {
     check_operator_counts(|_| {});
 }
 
-/// See journal/recovered-cell-lost-entirely.md.
 #[test]
-#[should_panic(expected = "the range of ids is reused")]
 fn operator_counts_outlast_a_restart_before_the_registration() {
     check_operator_counts(|cluster| cluster.stop_all(Duration::from_secs(1)));
 }
@@ -230,10 +228,12 @@ fn check_operator_counts(inject_fault: impl FnOnce(&mut Cluster)) {
     let cluster = &mut start_slow_cluster();
     let [survivor, lost_voters @ ..] = cluster.schedule.get_directory_satellites(0);
     clear_disks(cluster, &lost_voters);
-    let request = CoreRequest::SetRecoveryCounts(vec![(build_sign_up().0, 1)]);
+    let cell = build_sign_up().0;
+    let worker = cell.select_worker(cluster.config.get_worker_layout());
+    let request = CoreRequest::StorePastLease { cell, lease_number: LEASES_PER_RECOVERY };
     let satellites = Vec::from_iter(cluster.schedule.get_constellation().list_satellites());
     let _replies = Vec::from_iter(satellites.iter().map(|&satellite| {
-        cluster.send_admin_request(WorkerAddress { satellite, worker: 0 }, request.clone())
+        cluster.send_admin_request(WorkerAddress { satellite, worker }, request.clone())
     }));
     let paused = satellites.iter().rfind(|&it| *it != survivor && !lost_voters.contains(it));
     cluster.add_condition(*paused.unwrap(), Condition::Paused, Duration::from_secs(3));
