@@ -8,6 +8,7 @@ clients12-2. Found by a model tester of the clients, with a proxy and with a ker
 
 **Fix.** If a write of over 1 KiB times out without any answer, and its result then arrives over 2 s after its start, its copies have waited for a shared link. The client hedges no such write for 10 s.
 If only one connection is slow, a hedge wins and nothing changes. Small requests are still hedged, and their success moves the large ones too.
+This [caused a regression](stall-suspended-hedges.md) on fast links.
 
 In the tester's three runs with a stall or a burst, no post failed later than 10 s after it. `burst_of_large_writes_ends_on_a_half_used_link` fails without the fix.
 

@@ -8,6 +8,7 @@ clients12-4. Found by a model tester of the clients, with real TCP through a ker
 
 **Fix.** A result that takes over 2 s starts a window on the reads in flight, which each reply resizes for a latency of 500 ms. Other reads wait in the client for half of their timeout, and then get `overloaded`.
 A read that has timed out counts until its reply arrives. One that waits for an unreachable cell stops counting at the next reply. Hedges, and reads of accounts, are exempt.
+This [caused a regression](read-window-sustained-itself.md), so a ping now confirms the queue.
 
 | The tester's run | Before, 170 s after the trigger | Now |
 |---|---|---|

@@ -268,7 +268,11 @@ impl<N: Network> Dispatcher<N> {
                     context.retry_budget.record_success();
                 }
                 let now = context.now.monotonic;
-                context.pool.read_window.record_response(satellite, id, result.is_ok(), now);
+                let round_trip = context.pool.get_round_trip(satellite);
+                let window = &mut context.pool.read_window;
+                if window.record_response(satellite, id, result.is_ok(), round_trip, now) {
+                    context.try_send(satellite, &ClientFrame::Ping);
+                }
                 self.requests.handle_response(satellite, id, result, context);
             }
             ServerFrame::Events { id, events, cursor, account_id } => {
@@ -280,7 +284,10 @@ impl<N: Network> Dispatcher<N> {
             ServerFrame::AcknowledgementRequest => {
                 context.try_send(satellite, &ClientFrame::Acknowledge);
             }
-            ServerFrame::Pong | ServerFrame::Serving => {}
+            ServerFrame::Pong => {
+                context.pool.read_window.record_pong(satellite, context.now.monotonic)
+            }
+            ServerFrame::Serving => {}
             ServerFrame::SlowLink => context.suspect_satellite(satellite),
             ServerFrame::LeaseHeld => context.router.handle_lease_held(satellite),
             ServerFrame::LeaseReleased => {

@@ -301,6 +301,11 @@ impl<N: Network> Pool<N> {
         (now - part.received_at < STALL_THRESHOLD).then_some(part.bytes_per_second)
     }
 
+    pub(super) fn get_round_trip(&self, satellite: SatelliteId) -> Duration {
+        let connection = self.connections.iter().find(|it| it.satellite == satellite);
+        connection.map_or(Duration::ZERO, |it| it.round_trip)
+    }
+
     pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
         self.connections.retain(|connection| connection.satellite != satellite);
         self.read_window.remove_connection(satellite);

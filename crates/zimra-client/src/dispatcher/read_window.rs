@@ -5,6 +5,9 @@
 //!
 //! A connection is in order, so a reply shows that no earlier read still waits for the link. Such a
 //! read waits for another cell, and no longer counts.
+//!
+//! A reply is also late after a pause, or from a far or overloaded cell. A pong waits only for the link,
+//! so its delay starts the window and bounds the latency that resizes it.
 
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -15,7 +18,9 @@ use zimra_protocol::{MonotonicTime, SatelliteId, SessionId};
 /// A satellite answers within this time, so a later result has waited in a queue.
 pub(super) const CONGESTED_LATENCY: Duration = Duration::from_secs(2);
 /// The replies to writes share the queue, and must still be in time.
-const TARGET_LATENCY: Duration = Duration::from_millis(500);
+pub(super) const TARGET_LATENCY: Duration = Duration::from_millis(500);
+/// The factor by which a slow reply multiplies the window while the link has no queue.
+const MAX_GROWTH_FACTOR: u32 = 4;
 const MIN_READ_COUNT: u64 = 4;
 /// The limit ends once it has delayed no read for this long.
 pub(super) const LIMIT_DURATION: Duration = Duration::from_secs(10);
@@ -35,12 +40,20 @@ struct Sequences {
     answered: u64,
 }
 
+/// Measures the queue of one connection with pings.
+struct QueueProbe {
+    min_round_trip: Duration,
+    last_round_trip: Duration,
+    ping_sent_at: Option<MonotonicTime>,
+}
+
 #[derive(Default)]
 pub(super) struct ReadWindow {
     /// The unanswered reads by frame id, including those that have timed out.
     reads: FxHashMap<(SatelliteId, u64), SentRead>,
     counts_by_session: FxHashMap<SessionId, u32>,
     sequences: FxHashMap<SatelliteId, Sequences>,
+    probes: FxHashMap<SatelliteId, QueueProbe>,
     max_read_count: u64,
     limited_until: MonotonicTime,
 }
@@ -81,29 +94,55 @@ impl ReadWindow {
         }
     }
 
+    /// Returns whether to send a ping to `satellite`, whose last ping or handshake took `round_trip`.
     pub(super) fn record_response(
         &mut self,
         satellite: SatelliteId,
         id: u64,
         is_success: bool,
+        round_trip: Duration,
         now: MonotonicTime,
-    ) {
-        let Some(read) = self.remove_read(satellite, id) else { return };
+    ) -> bool {
+        let Some(read) = self.remove_read(satellite, id) else { return false };
         let sequences = self.sequences.entry(satellite).or_default();
         sequences.answered = sequences.answered.max(read.sequence);
-        if is_success && sequences.answered == read.sequence {
-            let latency = now - read.sent_at;
-            // Little's law.
-            let count = read.in_flight_count as f64 * TARGET_LATENCY.div_duration_f64(latency);
-            self.max_read_count = (count as u64).max(MIN_READ_COUNT);
-            if latency > CONGESTED_LATENCY {
-                self.limited_until = now + LIMIT_DURATION;
-            }
+        if !is_success || sequences.answered != read.sequence {
+            return false;
+        }
+        let latency = now - read.sent_at;
+        let probe = self.probes.entry(satellite).or_insert(QueueProbe {
+            min_round_trip: round_trip,
+            last_round_trip: round_trip,
+            ping_sent_at: None,
+        });
+        if latency <= CONGESTED_LATENCY && now >= self.limited_until {
+            return false;
+        }
+        let is_ping_due = probe.ping_sent_at.is_none();
+        let ping_age = now - *probe.ping_sent_at.get_or_insert(now);
+        if latency > CONGESTED_LATENCY && ping_age > probe.min_round_trip + TARGET_LATENCY {
+            self.limited_until = now + LIMIT_DURATION;
+        }
+        let queue_delay = ping_age.max(probe.last_round_trip).saturating_sub(probe.min_round_trip);
+        let link_latency = latency.min(queue_delay + TARGET_LATENCY / MAX_GROWTH_FACTOR);
+        // Little's law.
+        let count = read.in_flight_count as f64 * TARGET_LATENCY.div_duration_f64(link_latency);
+        self.max_read_count = (count as u64).max(MIN_READ_COUNT);
+        is_ping_due
+    }
+
+    pub(super) fn record_pong(&mut self, satellite: SatelliteId, now: MonotonicTime) {
+        if let Some(probe) = self.probes.get_mut(&satellite)
+            && let Some(sent_at) = probe.ping_sent_at.take()
+        {
+            probe.last_round_trip = now - sent_at;
+            probe.min_round_trip = probe.min_round_trip.min(probe.last_round_trip);
         }
     }
 
     pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
         self.sequences.remove(&satellite);
+        self.probes.remove(&satellite);
         for (_, id) in Vec::from_iter(self.reads.keys().copied()) {
             self.remove_read(satellite, id);
         }

@@ -381,6 +381,10 @@ impl PendingRequest {
                 context.pool.mark_unresponsive(earlier.satellite);
             }
         }
+        let now = context.now.monotonic;
+        if result.is_ok() && context.uplink.is_congested(now) && self.is_large_write() {
+            context.uplink.record_timely_result(now - self.started_at);
+        }
         let is_ambiguous = self.may_be_saved_by_other_attempt();
         let result = result.map_err(|error| qualify_refusal(error, is_ambiguous));
         self.reply.send((result, self.trace)).ok();
@@ -389,6 +393,10 @@ impl PendingRequest {
     /// Records that this request has expired, in case it or its reply is still on a slow link.
     pub(super) fn record_timeout<N: Network>(&mut self, context: &mut Context<N>) {
         let now = context.now.monotonic;
+        if now < self.deadline {
+            // It was cancelled or refused.
+            return;
+        }
         let may_be_uploading = self.is_unanswered_write() && self.is_large_write();
         let may_be_downloading =
             self.list_active_satellites().any(|it| context.pool.get_slow_rate(it, now).is_some());

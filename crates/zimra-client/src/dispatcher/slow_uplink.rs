@@ -2,13 +2,15 @@
 //!
 //! A request that is still being sent looks like a stalled satellite, because the probe waits behind
 //! it. If only that connection is slow, a hedge wins. If none wins, and a result then arrives after the
-//! satellites' own timeout, the copies have waited for a link that they share.
+//! satellites' own timeout, the copies have waited for a link that they share. A stall of a fast link
+//! looks the same, until the next large write succeeds quickly.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use zimra_protocol::MonotonicTime;
 
-use super::read_window::{CONGESTED_LATENCY, LIMIT_DURATION};
+use super::read_window::{CONGESTED_LATENCY, LIMIT_DURATION, TARGET_LATENCY};
 
 /// A smaller write fits in one packet, so it still tests other satellites.
 pub(super) const LARGE_WRITE_BYTES: usize = 1024;
@@ -34,6 +36,13 @@ impl SlowUplink {
             .any(|&(other_id, started_at)| other_id == id && now - started_at > CONGESTED_LATENCY)
         {
             self.congested_until = now + LIMIT_DURATION;
+        }
+    }
+
+    /// Records the success of a large write, which ends the congestion if `latency` shows no queue.
+    pub(super) fn record_timely_result(&mut self, latency: Duration) {
+        if latency < TARGET_LATENCY {
+            *self = Self::default();
         }
     }
 

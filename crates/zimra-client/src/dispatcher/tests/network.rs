@@ -54,6 +54,8 @@ pub(super) struct MockNetwork {
     pub(super) processing_ms: u64,
     /// The further time that a write takes.
     pub(super) commit_ms: u64,
+    /// The further time that a read takes, as from a far or overloaded cell.
+    pub(super) read_ms: u64,
     /// The further time that a batch of events takes.
     pub(super) batch_ms: u64,
     /// The time for which each reply to a read occupies the link that all connections share.
@@ -149,7 +151,8 @@ impl MockNetwork {
     }
 
     fn answer_request(&mut self, satellite: SatelliteId, id: u64, is_write: bool, elapsed_ms: u64) {
-        let processing_ms = self.processing_ms + if is_write { self.commit_ms } else { 0 };
+        let processing_ms =
+            self.processing_ms + if is_write { self.commit_ms } else { self.read_ms };
         let election_ms = self.elected_at_ms.saturating_sub(self.now_ms);
         let (delay_ms, result) = match self.get_behaviour(satellite) {
             Behaviour::Healthy => {
@@ -237,7 +240,8 @@ impl Network for MockNetwork {
                 }
             }
             ClientFrame::Ping => {
-                let delay_ms = ROUND_TRIP_MS + self.processing_ms;
+                let queue_ms = self.link_idle_at_ms.saturating_sub(self.now_ms);
+                let delay_ms = ROUND_TRIP_MS + self.processing_ms + queue_ms;
                 self.queue_input(delay_ms, satellite, Input::Frame(ServerFrame::Pong));
             }
         }

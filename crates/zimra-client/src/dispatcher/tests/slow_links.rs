@@ -117,3 +117,79 @@ fn write_whose_upload_outlasts_its_timeout_is_acknowledged_at_a_repeat() {
     }
     panic!("no repeat is acknowledged");
 }
+
+#[test]
+fn late_replies_of_an_overloaded_cell_limit_no_reads_on_a_fast_link() {
+    for near_read_interval in [usize::MAX, 50] {
+        let harness = &mut Harness::start(0);
+        let receivers = Vec::from_iter((1..2000).map(|index| {
+            let far_read_ms = if index < 300 { 2300 } else { 600 };
+            let is_near = index % near_read_interval == 0;
+            harness.get_network().read_ms = if is_near { 0 } else { far_read_ms };
+            harness.run_for(10);
+            submit_feed_load(harness)
+        }));
+        harness.run_for(700);
+        let results = receivers.into_iter().map(|mut it| it.try_recv());
+        assert_eq!(results.filter(|it| !matches!(it, Ok((Ok(_), _)))).count(), 0);
+    }
+}
+
+fn check_failover_after_stall(commit_ms: u64) {
+    let harness = &mut Harness::start(0);
+    let _receivers = [2300, 2200, 2100].map(|stall_ms| {
+        harness.get_network().commit_ms = stall_ms;
+        let receiver = submit_long_post(harness);
+        harness.run_for(100);
+        receiver
+    });
+    harness.run_for(4000);
+    harness.get_network().commit_ms = commit_ms;
+    let receiver = submit_long_post(harness);
+    harness.wait_for_reply(receiver).0.unwrap();
+    let primary = harness.get_primary();
+    harness.get_network().set_behaviour(primary, Behaviour::CutOff);
+    let receiver = submit_long_post(harness);
+    harness.wait_for_reply(receiver).0.expect("the write is not hedged");
+}
+
+#[test]
+fn large_write_fails_over_after_a_stall_of_a_fast_uplink() {
+    check_failover_after_stall(300);
+}
+
+#[test]
+#[should_panic(expected = "the write is not hedged")]
+fn large_write_with_high_latency_fails_over_after_a_stall() {
+    check_failover_after_stall(600);
+}
+
+#[test]
+fn cancelled_read_shortens_no_page() {
+    let harness = &mut Harness::start(0);
+    harness.get_network().read_ms = 2000;
+    let receiver = submit_feed_load(harness);
+    let satellite = harness.get_primary();
+    let receive_slow_frame = |harness: &mut Harness| {
+        for _ in 0..15 {
+            harness.run_for(50);
+            harness.receive_partial_reply(satellite);
+        }
+    };
+    receive_slow_frame(harness);
+    drop(receiver);
+    receive_slow_frame(harness);
+    assert_eq!(request_feed(harness, 20, false), 20);
+}
+
+#[test]
+#[should_panic(expected = "the write waits behind the page")]
+fn write_behind_a_slow_page_is_acknowledged() {
+    let harness = &mut Harness::start(0);
+    harness.get_network().download_ms = 10_000;
+    let _page = submit_feed_load(harness);
+    harness.run_for(100);
+    let operation = PostRequest::CreatePost { text: "short".into(), reply_to: None };
+    let receiver = harness.submit_operation(operation.into(), Client::DEFAULT_WRITE_TIMEOUT);
+    harness.wait_for_reply(receiver).0.expect("the write waits behind the page");
+}
