@@ -7,7 +7,9 @@
 **Cause.** The schedule moved on before any checkpoint was complete, and the holder cancelled each. Their windows queued 3 MiB in front of every archive batch, so those timed out and the tail never shrank.
 
 **Fix.** A stream halves its window when an acknowledgement takes over a second. While a voter is unreachable, the holder also finishes one checkpoint that the placement has dropped, and makes its receiver a voter.
-The window alone ended the tester's case after 80 s.
+
+**Result.** The tester's script passes. The dead voter was replaced after 80 s with the window alone, and after 110 s with both changes, in one run each. So the second change showed no gain there, and only its test
+shows it. Both exceed the documented 10 s, which this link cannot meet: one copy alone takes 20 s.
 
 **Failed attempt.** Halving at every late acknowledgement starved a receiver with a slow disk, which `slow_receiver_limits_the_window_and_gets_no_chunk_twice` showed.
 
