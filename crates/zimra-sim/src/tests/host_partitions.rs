@@ -118,7 +118,7 @@ fn assert_cell_survives_outage_of_third_voter(outage_duration: Duration) {
     let build_post = || PostRequest::CreatePost { text: "text".into(), reply_to: None };
     cluster.add_condition(third, Condition::Stopped, outage_duration);
     // This gives the holder the newest log, so only it can win the recovery election.
-    _ = send_request(cluster, holder, token, build_post());
+    send_request(cluster, holder, token, build_post()).unwrap();
     run_for(cluster, Duration::from_secs(10));
     let is_running = outage_duration < PARTITION_DURATION;
     send_request(cluster, if is_running { third } else { second }, token, build_post())

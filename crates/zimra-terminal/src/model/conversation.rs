@@ -210,3 +210,28 @@ pub(crate) struct ConversationEvent {
     #[schema(required)]
     pub(crate) deleted_sequence: Option<u64>,
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn unresolved_conversation_has_null_numbers() {
+        let conversation = api::Conversation {
+            conversation_id: zimra_protocol::ConversationId([0; 16]),
+            kind: api::ConversationKind::Unresolved,
+            last_message: None,
+            last_sequence: 0,
+            read_sequence: 0,
+            unread_count: 0,
+            members: None,
+        };
+        let json = serde_json::to_value(Conversation::from(conversation)).unwrap();
+        assert_eq!(json["kind"], "unresolved");
+        for name in ["last_sequence", "read_sequence", "unread_count"] {
+            assert_eq!(json.get(name), Some(&Value::Null), "{name}");
+        }
+    }
+}

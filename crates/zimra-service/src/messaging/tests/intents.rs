@@ -52,6 +52,7 @@ fn send_to_another_cell_waits_for_two_commits_and_the_next_list_needs_no_lookup(
     let start = cluster.get_time().monotonic;
     far.send_text(conversation_id, "hello").unwrap();
     assert_eq!(cluster.get_time().monotonic - start, 2 * LINK_DELAY + 2 * COMMIT_DELAY);
+    assert_eq!(count_open_intents(far), 0);
     assert_eq!(get_numbers(&far.list_conversations(SyncPosition::Newest, 1).items[0]), (1, 1));
     assert_eq!(cluster.get_holder(far.key.cell).messaging.intent_lookup_count.get(), 0);
 }
