@@ -62,6 +62,19 @@ fn later_refusal_does_not_hide_unknown_outcome() {
     }
 }
 
+/// A drained host stops with the request in flight, and the cell has stored its refusal.
+#[test]
+#[should_panic(expected = "the stored refusal became a retry signal")]
+fn stored_refusal_is_reported_after_its_satellite_stops() {
+    let detail = "a request with this Idempotency-Key was refused; use a new key";
+    let mut harness = start_with(Behaviour::Failing(Error::new(ErrorCode::Blocked, detail)));
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(owner, Behaviour::Dead);
+    let code = harness.execute_write().0.unwrap_err().code;
+    assert_ne!(code, ErrorCode::OutcomeUnknown, "the stored refusal became a retry signal");
+    assert_eq!(code, ErrorCode::Blocked);
+}
+
 #[test]
 fn unknown_handle_is_a_refusal_only_if_no_other_attempt_is_unanswered() {
     let refusal = zimra_protocol::Error::from(ErrorCode::InvalidCredentials);
