@@ -46,7 +46,7 @@ Every run is listed here or in the linked entries. The machine had 32 cores, and
 | Beside each of those, with the fix of hedges | The same | **89, 9**, 0, **2, 35, 2, 8**, 0 | No difference that exceeds the noise. The first two had both fixes |
 | `saturation` on `dev`, one core | About 60-80 | **14,573; 3** | The test below |
 
-`stale_owner`, `overload`, the `busy_failover_*` scenarios, the preload at scale 0.05 (K38) and `whole_peak` (K44) were not run. `saturation`, `handoff_sweep` and
+`stale_owner`, `overload`, the `busy_failover_*` scenarios, the preload at scale 0.05 (K38) and `whole_peak` (K44) were not among these runs. `saturation`, `handoff_sweep` and
 `largest_cell` have their first, heavier settings again.
 
 I started the runs with `setsid`, which gave each its own scheduler autogroup. All of a run's threads then shared one weight, and `nice` in other groups had no effect. Workers
@@ -77,7 +77,7 @@ Two causes are fixed: [false reports of slow links](late-turns-passed-for-a-slow
 
 `satellites_on_one_saturated_core_keep_the_time_limits` is expected to fail. It takes minutes: `cargo test --release --workspace saturated_core -- --ignored`.
 
-Far requests that time out with no fault (K39) did not recur: `all_faults` and the second `busy_failover` had no unexpected error in 28 million operations.
+Far requests that time out with no fault (K39) did not recur in them: `all_faults` and the second `busy_failover` had no unexpected error in 28 million operations.
 [A restart of the whole cluster](writes-during-a-cluster-restart.md) has its own entry.
 
 A later run of the unmodified `handoff_sweep.toml`, beside two builds and with 0.9 cores of steal, kept P1-P5 with no error in 16.3 million operations.
