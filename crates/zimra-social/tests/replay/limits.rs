@@ -10,7 +10,7 @@ use zimra_social::messaging::*;
 use zimra_social::outbox::{self, ApplyNotices};
 use zimra_social::publishing::*;
 use zimra_social::streams::{Append, Record, StreamKey};
-use zimra_social::{AdvanceClock, CellState, Command, KeyedWrite, publishing};
+use zimra_social::{AdvanceClock, CellState, Command, KeyedWrite, Rules, SetRules, publishing};
 
 const CELL: CellId = CellId(1);
 const START_S: u64 = 1_800_000_000;
@@ -281,6 +281,7 @@ fn write_logs() {
     ];
     for (name, write_commands) in writers {
         let mut log = LogWriter { commands: Vec::new(), now: Timestamp(START_S * 1_000_000) };
+        log.push(SetRules(Rules::CURRENT));
         log.advance_time(100 * HOUR_S);
         write_commands(&mut log);
         let encoding = codec::encode(&(CELL, log.commands));
