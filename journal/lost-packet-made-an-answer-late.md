@@ -12,7 +12,9 @@ The traces show no part of a recent change in this, so 3f8e672 probably passed b
 Seeds 0-47 of the three scenarios with a host's overload or a power loss had late writes in 4 of 144 before, and in none afterwards.
 
 **Cost.** With a raised timeout, a write that needs 1.6-1.8 s takes a second attempt. In `owner-power-loss`, 6 of 48 seeds had a write that ended with a refusal, against 2 before.
-Two losses in one exchange can still make an answer late.
 
-**Tests.** `first_answer_leaves_time_for_a_retransmission_unless_the_client_answers_in_time_itself` and `every_load_seed_keeps_the_promises` fail without the fix.
+**Open.** After further changes, `owner-power-loss` 12 has one answer after 2.02 s, whose request and answer each lost a packet. No fixed allowance covers every number of losses, and a second one
+would end first attempts at 1.4 s, within a failover. A send time in each request would reveal the first loss; I did not build that. `every_load_seed_keeps_the_promises` is expected to fail.
+
+**Tests.** `first_answer_leaves_time_for_a_retransmission_unless_the_client_answers_in_time_itself` fails without the fix.
 `attempts_carry_the_elapsed_time_until_the_first_signal` now expects the 200 ms in its exact values.

@@ -4,14 +4,15 @@
 
 ## The load seeds (K37)
 
-Every change of the product changes which seeds fail. All 112 keep P1-P5 after [two](answer-queued-past-its-limit.md) [fixes](lost-packet-made-an-answer-late.md).
+Every change of the product changes which seeds fail. All but one of the 112 keep P1-P5 after [two](answer-queued-past-its-limit.md) [fixes](lost-packet-made-an-answer-late.md).
 
 | Check | Seeds | Cause | Test, expected to fail |
 |---|---|---|---|
-| All checks, with the [first settings](strict-checks.md) | 22 of 112, four with late writes | Probably the normal load already saturates the host. | `every_heavy_seed_passes` |
+| Writes are answered within 2 s | `owner-power-loss` 12; one write, after 2.02 s | Both its request and its answer lost a packet. | `every_load_seed_keeps_the_promises` |
+| All checks, with the [first settings](strict-checks.md) | 18 of 112 at c786d497, none with a late write | Probably the normal load already saturates the host. | `every_heavy_seed_passes` |
 | Goodput is 85% of the capacity | 5 of 16 overloads of a host, at 76-84%; none of a satellite | Writes are shed last and are retried, and cost ten times as much as a feed load. The larger reads lowered it in some seeds. | `every_overload_seed_passes` |
 | No election | About 1 in 30 overloads | In the one that I traced, the third voter campaigned 45 ms after a transfer to a busy successor. | The same |
-| No failed write in a failover | 7 of 8 at 70% of the capacity | Probably the backlog is shed for longer than the client's retry period. | `owner_at_70_percent_of_its_capacity_loses_power_and_no_write_fails` |
+| No failed write in a failover | 7 of 8 at 70% of the capacity | The worker is 96-99% busy before the fault. Its successor sheds writes for 2 s or more, and the client returns the refusal once the announced delay exceeds its retry period. In seed 0 it still sheds 10 s later, so no retry rule helps. P5 holds. | `owner_at_70_percent_of_its_capacity_loses_power_and_no_write_fails` |
 
 | Change | Effect on seeds 0-15 | Kept |
 |---|---|---|
@@ -105,6 +106,8 @@ On `dev`, cells hand off every 10 s, and it does not keep P5. Each row adds to t
 | Not kept: notices wait 3 s for their cell | 2; 0.004 and 0.0055 | 0, 89 | 0, 264 |
 | [Fan-out keeps its batch](fan-out-starved-by-late-turns.md) | 2; 0.004 and 0.0055 | 35, 417 | 0, 0 |
 | | 1; 0.004 | 3,868 | 0 |
+| c60d656; both kinds together | 1; 0.004 | 10,681, 14,046 | |
+| Beside those, with allowances for [long turns](turns-outgrew-the-allowance.md) and [a lost packet](lost-packet-made-an-answer-late.md) | 1; 0.004 | 272, 6,789 | 0, 0 |
 
 With two cores, errors now end within 5 s of the load at scale 0.004, but not at 0.0055. One core cannot carry even the normal load.
 Most late writes of the last traces were sent 0.8-2 s after their start, as a hedge or probably after a handshake with a starved successor. That remains open.

@@ -25,4 +25,7 @@ Each worker finds its own detour, which delays its first call by 0.22 s and two 
 Both fail without probes. `pong_for_a_ping_before_a_reboot_prevents_no_detour` covers a third mistake, which I found by reading.
 
 **Open.** Of 250 simulated runs with one direction dropped, one gave a feed load a retry signal 11 s into the partition. All 250 with both directions dropped passed.
-Its trace showed no call to a holder that was resent and stayed unanswered, and I did not find the cause. `one_dropped_direction_fails_no_request_in_any_seed` is expected to fail.
+Of four later failures that I traced, three were far writes that lost 0.5-1 s before their first attempt arrived, and then needed several round trips across the globe.
+The fourth was a feed load that fetched its page four times, as the revisions of its authors kept changing. Sending an attempt along with the probe would save a round trip; I did not build that.
+In about 5 of 1,000 seeds, a satellite also reports a slow link, which I did not trace. `one_dropped_direction_passes_for_no_slow_link_in_any_seed` shows that.
+`one_dropped_direction_fails_no_request_in_any_seed` is expected to fail.

@@ -84,6 +84,15 @@ fn one_dropped_direction_between_two_of_three_hosts_breaks_no_promise() {
 #[ignore = "takes minutes: cargo test -p zimra-sim no_request_in_any_seed -- --ignored"]
 #[should_panic(expected = "a retry signal that no fault explains")]
 fn one_dropped_direction_fails_no_request_in_any_seed() {
+    for report in (0..10_000).map(|seed| simulate_partition(seed, Duration::ZERO, &[(0, 1)])) {
+        assert!(report.violations.iter().all(|it| it.contains("reports a slow link")), "{report}");
+    }
+}
+
+#[test]
+#[ignore = "takes minutes: cargo test -p zimra-sim no_slow_link_in_any_seed -- --ignored"]
+#[should_panic(expected = "reports a slow link")]
+fn one_dropped_direction_passes_for_no_slow_link_in_any_seed() {
     for report in (0..1000).map(|seed| simulate_partition(seed, Duration::ZERO, &[(0, 1)])) {
         assert!(report.violations.is_empty(), "{report}");
     }
