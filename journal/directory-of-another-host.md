@@ -11,6 +11,7 @@ status was healthy with no cell, and a stranger could take an existing handle.
 protects backups of earlier versions, which a recorded host index would not. Hosts on one machine may share a directory, so the satellites
 of a host whose launcher is running are accepted.
 
-**Cost.** A host's first start in a shared directory needs another of its hosts to be running, or an empty `satellites/ID` of its own.
+**Cost.** A host's first start in a shared directory needs a running `zimra up` of another of its hosts, or an empty `satellites/ID` of its own.
+So concurrent first starts with `zimra node` can be refused, as in the scripts of core-2 and core-3. Both pass once those directories exist.
 
 **Tests.** `directory_of_another_host_is_refused`, `hosts_on_one_machine_share_a_directory`.

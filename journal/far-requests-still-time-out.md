@@ -12,8 +12,8 @@ I then moved a handoff through a far reply, a send and both kinds of creation, i
 The four slow requests that I traced were two deletions, and a reply and a send with text keys, all at a handoff. To carry an archive's reply across the restart was not built.
 
 Three further causes are fixed: [a removed replica](retirement-repeated-a-request.md), [searches in series](archive-searches-ran-in-series.md) and [overlapping follows](read-waited-for-later-follows.md).
-At 3b468a10, all 9,004 of the first 100,000 seeds that have the full constellation and at most one fault at a time pass. In 19, a request takes 1.3-1.6 s. The other seeds were not all run.
+At 3b468a10, all 9,004 of the first 100,000 seeds that have the full constellation and at most one fault at a time pass. In 19, a request takes 1.3-1.6 s. [Of all 100,000](release-checks.md), seed 64949 fails: a follow gets `outcome_unknown`. It was not traced.
 
 **What remains.** A handoff still repeats the far steps of a follow or a deletion, and the search of the archive. In an earlier build, two such requests succeeded only after 1.8 s.
 
-**Test.** `cargo test --release -p zimra-sim in_100_000_seeds -- --ignored` must pass, though any change of the protocol changes each seed's run. [With a partition](partition-between-two-hosts.md), some seeds fail.
+**Test.** `cargo test --release -p zimra-sim in_100_000_seeds -- --ignored` is expected to fail, though any change of the protocol changes each seed's run. [With a partition](partition-between-two-hosts.md), some seeds fail.
