@@ -38,7 +38,8 @@ fn data_directories_of_released_versions_read_back_and_accept_writes() {
 fn check_fixture(archive: &Path) {
     let environment = Environment::new();
     create_cluster(&environment);
-    run_tar(&environment, archive, "--extract --no-same-owner");
+    // As for any moved directory, that file must be absent, or `up` refuses an unmarked copy.
+    run_tar(&environment, archive, "--extract --no-same-owner --exclude=last-start.json");
     let server = environment.start_server(&format!("up --base-port {}", environment.base_port));
     environment.expect_success("status --wait-healthy");
     let recordings = fs::read(environment.get_path("recordings.json")).unwrap();
@@ -138,8 +139,14 @@ fn write_fixture() {
     let profile = json!({"display_name": "ሰላም", "bio": "A test account"});
     users[0].expect_success("PATCH", "/v1/accounts/me", "", profile);
 
-    let recordings = users.each_ref().map(|user| record_responses(user, &replies_path));
-    fs::write(environment.get_path("recordings.json"), json!(recordings).to_string()).unwrap();
+    // The notice of the new name, and a first read, can still change a row and so its cursor.
+    let mut recordings = Value::Null;
+    wait_until("two recordings, a second apart, are equal", || {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let latest = json!(users.each_ref().map(|user| record_responses(user, &replies_path)));
+        std::mem::replace(&mut recordings, latest) == recordings
+    });
+    fs::write(environment.get_path("recordings.json"), recordings.to_string()).unwrap();
     server.stop(Signal::TERM);
     run_tar(
         &environment,
