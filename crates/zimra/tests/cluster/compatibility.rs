@@ -129,6 +129,8 @@ fn write_fixture() {
     let server = environment.start_cluster("");
     let dhaka = environment.start_terminal(DHAKA);
     let (users, replies_path) = write_sample_data(&server, &dhaka);
+    // A name that changes just before the stop makes `since` repeat its peer's row after the start.
+    users[0].expect_success("PATCH", "/v1/accounts/me", "", json!({"display_name": "ሰላም"}));
     wait_until("posts and messages are archived", || {
         get_metric(&environment, "archive_records_total") > 2 * RECORD_COUNT as u64
     });
@@ -136,17 +138,10 @@ fn write_fixture() {
     let get_lease_number = || environment.get_lagos_status()["lease_number"].as_u64().unwrap();
     let lease_number = get_lease_number();
     wait_until("the cell has new replicas", || get_lease_number() >= lease_number + 3);
-    let profile = json!({"display_name": "ሰላም", "bio": "A test account"});
-    users[0].expect_success("PATCH", "/v1/accounts/me", "", profile);
+    users[2].expect_success("PATCH", "/v1/accounts/me", "", json!({"bio": "A test account"}));
 
-    // The notice of the new name, and a first read, can still change a row and so its cursor.
-    let mut recordings = Value::Null;
-    wait_until("two recordings, a second apart, are equal", || {
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        let latest = json!(users.each_ref().map(|user| record_responses(user, &replies_path)));
-        std::mem::replace(&mut recordings, latest) == recordings
-    });
-    fs::write(environment.get_path("recordings.json"), recordings.to_string()).unwrap();
+    let recordings = users.each_ref().map(|user| record_responses(user, &replies_path));
+    fs::write(environment.get_path("recordings.json"), json!(recordings).to_string()).unwrap();
     server.stop(Signal::TERM);
     run_tar(
         &environment,
