@@ -14,12 +14,12 @@ use zimra_protocol::{CellId, Error, ErrorCode, GroupId, LeaseNumber, MonotonicTi
 use zimra_replication::{CandidateRanker, Engine, GroupStatus, ReadTicket, Role};
 use zimra_social::CellState;
 
-use crate::failovers::Failovers;
 use crate::group_state::GroupState;
+use crate::ingress::unconfirmed_reads::UnconfirmedReads;
+use crate::placement::witnesses::create_witness_sorter;
 use crate::proposals::{ProposalResult, Proposals};
-use crate::unconfirmed_reads::UnconfirmedReads;
-use crate::wire::{Holder, Resolution, Target};
-use crate::witnesses::create_witness_sorter;
+use crate::rpc::failovers::Failovers;
+use crate::rpc::wire::{Holder, Resolution, Target};
 use crate::worker::{TaskTicket, Worker};
 
 /// A cell takes no new write while its outbox has this many unsettled entries, about 50 MB.
@@ -200,9 +200,9 @@ impl Groups {
     }
 
     /// Wakes the tasks whose tickets have a result, and returns whether there was any.
-    pub(crate) fn wake_settled_reads(&self) -> bool {
+    pub(crate) fn wake_decided_reads(&self) -> bool {
         let mut reads = self.unconfirmed_reads.borrow_mut();
-        reads.remove_settled(
+        reads.remove_decided(
             &self.engine.borrow(),
             oneshot::Sender::is_canceled,
             |sender, result| _ = sender.send(result),

@@ -17,14 +17,14 @@ use zimra_service::{
 };
 use zimra_social::{CellState, Command, Outcome};
 
-use crate::caller::CallSender;
-use crate::creation::Creation;
 use crate::directory::{DirectoryEntry, DirectoryKey};
 use crate::groups::Groups;
+use crate::ingress::scheduler::Scheduler;
 use crate::io::{JobFunction, JobResult};
+use crate::placement::creation::Creation;
 use crate::proposals::ProposalResult;
-use crate::scheduler::Scheduler;
-use crate::wire::{HolderCall, Reply, Target};
+use crate::rpc::caller::CallSender;
+use crate::rpc::wire::{HolderCall, Reply, Target};
 use crate::worker::Worker;
 
 type HostFuture<T> = LocalBoxFuture<'static, Result<T, Error>>;

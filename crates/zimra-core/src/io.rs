@@ -10,7 +10,7 @@ use zimra_protocol::{
     Error, ErrorCode, GroupId, JobPool, LogOperation, Priority, SatelliteId, WorkerAddress,
 };
 
-use crate::clients::PASSWORD_REQUEST_TIMEOUT;
+use crate::ingress::clients::PASSWORD_REQUEST_TIMEOUT;
 
 /// Leaves half of a request's time to the hash and the commit.
 const MAX_HASH_QUEUE_DELAY: Duration = PASSWORD_REQUEST_TIMEOUT.checked_div(2).unwrap();

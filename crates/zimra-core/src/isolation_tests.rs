@@ -16,7 +16,7 @@ use zimra_protocol::{
 };
 use zimra_service::MemoryStore;
 
-use crate::wire::{PeerMessage, Target};
+use crate::rpc::wire::{PeerMessage, Target};
 use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState, Slowdown};
 
 const ID_KEY: [u8; 16] = [0; 16];

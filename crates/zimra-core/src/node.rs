@@ -21,24 +21,24 @@ use zimra_replication::{Engine, GroupStatus};
 use zimra_service::{Service, SharedState};
 use zimra_social::CellState;
 
-use crate::admission::MAX_STANDING_DELAY;
-use crate::callee::Callee;
-use crate::caller::CallSender;
-use crate::clients::{Clients, RequestContext};
-use crate::creation::Creation;
-use crate::detours::Detours;
 use crate::groups::Groups;
-use crate::handlers::Handlers;
 use crate::host::WorkerHost;
+use crate::ingress::admission::MAX_STANDING_DELAY;
+use crate::ingress::clients::{Clients, RequestContext};
+use crate::ingress::scheduler::Scheduler;
+use crate::ingress::slowdown::Slowdown;
 use crate::io::{Input, Job, Outputs};
-use crate::leases::Leases;
-use crate::link_probes::{LinkProbes, SLOW_LINK_DURATION};
-use crate::placement::Placer;
+use crate::placement::creation::Creation;
+use crate::placement::leases::Leases;
+use crate::placement::link_probes::{LinkProbes, SLOW_LINK_DURATION};
+use crate::placement::planner::Placer;
 use crate::proposals::Round;
-use crate::scheduler::Scheduler;
-use crate::slowdown::Slowdown;
+use crate::rpc::callee::Callee;
+use crate::rpc::caller::CallSender;
+use crate::rpc::handlers::Handlers;
+use crate::rpc::relay_routes::RelayRoutes;
+use crate::rpc::wire::PeerMessage;
 use crate::status::Status;
-use crate::wire::PeerMessage;
 use crate::worker::Worker;
 
 /// A wall clock that moves this much against the monotonic clock in one turn has been stepped.
@@ -300,11 +300,11 @@ impl NodeCore {
         Status { worker, groups, scheduler, sender, service }
     }
 
-    /// Handles the engine's events and settled tickets, and returns whether there was any.
+    /// Handles the engine's events and decided tickets, and returns whether there was any.
     fn handle_engine_results(&mut self, outputs: &mut impl Outputs) -> bool {
         self.leases.handle_engine_events(outputs)
-            | self.groups.wake_settled_reads()
-            | self.clients.start_settled_reads(outputs)
+            | self.groups.wake_decided_reads()
+            | self.clients.start_decided_reads(outputs)
     }
 
     /// Returns whether the engine refused a command, which wakes a task.
@@ -379,7 +379,7 @@ impl NodeCore {
         frame: &Bytes,
     ) -> Result<(), DecodeError> {
         let (now, calls) = (self.worker.get_time().monotonic, &self.sender.calls);
-        let detours = Detours(&self.worker);
+        let relay_routes = RelayRoutes(&self.worker);
         // A relayed frame shows nothing about the direct path, which bursts and most replication take.
         if relay.is_none() {
             calls.borrow_mut().router.peers.record_frame(now, from);
@@ -393,7 +393,7 @@ impl NodeCore {
                 | PeerMessage::WorkerCall(..) => {
                     self.worker.counters.received_calls.increment();
                     if let Some(relay) = relay {
-                        detours.record_relayed_call(from, relay);
+                        relay_routes.record_relayed_call(from, relay);
                     }
                 }
                 PeerMessage::Reply { .. } => self.worker.counters.received_replies.increment(),
@@ -402,8 +402,8 @@ impl NodeCore {
             match message {
                 PeerMessage::Replication(message) => {
                     if let Some(relay) = relay {
-                        detours.record_relayed_call(from, relay);
-                        detours.relay_replication(from);
+                        relay_routes.record_relayed_call(from, relay);
+                        relay_routes.relay_replication(from);
                     }
                     let message = frame.slice_ref(message);
                     self.groups.engine.borrow_mut().handle_message(now, from, message)?;
@@ -446,10 +446,12 @@ impl NodeCore {
                 PeerMessage::Relayed(origin, message) => {
                     self.handle_peer_frame(origin, Some(from), &frame.slice_ref(message))?
                 }
-                PeerMessage::Ping(address, sent_at) => detours.answer_ping(address, relay, sent_at),
+                PeerMessage::Ping(address, sent_at) => {
+                    relay_routes.answer_ping(address, relay, sent_at)
+                }
                 PeerMessage::Pong(sent_at) => {
-                    if detours.handle_pong(from, relay, sent_at) {
-                        calls.borrow_mut().handle_detour(&*self.sender, from);
+                    if relay_routes.handle_pong(from, relay, sent_at) {
+                        calls.borrow_mut().handle_relay_route(&*self.sender, from);
                     }
                 }
                 PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
@@ -481,7 +483,7 @@ impl NodeCore {
             outputs.write_log(batch_number, operations);
         }
         while let Some(message) = engine.poll_message() {
-            Detours(worker).send_replication_frame(message);
+            RelayRoutes(worker).send_replication_frame(message);
         }
         worker.outgoing.borrow_mut().flush(worker.get_time().monotonic, outputs);
         worker.jobs.borrow_mut().flush(outputs);

@@ -5,11 +5,11 @@ use zimra_protocol::{GroupId, WorkClass};
 use zimra_replication::Role;
 use zimra_service::Service;
 
-use crate::caller::CallSender;
 use crate::group_state::GroupState;
 use crate::groups::Groups;
-use crate::scheduler::Scheduler;
-use crate::wire::Target;
+use crate::ingress::scheduler::Scheduler;
+use crate::rpc::caller::CallSender;
+use crate::rpc::wire::Target;
 use crate::worker::Worker;
 
 pub(crate) struct Status<'a> {

@@ -19,14 +19,14 @@ use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
 use zimra_replication::ReadTicket;
 use zimra_service::Permit;
 
-use crate::detours::HostPaths;
+use crate::ingress::slowdown::Slowdown;
 use crate::io::ConnectionId;
 use crate::jobs::Jobs;
 use crate::metrics::Counters;
-use crate::outgoing::Outgoing;
-use crate::slowdown::Slowdown;
+use crate::rpc::outgoing::Outgoing;
+use crate::rpc::relay_routes::HostPaths;
+use crate::rpc::wire::PeerMessage;
 use crate::timers::Timers;
-use crate::wire::PeerMessage;
 
 pub(crate) struct Worker {
     pub(crate) address: WorkerAddress,

@@ -85,15 +85,15 @@ impl Config {
         self.election_timeout + grace_period.min(self.max_postponement)
     }
 
-    /// Returns the part of `grace_period` by which a promise is prolonged irrevocably.
-    pub(crate) fn get_promised_grace(&self, grace_period: Duration) -> Duration {
+    /// Returns the part of `grace_period` by which a grant is prolonged irrevocably.
+    pub(crate) fn get_granted_grace(&self, grace_period: Duration) -> Duration {
         (grace_period / 2).min(self.max_postponement)
     }
 
-    /// Returns how long after sending a heartbeat a holder may rely on the promise that answers it.
-    /// It includes two thirds of the promised grace, so the relative margin for clock rates only grows.
+    /// Returns how long after sending a heartbeat a holder may rely on the grant that answers it.
+    /// It includes two thirds of the granted grace, so the relative margin for clock rates only grows.
     pub(crate) fn get_lease_duration(&self, grace_period: Duration) -> Duration {
         self.election_timeout.saturating_sub(self.lease_margin)
-            + self.get_promised_grace(grace_period) * 2 / 3
+            + self.get_granted_grace(grace_period) * 2 / 3
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! - A later proposal of the same lease commits.
 //! - A quorum answers a later request with the epochs under which its replicas follow this leader.
-//!   Those promises were then uninterrupted, so none of the replicas had voted (see `promises.rs`).
+//!   Those grants were then uninterrupted, so none of the replicas had voted (see `lease_grants.rs`).
 //!
 //! One request serves all groups that share the peer. A transfer carries a last one, so that a
 //! planned handoff repeats no read. Its result outlives the replica, as a distant call can.
@@ -68,12 +68,12 @@ pub(crate) struct PeerConfirmation {
     /// An unanswered request, and when its answer is overdue.
     sample: Option<(u64, MonotonicTime)>,
     answered_id: u64,
-    /// The epoch of the promise when the peer answered `answered_id`.
+    /// The epoch of the grant when the peer answered `answered_id`.
     epoch: Option<Epoch>,
 }
 
 impl PeerConfirmation {
-    /// Returns the newest request that was answered, if the peer's promise then had `epoch`.
+    /// Returns the newest request that was answered, if the peer's grant then had `epoch`.
     pub(crate) fn get_answered_id(&self, epoch: Epoch) -> Option<u64> {
         (self.epoch == Some(epoch)).then_some(self.answered_id)
     }

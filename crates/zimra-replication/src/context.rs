@@ -14,11 +14,11 @@ use crate::checkpoint::{CheckpointSender, CheckpointWriter};
 use crate::confirmation::RetiredLeases;
 use crate::disk::{Completion, Disk};
 use crate::heartbeat_grid::HeartbeatGrid;
+use crate::lease_grants::LeaseGrants;
 use crate::log::Term;
 use crate::message::{Epoch, GroupMessage, Incarnation};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::promises::Promises;
 use crate::tombstones::{Tombstone, Tombstones};
 use crate::{CandidateRanker, Config, Event, WallClock, WitnessSorter};
 
@@ -41,7 +41,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) outbox: Outbox,
     pub(crate) disk: Disk,
     pub(crate) peers: Peers,
-    pub(crate) promises: Promises,
+    pub(crate) lease_grants: LeaseGrants,
     pub(crate) retired_leases: RetiredLeases,
     pub(crate) tombstones: Tombstones,
     pub(crate) checkpoint_sender: CheckpointSender,
@@ -76,7 +76,7 @@ impl<M: StateMachine> Context<M> {
             outbox: Outbox::new(Incarnation(incarnation)),
             disk: Disk::default(),
             peers: Peers::default(),
-            promises: Promises::new(Epoch(incarnation)),
+            lease_grants: LeaseGrants::new(Epoch(incarnation)),
             retired_leases: RetiredLeases::default(),
             tombstones: Tombstones::new(config.max_tombstone_count),
             checkpoint_sender: CheckpointSender::new(&config),

@@ -10,7 +10,7 @@ pub enum Defect {
     AcknowledgeBeforeSecondSync,
     /// A holder without a quorum keeps its lease, and followers accept entries of older leases.
     AcceptOldLease,
-    /// A holder without a quorum keeps its lease, and reads without promises or confirmation.
+    /// A holder without a quorum keeps its lease, and reads without grants or confirmation.
     ReadWithoutLease,
     /// A holder relies on its read lease alone.
     ReadWithoutConfirmation,

@@ -11,7 +11,7 @@
 //!
 //! - A voter is one instantiation of a replica and does not survive a restart (`membership.rs`). A
 //!   group without a live quorum recovers by a unanimous election (`replica/election.rs`).
-//! - Heartbeats and read leases are per pair of engines, not per group (`promises.rs`).
+//! - Heartbeats and read leases are per pair of engines, not per group (`lease_grants.rs`).
 //! - A planned transfer takes one message and waits for no disk (`replica/transfer.rs`).
 //! - Learners are volatile state of the leader, not log entries (`replica/placement.rs`).
 
@@ -25,12 +25,12 @@ mod defects;
 mod disk;
 mod engine;
 mod heartbeat_grid;
+mod lease_grants;
 mod log;
 mod membership;
 mod message;
 mod outbox;
 mod peers;
-mod promises;
 mod record;
 mod recovery_term;
 mod replica;

@@ -3,7 +3,7 @@
 //! A voter is a satellite together with the id of one instantiation of a replica on it. A replica
 //! never reads its id from disk, so a restarted or recreated one is a different member, whatever its
 //! disk holds. To Raft, a restart is therefore a permanent crash, and a voter never forgets a vote,
-//! a promise or an entry.
+//! a grant or an entry.
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};

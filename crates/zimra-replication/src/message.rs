@@ -21,7 +21,7 @@ const MAX_COUNTER: u64 = 1 << 62;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Incarnation(pub(crate) u64);
 
-/// Identifies one uninterrupted promise of one engine to another. Never reused, even after a restart.
+/// Identifies one uninterrupted grant of one engine to another. Never reused, even after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Epoch(pub(crate) u64);
 
@@ -44,7 +44,7 @@ pub(crate) enum Message {
     ConfirmationRequest {
         id: u64,
     },
-    /// The `epoch` of the promise to the engine `incarnation` when its request `id` arrived.
+    /// The `epoch` of the grant to the engine `incarnation` when its request `id` arrived.
     ConfirmationResponse {
         incarnation: Incarnation,
         id: u64,
@@ -80,7 +80,7 @@ pub(crate) struct HeartbeatResponse {
     /// The responder's clock.
     pub(crate) answered_at: MonotonicTime,
     pub(crate) epoch: Epoch,
-    /// The heartbeat's grace period, which prolongs the promise.
+    /// The heartbeat's grace period, which prolongs the grant.
     pub(crate) grace_period_ms: u16,
     pub(crate) disk: DiskStatus,
     pub(crate) is_accepting_replicas: bool,
@@ -90,7 +90,7 @@ pub(crate) struct HeartbeatResponse {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Notice {
     Commit(Commit),
-    /// The lease of `term` has ended, which releases the promises made for it.
+    /// The lease of `term` has ended, which releases the grants made for it.
     Resign {
         term: Term,
     },
@@ -177,7 +177,7 @@ pub(crate) struct Append {
 pub(crate) struct AppendResponse {
     pub(crate) term: Term,
     pub(crate) replica: ReplicaId,
-    /// The replica elects no other leader while its engine's promise of this epoch lasts.
+    /// The replica elects no other leader while its engine's grant of this epoch lasts.
     pub(crate) epoch: Epoch,
     /// The position up to which the log is synced, or why it does not match.
     pub(crate) outcome: Result<Position, Rejection>,
@@ -227,7 +227,7 @@ pub(crate) struct VoteResponse {
     pub(crate) history: History,
 }
 
-/// The vote of the leader of `term` for `successor` in the next term, with a promise.
+/// The vote of the leader of `term` for `successor` in the next term, with a grant.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Transfer {
     pub(crate) term: Term,
@@ -236,8 +236,8 @@ pub(crate) struct Transfer {
     pub(crate) commit: Commit,
     /// The index up to which the sender's log is synced.
     pub(crate) synced_index: u64,
-    /// A past reading of the successor's clock, from which it may measure the promise.
-    pub(crate) promised_at: MonotonicTime,
+    /// A past reading of the successor's clock, from which it may measure the grant.
+    pub(crate) granted_at: MonotonicTime,
     /// The satellites to which the sender was replicating, learners included.
     pub(crate) followers: Satellites,
 }

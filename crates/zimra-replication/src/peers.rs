@@ -1,6 +1,6 @@
 //! The leader's side of heartbeats: one exchange per peer, whatever the number of shared groups.
 //!
-//! A response renews the read leases of all those groups (see `promises.rs`), reports the peer's
+//! A response renews the read leases of all those groups (see `lease_grants.rs`), reports the peer's
 //! health, and acknowledges the notices that its heartbeat carried.
 //!
 //! A slow peer is not a dead one. Queues on either machine or on the route show in the round trips,
@@ -41,7 +41,7 @@ struct PendingNotice {
 pub(crate) struct Peer {
     /// The response to the newest heartbeat that was answered.
     response: Option<HeartbeatResponse>,
-    promise_expires_at: MonotonicTime,
+    grant_expires_at: MonotonicTime,
     /// The round trip without queueing.
     min_round_trip: Option<Duration>,
     /// The moving average of the round trip, with queueing.
@@ -102,8 +102,8 @@ impl Peer {
         self.response.is_some_and(|last| Some(last.epoch) == epoch)
     }
 
-    pub(crate) fn has_promise(&self, now: MonotonicTime, epoch: Option<Epoch>) -> bool {
-        now < self.promise_expires_at && self.has_epoch(epoch)
+    pub(crate) fn has_grant(&self, now: MonotonicTime, epoch: Option<Epoch>) -> bool {
+        now < self.grant_expires_at && self.has_epoch(epoch)
     }
 
     pub(crate) fn get_round_trip(&self) -> Duration {
@@ -111,7 +111,7 @@ impl Peer {
     }
 
     /// Returns the moving average, or the latest round trip if that shows that a queue has drained.
-    /// It is `None` unless the peer is answering. Answers that are too late to renew a promise
+    /// It is `None` unless the peer is answering. Answers that are too late to renew a grant
     /// count, because they are the strongest sign of congestion.
     pub(crate) fn get_smoothed_round_trip(
         &self,
@@ -158,20 +158,20 @@ impl Peer {
             self.responded_at = now;
         }
         let was_steady =
-            self.is_responsive(config, now) && self.has_promise(now, Some(response.epoch));
+            self.is_responsive(config, now) && self.has_grant(now, Some(response.epoch));
         let grace_period = Duration::from_millis(response.grace_period_ms.into());
-        let mut promise_expires_at = response.sent_at + config.get_lease_duration(grace_period);
-        let mut is_promise_resumed = false;
+        let mut grant_expires_at = response.sent_at + config.get_lease_duration(grace_period);
+        let mut is_grant_resumed = false;
         if self.has_epoch(Some(response.epoch)) {
-            is_promise_resumed = self.promise_expires_at <= now && now < promise_expires_at;
-            promise_expires_at = promise_expires_at.max(self.promise_expires_at);
-            self.promise_expires_at = promise_expires_at;
+            is_grant_resumed = self.grant_expires_at <= now && now < grant_expires_at;
+            grant_expires_at = grant_expires_at.max(self.grant_expires_at);
+            self.grant_expires_at = grant_expires_at;
         }
         // So late a response resets no timeout, or a holder behind a useless link would stay.
         if round_trip >= config.election_timeout + GRACE_FACTOR * self.min_queue_delay
             || self.response.is_some_and(|last| response.sent_at < last.sent_at)
         {
-            return is_promise_resumed;
+            return is_grant_resumed;
         }
         if let Some(last) = self.response.replace(response) {
             let has_local_sync = local_synced_number != self.local_synced_number;
@@ -188,7 +188,7 @@ impl Peer {
             );
         }
         self.local_synced_number = local_synced_number;
-        self.promise_expires_at = promise_expires_at;
+        self.grant_expires_at = grant_expires_at;
         self.min_round_trip = Some(
             self.min_round_trip.map_or(round_trip, |old| round_trip.min(old + ROUND_TRIP_DRIFT)),
         );
@@ -208,7 +208,7 @@ impl Peer {
     }
 
     /// Returns whether the peer is a standby that is near and has just answered, so that its
-    /// promise can miss one renewal and still outlast the next by 250 ms.
+    /// grant can miss one renewal and still outlast the next by 250 ms.
     fn may_skip_heartbeat(&self, config: &Config, now: MonotonicTime) -> bool {
         let half_interval = config.heartbeat_interval / 2;
         !self.is_chosen

@@ -122,7 +122,7 @@ impl<N: Network> Context<N> {
     /// Handles work that another satellite completed after `satellite` failed to. If `satellite`
     /// completes other `work`, the cause was a far cell, and it stays in use.
     fn suspect_if_stalled(&mut self, satellite: SatelliteId, winner: SatelliteId, work: Work) {
-        if self.pool.is_settled(winner, self.now.monotonic) && self.is_stalled(satellite, work) {
+        if self.pool.is_stall_over(winner, self.now.monotonic) && self.is_stalled(satellite, work) {
             self.suspect_satellite(satellite);
         }
     }

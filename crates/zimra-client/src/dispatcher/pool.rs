@@ -82,7 +82,7 @@ struct Connection {
     /// The last proof of service in any frame.
     succeeded_at: Option<MonotonicTime>,
     /// The end of the handshake, plus the time for which it was stalled.
-    settled_at: MonotonicTime,
+    stall_ends_at: MonotonicTime,
 }
 
 impl Connection {
@@ -182,8 +182,8 @@ impl<N: Network> Pool<N> {
 
     /// Returns whether `satellite` has been connected for as long as its handshake was stalled. Until
     /// then, its answer is no evidence against another satellite: one pause may have held up both.
-    pub(super) fn is_settled(&self, satellite: SatelliteId, now: MonotonicTime) -> bool {
-        self.find_index(satellite).is_none_or(|index| now >= self.connections[index].settled_at)
+    pub(super) fn is_stall_over(&self, satellite: SatelliteId, now: MonotonicTime) -> bool {
+        self.find_index(satellite).is_none_or(|index| now >= self.connections[index].stall_ends_at)
     }
 
     /// Returns false, and requests the connection, if it is not established.
@@ -219,7 +219,7 @@ impl<N: Network> Pool<N> {
         if let State::Connecting { deadline } = connection.state {
             let duration = CONNECT_TIMEOUT.saturating_sub(deadline - now);
             connection.round_trip = duration;
-            connection.settled_at = now + duration.saturating_sub(STALL_THRESHOLD);
+            connection.stall_ends_at = now + duration.saturating_sub(STALL_THRESHOLD);
         }
         connection.state = State::Established { received_at: now };
         let mut status = self.status.lock();
@@ -390,7 +390,7 @@ impl<N: Network> Pool<N> {
                 used_at: now,
                 responded_at: None,
                 succeeded_at: None,
-                settled_at: now,
+                stall_ends_at: now,
             });
             self.connections.len() - 1
         });

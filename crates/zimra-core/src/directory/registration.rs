@@ -19,7 +19,7 @@ use zimra_service::{KnownCells, Service};
 use super::{DirectoryEntry, DirectoryKey, DirectoryState};
 use crate::group_state::GroupState;
 use crate::groups::Groups;
-use crate::wire::Target;
+use crate::rpc::wire::Target;
 use crate::worker::Worker;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);

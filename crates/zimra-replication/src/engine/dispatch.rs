@@ -100,18 +100,18 @@ impl<M: StateMachine> Engine<M> {
         let context = &mut self.context;
         let grace_period = Duration::from_millis(grace_period_ms.into());
         let config = &context.config;
-        let duration = config.election_timeout + config.get_promised_grace(grace_period);
+        let duration = config.election_timeout + config.get_granted_grace(grace_period);
         let extension = config.get_failure_timeout(grace_period) - duration;
         let response = HeartbeatResponse {
             incarnation: sender.incarnation,
             sent_at,
             answered_at: context.now,
-            epoch: context.promises.renew(sender, context.now + duration),
+            epoch: context.lease_grants.renew(sender, context.now + duration),
             grace_period_ms,
             disk: DiskStatus::new(context.is_disk_stalled(), context.disk.get_synced_number()),
             is_accepting_replicas: context.is_accepting_replicas && !context.disk.has_failed,
         };
-        context.promises.set_grace(sender, extension, grace_period / GRACE_FACTOR);
+        context.lease_grants.set_grace(sender, extension, grace_period / GRACE_FACTOR);
         context.outbox.send(sender.satellite, &Message::HeartbeatResponse(response));
         process_in_batches(
             self,
@@ -149,7 +149,8 @@ impl<M: StateMachine> Engine<M> {
     }
 
     fn answer_confirmation_request(&mut self, sender: Sender, id: u64) {
-        let (incarnation, epoch) = (sender.incarnation, self.context.promises.get_epoch(sender));
+        let (incarnation, epoch) =
+            (sender.incarnation, self.context.lease_grants.get_epoch(sender));
         let response = Message::ConfirmationResponse { incarnation, id, epoch };
         self.context.outbox.send(sender.satellite, &response);
     }

@@ -350,7 +350,7 @@ impl<M: StateMachine> Engine<M> {
         if is_pause {
             // If every turn is late, time must pass for a failure to be detected at all.
             let pause = if is_repeated { gap - config.get_watchdog_interval() } else { gap };
-            self.context.promises.exclude_pause(pause, gap - config.get_pause_threshold());
+            self.context.lease_grants.exclude_pause(pause, gap - config.get_pause_threshold());
             self.context.disk.exclude_pause(pause);
         }
         self.context.now = self.context.now.max(now);

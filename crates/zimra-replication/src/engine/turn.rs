@@ -18,7 +18,7 @@ impl<M: StateMachine> Engine<M> {
     pub fn advance(&mut self, now: MonotonicTime) {
         self.set_time(now);
         let now = self.context.now;
-        self.expire_promises();
+        self.expire_grants();
         let is_heartbeat_due = self.context.next_heartbeat_at <= now;
         let heartbeat_index = is_heartbeat_due.then(|| self.context.heartbeat_grid.get_index(now));
         if is_heartbeat_due {
@@ -64,13 +64,13 @@ impl<M: StateMachine> Engine<M> {
     /// Returns when [`Self::advance`] is next needed, which may be in the past.
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         let context = &self.context;
-        let promise_expiry = context.promises.get_next_expiry();
-        let needs_watchdog = promise_expiry.is_some() || !context.disk.is_idle();
+        let grant_expiry = context.lease_grants.get_next_expiry();
+        let needs_watchdog = grant_expiry.is_some() || !context.disk.is_idle();
         let deadlines = [
             (!self.dirty_groups.is_empty()).then_some(context.now),
             (!context.peers.is_empty()).then_some(context.next_heartbeat_at),
             self.timers.first().map(|&(deadline, _)| deadline),
-            promise_expiry,
+            grant_expiry,
             self.next_confirmation_request_at,
             needs_watchdog.then(|| context.now + context.config.get_watchdog_interval()),
             context.checkpoint_sender.get_deadline(),
@@ -104,9 +104,9 @@ impl<M: StateMachine> Engine<M> {
         }
     }
 
-    fn expire_promises(&mut self) {
+    fn expire_grants(&mut self) {
         let context = &mut self.context;
-        for leader in context.promises.remove_expired(context.now) {
+        for leader in context.lease_grants.remove_expired(context.now) {
             let groups = self.find_groups(|replica| replica.is_following(leader));
             if !groups.is_empty() {
                 self.mark_unreachable(leader.satellite);

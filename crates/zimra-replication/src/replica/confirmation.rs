@@ -14,7 +14,7 @@ use crate::{Defect, ReadTicket};
 pub(super) struct TransferredLease {
     term: Term,
     successor: SatelliteId,
-    /// The epoch of the promise under which the successor followed this lease.
+    /// The epoch of the grant under which the successor followed this lease.
     epoch: Option<Epoch>,
 }
 

@@ -53,7 +53,8 @@ impl<M: StateMachine> Replica<M> {
         term: Term,
         outcome: Result<Position, Rejection>,
     ) {
-        let epoch = context.promises.renew(leader, context.now + context.config.election_timeout);
+        let epoch =
+            context.lease_grants.renew(leader, context.now + context.config.election_timeout);
         let response = AppendResponse { term, replica: self.member.replica, epoch, outcome };
         self.send_after_sync(
             context,

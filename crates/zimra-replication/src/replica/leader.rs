@@ -1,6 +1,6 @@
 //! The leader: proposals, commitment and the read lease.
 //!
-//! A read is safe while a quorum of voters is bound by promises to this leader, because every
+//! A read is safe while a quorum of voters is bound by grants to this leader, because every
 //! election needs one of them, and once the leader has applied whatever an earlier leader may have
 //! revealed. Commitment depends on no clock.
 
@@ -209,17 +209,17 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Returns whether a quorum of voters is bound to `leader`, so that no later leader exists.
-    fn has_promised_quorum(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
+    fn has_granted_quorum(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
         let is_bound = |voter| {
             voter == self.member
-                || leader.find_voter_progress(voter).is_some_and(|it| it.has_promise(peers, now))
+                || leader.find_voter_progress(voter).is_some_and(|it| it.has_grant(peers, now))
         };
         self.log.get_membership().has_quorum(is_bound)
     }
 
     fn is_readable(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
         (leader.is_by_transfer || self.commit.term == self.term)
-            && (self.has_promised_quorum(leader, peers, now)
+            && (self.has_granted_quorum(leader, peers, now)
                 || Defect::ReadWithoutLease.is_enabled())
     }
 
@@ -319,7 +319,7 @@ impl<M: StateMachine> Replica<M> {
     /// satellite that has lost a newer state look like a good disk in a recovery election.
     pub(crate) fn is_unconfirmed_leader(&self, context: &Context<M>) -> bool {
         let RoleState::Leader(leader) = &self.role else { return false };
-        !self.has_promised_quorum(leader, &context.peers, context.now)
+        !self.has_granted_quorum(leader, &context.peers, context.now)
     }
 
     /// Starts the checkpoint stream that the follower on `to` is queued for.

@@ -41,16 +41,16 @@ use crate::{Defect, Event, GroupStatus, LeaseHint, ProposalId, Role};
 
 enum RoleState {
     Leader(Box<Leader>),
-    /// Bound by the engine's promise to `leader`.
+    /// Bound by the engine's grant to `leader`.
     Follower {
         leader: Sender,
     },
-    /// Has sent a transfer, and is bound by the promise in it until `expires_at`.
+    /// Has sent a transfer, and is bound by the grant in it until `expires_at`.
     Transferring {
         successor: SatelliteId,
         expires_at: MonotonicTime,
     },
-    /// Bound by no promise. This is the only role that votes.
+    /// Bound by no grant. This is the only role that votes.
     Leaderless(Box<Election>),
 }
 

@@ -120,7 +120,7 @@ impl<M: StateMachine> Replica<M> {
         let current = self.log.get_membership();
         if current.has_single_voter() {
             // The first write after a forced recovery waits until the lost voters can learn of it.
-            if leader.announcement.as_ref().is_some_and(|it| !it.is_settled(context)) {
+            if leader.announcement.as_ref().is_some_and(|it| !it.is_finished(context)) {
                 return None;
             }
             return (self.select_first_voters(context, leader, &targets))

@@ -56,10 +56,10 @@ pub(super) struct Progress {
     window: SendWindow,
     mode: Mode,
     round: u32,
-    /// The epoch of the promise under which `replica` follows this leader.
+    /// The epoch of the grant under which `replica` follows this leader.
     pub(super) epoch: Option<Epoch>,
-    /// The end of the promise in the transfer, if `replica` was the previous leader.
-    transfer_promise_expires_at: MonotonicTime,
+    /// The end of the grant in the transfer, if `replica` was the previous leader.
+    transfer_grant_expires_at: MonotonicTime,
     /// The priority of its entries and probes. They yield to other traffic unless a commit or a
     /// transfer may wait for them.
     pub(super) priority: Priority,
@@ -91,7 +91,7 @@ impl Progress {
             mode: Mode::Replicating,
             round: 0,
             epoch: None,
-            transfer_promise_expires_at: MonotonicTime(0),
+            transfer_grant_expires_at: MonotonicTime(0),
             priority: Priority::Control,
             awaited_commit_index: None,
             announced_commit_index: 0,
@@ -108,16 +108,16 @@ impl Progress {
         &mut self,
         replica: ReplicaId,
         synced_index: u64,
-        promise_expires_at: MonotonicTime,
+        grant_expires_at: MonotonicTime,
     ) {
         self.replica = Some(replica);
         self.match_index = synced_index.min(self.sent_index);
-        self.transfer_promise_expires_at = promise_expires_at;
+        self.transfer_grant_expires_at = grant_expires_at;
         self.awaited_commit_index = Some(self.sent_index);
     }
 
     pub(super) fn is_predecessor(&self) -> bool {
-        self.transfer_promise_expires_at > MonotonicTime(0)
+        self.transfer_grant_expires_at > MonotonicTime(0)
     }
 
     pub(super) fn get_member(&self) -> Option<Member> {
@@ -125,19 +125,19 @@ impl Progress {
     }
 
     /// Returns whether the satellite has lost `replica`, as it does in a restart, or may have
-    /// because it has not answered since its promise was interrupted.
+    /// because it has not answered since its grant was interrupted.
     pub(super) fn may_have_lost_replica(&self, peers: &Peers, replica: ReplicaId) -> bool {
         let is_interrupted = self.epoch.is_some()
             && peers.get(self.satellite).is_some_and(|peer| !peer.has_epoch(self.epoch));
         is_interrupted || self.replica.map_or(self.was_reset, |current| current != replica)
     }
 
-    pub(super) fn has_promise(&self, peers: &Peers, now: MonotonicTime) -> bool {
-        now < self.transfer_promise_expires_at
-            || peers.get(self.satellite).is_some_and(|peer| peer.has_promise(now, self.epoch))
+    pub(super) fn has_grant(&self, peers: &Peers, now: MonotonicTime) -> bool {
+        now < self.transfer_grant_expires_at
+            || peers.get(self.satellite).is_some_and(|peer| peer.has_grant(now, self.epoch))
     }
 
-    /// Returns the newest confirmation request that was answered under the replica's promise.
+    /// Returns the newest confirmation request that was answered under the replica's grant.
     pub(super) fn get_confirmed_id(&self, peers: &Peers) -> Option<u64> {
         peers.get(self.satellite)?.confirmation.get_answered_id(self.epoch?)
     }
@@ -163,7 +163,7 @@ impl Progress {
         let max_lag = peer.get_response_timeout(&context.config);
         self.mode == Mode::Replicating
             && peer.is_responsive(&context.config, context.now)
-            && peer.has_promise(context.now, self.epoch)
+            && peer.has_grant(context.now, self.epoch)
             && (self.match_index >= commit_index || self.lag.max(current_lag) <= max_lag)
     }
 
@@ -393,7 +393,7 @@ impl Progress {
         context.outbox.send_with_priority(self.satellite, &message, self.priority);
     }
 
-    /// Returns whether the replica has acknowledged all that was sent, under its current promise.
+    /// Returns whether the replica has acknowledged all that was sent, under its current grant.
     pub(super) fn is_confirmed(&self, peers: &Peers) -> bool {
         self.match_index == self.sent_index
             && self.mode == Mode::Replicating

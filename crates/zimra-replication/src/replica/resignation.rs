@@ -1,7 +1,7 @@
 //! The end of a lease without a transfer: when a leader resigns, and how the others learn of it.
 //!
 //! A lease that has ended never resumes. A report of that may therefore be delayed, repeated or
-//! passed on, and it releases a follower from its promise before the promise expires.
+//! passed on, and it releases a follower from its grant before the grant expires.
 
 use std::time::Duration;
 
@@ -106,7 +106,7 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Releases this replica from its promise if that was made for `term` or an earlier one.
+    /// Releases this replica from its grant if that was made for `term` or an earlier one.
     pub(crate) fn handle_resignation(&mut self, context: &mut Context<M>, term: Term) {
         self.resigned_term = self.resigned_term.max(term);
         if term >= self.term && !matches!(self.role, RoleState::Leaderless(_)) {

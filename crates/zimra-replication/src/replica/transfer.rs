@@ -8,7 +8,7 @@
 //!   only a recovery election could reuse the term. Both parties have synced the old term, at least
 //!   one of their disks is good, and a booting replica skips the terms that follow its disk's.
 //! - **The successor reads at once.** Nothing beyond the message's commit index was revealed, and
-//!   the message is also a promise, measured from an earlier reading of the successor's own clock.
+//!   the message is also a grant, measured from an earlier reading of the successor's own clock.
 //! - **A lost message is not retransmitted.** The resignation in the next heartbeat makes the other
 //!   voters elect a leader.
 
@@ -33,7 +33,7 @@ impl<M: StateMachine> Replica<M> {
             && let Some(progress) = leader.find_progress(to)
             && progress.sent_index == last.index
             && progress.match_index.min(leader.synced_index) >= leader.term_start_index
-            && let Some(promised_at) = context.peers.get(to).and_then(Peer::get_clock_reading)
+            && let Some(granted_at) = context.peers.get(to).and_then(Peer::get_clock_reading)
         {
             let transfer = Transfer {
                 term: self.term,
@@ -41,7 +41,7 @@ impl<M: StateMachine> Replica<M> {
                 last,
                 commit: self.describe_commit(),
                 synced_index: leader.synced_index,
-                promised_at,
+                granted_at,
                 followers: self.list_followers().collect(),
             };
             self.request_last_confirmation(context, to, progress.epoch);
@@ -88,14 +88,14 @@ impl<M: StateMachine> Replica<M> {
             && let Some(progress) = leader.find_progress_mut(from)
         {
             let expires_at =
-                transfer.promised_at + context.config.get_lease_duration(Duration::ZERO);
+                transfer.granted_at + context.config.get_lease_duration(Duration::ZERO);
             progress.set_predecessor(predecessor.replica, transfer.synced_index, expires_at);
         }
         self.append_entry(Payload::Empty);
         self.announce_if_readable(context);
     }
 
-    /// Ends the promise to a successor that has sent no message.
+    /// Ends the grant to a successor that has sent no message.
     pub(super) fn advance_transfer(&mut self, context: &mut Context<M>) -> Option<MonotonicTime> {
         let RoleState::Transferring { expires_at, .. } = self.role else { return None };
         if context.now < expires_at {

@@ -105,7 +105,7 @@ fn follower_that_returns_from_a_cutoff_causes_no_election() {
 }
 
 #[test]
-fn r3_restarted_follower_does_not_vote_against_its_old_promise() {
+fn r3_restarted_follower_does_not_vote_against_its_old_grant() {
     let mut cluster = Cluster::start();
     cluster.cut_links.extend([(0, 2), (2, 0)]);
     cluster.run_for(from_ms(2000));
@@ -224,7 +224,7 @@ fn queueing_prolongs_a_read_lease_which_still_ends_a_margin_before_the_election(
             cluster.run_for(from_ms(10));
             assert!(cluster.is_readable(0), "latency_ms = {latency_ms}");
         }
-        // The newest promises arrive at once, so they gain nothing from their time in transit.
+        // The newest grants arrive at once, so they gain nothing from their time in transit.
         cluster.latency = latency;
         cluster.run_for(from_ms(110));
         cluster.isolate(0);

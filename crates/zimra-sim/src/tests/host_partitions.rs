@@ -19,7 +19,7 @@ const SEED_COUNT: u64 = 10;
 const PARTITION_START: Duration = Duration::from_secs(6);
 const PARTITION_DURATION: Duration = Duration::from_secs(25);
 /// The time after the start of the partition from which no request may get a retry signal.
-const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
+const RELAY_ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn list_hosts() -> Vec<String> {
     (0..3).map(|index| format!("host{index}")).collect()
@@ -50,7 +50,8 @@ fn simulate_partition(seed: u64, start: Duration, host_pairs: &'static [(usize, 
 }
 
 fn start_partition(simulation: &Simulation, host_pairs: &[(usize, usize)]) {
-    simulation.checks.borrow_mut().available_since = Some(simulation.get_time() + DETOUR_TIMEOUT);
+    simulation.checks.borrow_mut().available_since =
+        Some(simulation.get_time() + RELAY_ROUTE_TIMEOUT);
     cut_hosts(simulation, host_pairs);
 }
 

@@ -17,11 +17,11 @@ use zimra_service::{CallOptions, RETRY_DELAY};
 use zimra_social::Command;
 use zimra_social::recovery::SkipLostCell;
 
-use crate::caller::CallSender;
 use crate::directory::{DirectoryEntry, DirectoryKey};
 use crate::group_state::ACTIVATE_COMMAND;
 use crate::groups::Groups;
-use crate::wire::{HolderCall, Target};
+use crate::rpc::caller::CallSender;
+use crate::rpc::wire::{HolderCall, Target};
 use crate::worker::Worker;
 
 /// Covers three attempts on different satellites. Replicas of an attempt that has not been activated

@@ -12,14 +12,14 @@ use zimra_protocol::{
 };
 use zimra_service::{CallOptions, WorkerCall};
 
-use crate::calls::{Calls, Context, Destination, NewCall};
-use crate::detours::Detours;
 use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryKey, DirectoryReply};
 use crate::groups::Groups;
-use crate::handlers::Handlers;
-use crate::scheduler::Scheduler;
-use crate::unreachable_targets::UnreachableTargets;
-use crate::wire::{CallTraits, HolderCall, PeerMessage, Reply, Resolution, Target};
+use crate::ingress::scheduler::Scheduler;
+use crate::rpc::calls::{Calls, Context, Destination, NewCall};
+use crate::rpc::handlers::Handlers;
+use crate::rpc::relay_routes::RelayRoutes;
+use crate::rpc::unreachable_targets::UnreachableTargets;
+use crate::rpc::wire::{CallTraits, HolderCall, PeerMessage, Reply, Resolution, Target};
 use crate::worker::{TaskTicket, Worker};
 
 pub(crate) struct CallSender {
@@ -208,11 +208,11 @@ impl Context for CallSender {
     }
 
     fn send_message(&self, to: WorkerAddress, priority: Priority, message: &PeerMessage) {
-        Detours(&self.worker).send_message(to, priority, message);
+        RelayRoutes(&self.worker).send_message(to, priority, message);
     }
 
     fn probe_path(&self, to: WorkerAddress) {
-        Detours(&self.worker).probe_path(to);
+        RelayRoutes(&self.worker).probe_path(to);
     }
 }
 

@@ -32,7 +32,7 @@ use zimra_protocol::{
 
 use self::budget::ResendBudget;
 use self::router::{Guesses, Router};
-use crate::wire::{
+use crate::rpc::wire::{
     Answer, Attempts, CallTraits, Caller, Holder, PeerMessage, Reply, Resolution, Route, Target,
 };
 
@@ -51,7 +51,7 @@ pub(crate) trait Context {
     /// Returns the time that this worker's own congestion adds to a round trip.
     fn get_queue_delay(&self) -> Duration;
     fn send_message(&self, to: WorkerAddress, priority: Priority, message: &PeerMessage);
-    /// Tests whether messages to the host of `to` need a detour.
+    /// Tests whether messages to the host of `to` need a relay route.
     fn probe_path(&self, to: WorkerAddress);
 }
 
@@ -283,7 +283,7 @@ impl<T> Calls<T> {
     }
 
     /// Repeats the attempts that went to the host of `satellite`, which has answered on a new path.
-    pub(crate) fn handle_detour(&mut self, context: &impl Context, satellite: SatelliteId) {
+    pub(crate) fn handle_relay_route(&mut self, context: &impl Context, satellite: SatelliteId) {
         let (now, host) = (context.get_time().monotonic, self.schedule.get_host(satellite));
         self.router.peers.record_reply(now, satellite);
         let mut lost_calls = Vec::from_iter(self.calls.iter().filter_map(|(&id, call)| {

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::WorkerAddress;
 
-use crate::wire::Target;
+use crate::rpc::wire::Target;
 
 /// Has entries only for targets with a local replica.
 #[derive(Default)]

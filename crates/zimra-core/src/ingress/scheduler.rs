@@ -9,7 +9,7 @@ use zimra_protocol::api::Request;
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, WorkClass};
 use zimra_service::{Permit, ReplyWindow};
 
-use crate::admission::{Admission, Ticket};
+use crate::ingress::admission::{Admission, Ticket};
 use crate::io::ConnectionId;
 use crate::worker::Worker;
 

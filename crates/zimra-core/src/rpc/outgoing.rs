@@ -13,7 +13,7 @@ use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Error, MonotonicTime, Priority, SatelliteId, WorkerAddress, codec};
 
 use crate::io::{ConnectionId, Outputs};
-use crate::wire::PeerMessage;
+use crate::rpc::wire::PeerMessage;
 
 /// A frame takes no further message beyond this size.
 const FRAME_TARGET_BYTES: usize = 64 * 1024;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use zimra_protocol::MonotonicTime;
 
-use crate::admission::{BURST_DURATION, MAX_STANDING_DELAY, TARGET_LAG};
+use crate::ingress::admission::{BURST_DURATION, MAX_STANDING_DELAY, TARGET_LAG};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A thread counts as running for this share of the time, so that a few waits prove little.

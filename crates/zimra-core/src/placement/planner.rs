@@ -15,9 +15,9 @@ use zimra_protocol::{CellId, GroupId, Priority, SatelliteId, Timestamp};
 use zimra_replication::Placement;
 use zimra_service::Service;
 
-use crate::caller::CallSender;
 use crate::groups::Groups;
-use crate::wire::PeerMessage;
+use crate::rpc::caller::CallSender;
+use crate::rpc::wire::PeerMessage;
 use crate::worker::Worker;
 
 /// A handoff that has not happened this long after its scheduled time counts as late.

@@ -14,17 +14,17 @@ use zimra_protocol::{CellId, GroupId, JobPool, LeaseNumber, Priority, SatelliteI
 use zimra_replication::{Event, ProposalId};
 use zimra_service::Service;
 
-use crate::caller::CallSender;
-use crate::creation::Creation;
-use crate::detours::Detours;
 use crate::directory::Registration;
 use crate::group_state::{GroupOutput, GroupState};
 use crate::groups::Groups;
 use crate::io::{ConnectionId, Outputs};
-use crate::link_probes::LinkProbes;
-use crate::placement::Placer;
+use crate::placement::creation::Creation;
+use crate::placement::link_probes::LinkProbes;
+use crate::placement::planner::Placer;
 use crate::proposals::ProposalResult;
-use crate::wire::{Holder, PeerMessage, Resolution, Target};
+use crate::rpc::caller::CallSender;
+use crate::rpc::relay_routes::RelayRoutes;
+use crate::rpc::wire::{Holder, PeerMessage, Resolution, Target};
 use crate::worker::{TaskHandle, Worker};
 
 /// Further clients change satellite at the scheduled time.
@@ -141,7 +141,7 @@ impl Leases {
             | Event::ReplicaInstalled { group, .. } => self.track_replica(group),
             Event::SuspicionChanged { .. } => self.placer.invalidate_plans(),
             Event::ElectionStalled { satellite } => {
-                Detours(&self.worker).relay_replication(satellite)
+                RelayRoutes(&self.worker).relay_replication(satellite)
             }
             Event::ReplicaRemoved { group, state } => {
                 self.track_replica(group);

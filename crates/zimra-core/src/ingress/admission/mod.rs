@@ -23,7 +23,7 @@ use std::time::Duration;
 use zimra_protocol::{FairQueue, MonotonicTime, WorkClass};
 use zimra_service::Permit;
 
-use crate::slowdown::Slowdown;
+use crate::ingress::slowdown::Slowdown;
 
 /// The longest wait that is no sign of overload: in a queue here, or in one on the network.
 pub(crate) const MAX_STANDING_DELAY: Duration = Duration::from_millis(100);

@@ -30,7 +30,7 @@ impl<T> UnconfirmedReads<T> {
 
     /// Removes each read whose ticket has a result, and passes both to `handle_result`. Returns
     /// whether there was any. An expired read counts as not confirmed.
-    pub(crate) fn remove_settled(
+    pub(crate) fn remove_decided(
         &mut self,
         engine: &Engine<GroupState>,
         is_expired: impl Fn(&T) -> bool,
@@ -39,16 +39,16 @@ impl<T> UnconfirmedReads<T> {
         let get_result = |(ticket, read): &(ReadTicket, T)| {
             engine.check_ticket(*ticket).or_else(|| is_expired(read).then_some(false))
         };
-        let mut is_any_settled = false;
+        let mut is_any_decided = false;
         self.by_group.retain(|_, reads| {
             while let Some(is_confirmed) = reads.front().and_then(get_result)
                 && let Some((_, read)) = reads.pop_front()
             {
-                is_any_settled = true;
+                is_any_decided = true;
                 handle_result(read, is_confirmed);
             }
             !reads.is_empty()
         });
-        is_any_settled
+        is_any_decided
     }
 }

@@ -14,13 +14,13 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::{Error, ErrorCode, LeaseNumber, MonotonicTime, SatelliteId, WorkClass, codec};
 use zimra_service::{WorkerCall, WorkerReply};
 
-use crate::calls::{ATTEMPT_MARGIN, HOP_LIMIT};
-use crate::detours::Detours;
 use crate::groups::Groups;
-use crate::handlers::Handlers;
-use crate::outgoing::MAX_DEFERRAL;
-use crate::scheduler::Scheduler;
-use crate::wire::{
+use crate::ingress::scheduler::Scheduler;
+use crate::rpc::calls::{ATTEMPT_MARGIN, HOP_LIMIT};
+use crate::rpc::handlers::Handlers;
+use crate::rpc::outgoing::MAX_DEFERRAL;
+use crate::rpc::relay_routes::RelayRoutes;
+use crate::rpc::wire::{
     Answer, Attempts, Caller, HolderCall, PeerMessage, Reply, Resolution, Route, Target,
 };
 use crate::worker::Worker;
@@ -65,7 +65,7 @@ impl Callee {
     pub(crate) fn accept_holder_call(self: &Rc<Self>, caller: Caller, route: Route, body: Bytes) {
         // The caller probes only the path to the forwarder, which the answer does not take.
         if route.hop_limit < HOP_LIMIT && route.attempts.newest > 1 {
-            Detours(&self.worker).probe_path(caller.address);
+            RelayRoutes(&self.worker).probe_path(caller.address);
         }
         match self.executions.borrow_mut().entry(caller) {
             Entry::Vacant(entry) => _ = entry.insert(Execution::Running(route.attempts)),
@@ -122,13 +122,13 @@ impl Callee {
         let now = self.worker.get_time().monotonic;
         let may_wait = result.as_ref().is_ok_and(WorkerReply::is_deferrable)
             && caller.address.satellite != self.worker.address.satellite
-            && Detours(&self.worker).find_relay(caller.address.satellite).is_none()
+            && RelayRoutes(&self.worker).find_relay(caller.address.satellite).is_none()
             && now + 3 * MAX_DEFERRAL / 2 < deadline;
         let reply = caller.build_reply(result.map(Reply::Worker).into());
         if may_wait {
             self.worker.outgoing.borrow_mut().defer_message(now, caller.address, &reply);
         } else {
-            Detours(&self.worker).send_message(caller.address, caller.priority, &reply);
+            RelayRoutes(&self.worker).send_message(caller.address, caller.priority, &reply);
         }
     }
 
@@ -199,7 +199,7 @@ impl Callee {
                     Resolution::Remote(_) | Resolution::Absent => {
                         if !self.groups.is_accepting_replicas() {
                             let notice = PeerMessage::DecliningReplicas;
-                            Detours(&self.worker).send_message(
+                            RelayRoutes(&self.worker).send_message(
                                 caller.address,
                                 caller.priority,
                                 &notice,
@@ -215,12 +215,16 @@ impl Callee {
     fn forward_call(&self, holder: SatelliteId, caller: Caller, route: Route, body: &[u8]) {
         self.groups.failovers.borrow_mut().add_caller(route.target, caller.address);
         self.worker.counters.forwarded_calls.increment();
-        let (detours, to) = (Detours(&self.worker), self.worker.get_peer_address(holder));
+        let (relay_routes, to) = (RelayRoutes(&self.worker), self.worker.get_peer_address(holder));
         // A follower can hear a holder that it cannot reach.
         if route.attempts.newest > 1 {
-            detours.probe_path(to);
+            relay_routes.probe_path(to);
         }
-        detours.send_message(to, caller.priority, &PeerMessage::HolderCall(caller, route, body));
+        relay_routes.send_message(
+            to,
+            caller.priority,
+            &PeerMessage::HolderCall(caller, route, body),
+        );
     }
 
     /// Sends `error`. If another attempt could contradict it, this worker refuses those too, until
@@ -268,6 +272,6 @@ impl Callee {
         result: Result<Reply, Error>,
     ) {
         let reply = caller.build_reply(Answer { lease_number, attempts, result });
-        Detours(&self.worker).send_message(caller.address, caller.priority, &reply);
+        RelayRoutes(&self.worker).send_message(caller.address, caller.priority, &reply);
     }
 }

@@ -1,10 +1,10 @@
-//! [`Detours`]: sends calls and answers through a third host while two hosts cannot reach each other.
+//! [`RelayRoutes`]: sends calls and answers through a third host while two hosts cannot reach each other.
 //!
 //! Each side of such a partition keeps its quorums with the third host, so no lease moves. A probe
-//! is one direct ping and one through a relay. The detour lasts while only the second is answered,
+//! is one direct ping and one through a relay. The relay route lasts while only the second is answered,
 //! so a peer that has failed or is slow gets none.
 //!
-//! Replication takes a detour only between two workers for which an election has waited, which
+//! Replication takes a relay route only between two workers for which an election has waited, which
 //! happens if the voter on the third host fails.
 
 use std::cell::{RefCell, RefMut};
@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{MonotonicTime, Priority, SatelliteId, WorkerAddress, codec};
 use zimra_replication::Outgoing;
 
-use crate::wire::PeerMessage;
+use crate::rpc::wire::PeerMessage;
 use crate::worker::Worker;
 
 /// The least time between a worker's probes of one host.
@@ -31,7 +31,7 @@ pub(crate) struct HostPath {
     next_probe_at: MonotonicTime,
     relay_index: usize,
     is_relayed_ping_pending: bool,
-    /// The satellites whose replication frames pass `relay` too, until the detour ends.
+    /// The satellites whose replication frames pass `relay` too, until the relay route ends.
     relayed_peers: FxHashSet<SatelliteId>,
 }
 
@@ -39,14 +39,14 @@ pub(crate) struct HostPath {
 pub(crate) type HostPaths = RefCell<FxHashMap<usize, HostPath>>;
 
 /// The operations on a worker's [`HostPaths`].
-pub(crate) struct Detours<'a>(pub(crate) &'a Worker);
+pub(crate) struct RelayRoutes<'a>(pub(crate) &'a Worker);
 
-impl Detours<'_> {
+impl RelayRoutes<'_> {
     pub(crate) fn find_relay(&self, satellite: SatelliteId) -> Option<SatelliteId> {
         self.0.host_paths.borrow().get(&self.0.schedule.get_host(satellite))?.relay
     }
 
-    /// Sends `message` on the current path to `to`. A detour is probed while it is in use.
+    /// Sends `message` on the current path to `to`. A relay route is probed while it is in use.
     pub(crate) fn send_message(
         &self,
         to: WorkerAddress,
@@ -71,7 +71,7 @@ impl Detours<'_> {
         }
     }
 
-    /// Makes the replication frames for `peer` take its host's detour, or else probes for one.
+    /// Makes the replication frames for `peer` take its host's relay route, or else probes for one.
     pub(crate) fn relay_replication(&self, peer: SatelliteId) {
         if self.find_relay(peer).is_some() {
             self.get_path(peer).relayed_peers.insert(peer);
@@ -112,7 +112,7 @@ impl Detours<'_> {
         self.send_through(relay, from, Priority::Control, &PeerMessage::Pong(sent_at));
     }
 
-    /// Returns whether the pong starts a detour, or changes its relay.
+    /// Returns whether the pong starts a relay route, or changes its relay.
     pub(crate) fn handle_pong(
         &self,
         from: SatelliteId,
@@ -133,7 +133,7 @@ impl Detours<'_> {
     }
 
     /// Makes the answers to a call of `from` return through its `relay`. After a direct pong, the
-    /// caller first gets the time to probe, or two workers would renew each other's detours forever.
+    /// caller first gets the time to probe, or two workers would renew each other's relay routes forever.
     pub(crate) fn record_relayed_call(&self, from: SatelliteId, relay: SatelliteId) {
         let (now, mut path) = (self.0.get_time().monotonic, self.get_path(from));
         if path.direct_ping_at.is_none_or(|time| now - time > 3 * PROBE_INTERVAL) {
@@ -184,20 +184,20 @@ mod tests {
     }
 
     #[test]
-    fn direct_pong_ends_a_detour_despite_relayed_messages_in_flight() {
-        let detours = Detours(&create_worker());
-        assert!(detours.handle_pong(PEER, RELAY, MonotonicTime(1)));
-        detours.handle_pong(PEER, None, MonotonicTime(2));
-        detours.handle_pong(PEER, RELAY, MonotonicTime(2));
-        detours.record_relayed_call(PEER, RELAY.unwrap());
-        assert_eq!(detours.find_relay(PEER), None);
+    fn direct_pong_ends_a_relay_route_despite_relayed_messages_in_flight() {
+        let relay_routes = RelayRoutes(&create_worker());
+        assert!(relay_routes.handle_pong(PEER, RELAY, MonotonicTime(1)));
+        relay_routes.handle_pong(PEER, None, MonotonicTime(2));
+        relay_routes.handle_pong(PEER, RELAY, MonotonicTime(2));
+        relay_routes.record_relayed_call(PEER, RELAY.unwrap());
+        assert_eq!(relay_routes.find_relay(PEER), None);
     }
 
     #[test]
-    fn pong_for_a_ping_before_a_reboot_prevents_no_detour() {
-        let detours = Detours(&create_worker());
-        detours.handle_pong(PEER, None, MonotonicTime(1000 * NOW_US));
-        detours.handle_pong(PEER, RELAY, MonotonicTime(NOW_US));
-        assert_eq!(detours.find_relay(PEER), RELAY);
+    fn pong_for_a_ping_before_a_reboot_prevents_no_relay_route() {
+        let relay_routes = RelayRoutes(&create_worker());
+        relay_routes.handle_pong(PEER, None, MonotonicTime(1000 * NOW_US));
+        relay_routes.handle_pong(PEER, RELAY, MonotonicTime(NOW_US));
+        assert_eq!(relay_routes.find_relay(PEER), RELAY);
     }
 }

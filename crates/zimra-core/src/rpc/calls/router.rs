@@ -13,7 +13,7 @@ use zimra_orbit::Schedule;
 use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, Timestamp};
 
 use super::peers::Peers;
-use crate::wire::{Holder, Target};
+use crate::rpc::wire::{Holder, Target};
 
 /// The cache is emptied at this size.
 const MAX_ENTRY_COUNT: usize = 128 * 1024;

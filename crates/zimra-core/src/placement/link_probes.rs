@@ -17,11 +17,11 @@ use futures::future::join;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, GroupId, MonotonicTime, Priority, SatelliteId};
 
-use crate::caller::CallSender;
-use crate::calls::ATTEMPT_MARGIN;
 use crate::groups::Groups;
-use crate::scheduler::Scheduler;
-use crate::wire::{LinkCheck, PeerMessage};
+use crate::ingress::scheduler::Scheduler;
+use crate::rpc::caller::CallSender;
+use crate::rpc::calls::ATTEMPT_MARGIN;
+use crate::rpc::wire::{LinkCheck, PeerMessage};
 use crate::worker::Worker;
 
 /// Covers a check, and the heartbeat that returns its result, before the handoff.

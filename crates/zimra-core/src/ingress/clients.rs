@@ -14,15 +14,15 @@ use zimra_replication::ReadTicket;
 use zimra_service::{CallOptions, Permit, REQUEST_TIMEOUT, ReplyWindow, Service, StreamRequest};
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
-use crate::admission::{BURST_DURATION, MAX_STANDING_DELAY, Ticket};
-use crate::caller::CallSender;
 use crate::groups::Groups;
-use crate::handlers::convert_to_retry_signal;
+use crate::ingress::admission::{BURST_DURATION, MAX_STANDING_DELAY, Ticket};
+use crate::ingress::scheduler::{ClientRequest, Scheduler, Waiter};
+use crate::ingress::unconfirmed_reads::UnconfirmedReads;
 use crate::io::{ConnectionId, Outputs};
-use crate::leases::Leases;
-use crate::scheduler::{ClientRequest, Scheduler, Waiter};
-use crate::unconfirmed_reads::UnconfirmedReads;
-use crate::wire::{HolderCall, Reply, Target};
+use crate::placement::leases::Leases;
+use crate::rpc::caller::CallSender;
+use crate::rpc::handlers::convert_to_retry_signal;
+use crate::rpc::wire::{HolderCall, Reply, Target};
 use crate::worker::{TaskHandle, Worker};
 
 /// Password operations queue for a hashing thread, and a sign-up may create a cell.
@@ -156,9 +156,9 @@ impl Clients {
     }
 
     /// Answers or starts the feed loads whose tickets have a result. Returns whether there was any.
-    pub(crate) fn start_settled_reads(&mut self, outputs: &mut impl Outputs) -> bool {
+    pub(crate) fn start_decided_reads(&mut self, outputs: &mut impl Outputs) -> bool {
         let (context, mut confirmed, mut unconfirmed) = (&self.context, Vec::new(), Vec::new());
-        let is_any_settled = self.unconfirmed_reads.remove_settled(
+        let is_any_decided = self.unconfirmed_reads.remove_decided(
             &context.groups.engine.borrow(),
             |(request, _)| request.deadline <= context.worker.get_time().monotonic,
             |read, is_confirmed| {
@@ -179,7 +179,7 @@ impl Clients {
                 None => context.start_request(request, permit),
             }
         });
-        is_any_settled
+        is_any_decided
     }
 
     fn admit_request(&mut self, ticket: Ticket, request: ClientRequest) {

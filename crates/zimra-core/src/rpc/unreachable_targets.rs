@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::{Error, ErrorCode};
 use zimra_service::{Permit, RETRY_DELAY};
 
-use crate::wire::Target;
+use crate::rpc::wire::Target;
 
 /// The requests that may wait for one target. Reads leave half to writes.
 const MAX_REQUEST_COUNT: usize = 4096;

@@ -12,7 +12,7 @@ use crate::directory::{DirectoryCall, DirectoryReply, DirectoryState};
 use crate::group_state::GroupState;
 use crate::groups::Groups;
 use crate::proposals::ProposalResult;
-use crate::wire::{CallTraits, HolderCall, Reply, Target};
+use crate::rpc::wire::{CallTraits, HolderCall, Reply, Target};
 use crate::worker::{TaskTicket, Worker};
 
 pub(crate) struct Handlers {

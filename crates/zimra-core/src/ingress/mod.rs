@@ -1,0 +1,7 @@
+//! How work enters a worker: clients' requests, and the admission of all work.
+
+pub(crate) mod admission;
+pub(crate) mod clients;
+pub(crate) mod scheduler;
+pub(crate) mod slowdown;
+pub(crate) mod unconfirmed_reads;

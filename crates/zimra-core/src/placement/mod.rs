@@ -1,0 +1,7 @@
+//! The life of a group: its creation, the satellites of its replicas, and its leases.
+
+pub(crate) mod creation;
+pub(crate) mod leases;
+pub(crate) mod link_probes;
+pub(crate) mod planner;
+pub(crate) mod witnesses;

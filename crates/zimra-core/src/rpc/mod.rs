@@ -1,0 +1,11 @@
+//! Calls between workers: the messages, the caller's attempts, and the callee's execution.
+
+pub(crate) mod callee;
+pub(crate) mod caller;
+pub(crate) mod calls;
+pub(crate) mod failovers;
+pub(crate) mod handlers;
+pub(crate) mod outgoing;
+pub(crate) mod relay_routes;
+pub(crate) mod unreachable_targets;
+pub(crate) mod wire;
