@@ -43,4 +43,4 @@ pub use state_machine::{RecoveryOrder, StateMachine};
 pub use time::{MonotonicTime, Now, Timestamp};
 
 /// The version of every wire message. Peers agree on it during the TLS handshake.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;

@@ -18,11 +18,13 @@ pub enum Rules {
     V0_4,
     /// After a [`SetRules`] with this variant.
     V0_5,
+    /// After a [`SetRules`] with this variant.
+    V0_6,
 }
 
 impl Rules {
     /// The rules that a holder sets at the start of its lease.
-    pub const CURRENT: Self = Self::V0_5;
+    pub const CURRENT: Self = Self::V0_6;
 }
 
 /// Raises the [`Rules`] of a cell, and converts its state to them.
@@ -43,14 +45,29 @@ impl TypedRequest<Command, Outcome> for SetRules {
     }
 }
 
-pub(crate) fn set_rules(state: &mut CellState, SetRules(rules): SetRules, effects: &mut Effects) {
+/// Runs the migration of every version that the cell passes, in ascending order. Each runs under its
+/// own rules, so a cell that skips a release gets the state of one that did not.
+pub(crate) fn set_rules(state: &mut CellState, SetRules(target): SetRules, effects: &mut Effects) {
     crate::clock::advance_clock(state, AdvanceClock(state.clock.get_time()));
-    if rules > state.clock.get_rules() {
+    while state.clock.get_rules() < target {
+        let (rules, migrate): (_, fn(&mut CellState, &mut Effects)) = match state.clock.get_rules()
+        {
+            Rules::V0_3 => unreachable!("a running clock implies the rules of 0.4.0"),
+            Rules::V0_4 => (Rules::V0_5, migrate_to_v0_5),
+            Rules::V0_5 => (Rules::V0_6, migrate_to_v0_6),
+            Rules::V0_6 => unreachable!("no rules follow the current ones"),
+        };
         state.clock.rules = Some(rules);
-        accounts::restart_erasures(state, |_| true, effects);
-        state.messaging.inboxes.require_recounts();
-        crate::messaging::copy_feed_revisions(state);
-        accounts::track_sign_ups(state);
-        crate::recovery::complete_earlier_recovery(state);
+        migrate(state, effects);
     }
 }
+
+fn migrate_to_v0_5(state: &mut CellState, effects: &mut Effects) {
+    accounts::restart_erasures(state, |_| true, effects);
+    state.messaging.inboxes.require_recounts();
+    crate::messaging::copy_feed_revisions(state);
+    accounts::track_sign_ups(state);
+    crate::recovery::complete_earlier_recovery(state);
+}
+
+fn migrate_to_v0_6(_state: &mut CellState, _effects: &mut Effects) {}

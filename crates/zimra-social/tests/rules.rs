@@ -1,4 +1,4 @@
-//! What the rules of 0.5.0 change, each beside the behaviour of 0.4.0 that replay keeps.
+//! What each version of the rules changes, beside the earlier behaviour that replay keeps.
 
 use std::time::Duration;
 
@@ -90,4 +90,17 @@ fn upgrade_erases_the_conversations_that_a_deleted_account_had_joined() {
     execute_command(&mut state, SetRules(Rules::V0_5));
     let conversations = Vec::from_iter(state.erasures.conversations.iter().map(|(key, _)| *key));
     assert_eq!(conversations, [(index, ConversationKey::from_pair(READER, peer))]);
+}
+
+#[test]
+fn migration_runs_only_for_the_version_that_introduces_it() {
+    let conversation = ConversationKey::from_pair(READER, AccountKey { cell: CELL, index: 1 });
+    for (rules, expected) in [(Rules::V0_4, true), (Rules::V0_5, false)] {
+        let mut state = create_state(rules);
+        send_messages(&mut state, 2);
+        execute_command(&mut state, SetRules(Rules::CURRENT));
+        assert_eq!(state.clock.get_rules(), Rules::CURRENT);
+        let recounts = Vec::from_iter(state.messaging.inboxes.list_recounts(READER));
+        assert_eq!(recounts.contains(&conversation), expected);
+    }
 }

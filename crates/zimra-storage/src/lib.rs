@@ -18,4 +18,4 @@ pub use error::StorageError;
 pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent};
 
 /// The version of a satellite's directory. Each version can read the records of all earlier ones.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;

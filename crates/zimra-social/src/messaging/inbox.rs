@@ -340,7 +340,7 @@ impl Inboxes {
         }
     }
 
-    /// Makes a list by `since` return the row of `conversation` again. Only the current rules do so.
+    /// Makes a list by `since` return the row of `conversation` again. No rules before 0.5.0 do so.
     pub(super) fn mark_row_changed(
         &mut self,
         owner: AccountKey,
@@ -351,7 +351,7 @@ impl Inboxes {
         let inbox = self.inboxes.get_or_default(owner.index);
         inbox.mark_changed(row_index, inbox.log.get_last_position());
         effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
-        inbox.limit_log(owner, Rules::CURRENT, effects);
+        inbox.limit_log(owner, Rules::V0_5, effects);
     }
 
     /// Protects the row of a conversation that `owner` has opened, from those that others add.
@@ -405,12 +405,8 @@ impl Inboxes {
             ((owner.index, row.key), command.sequences.clone());
         let mut has_new_exclusion = false;
         for &next in command.live_sequences.iter().chain([&end]) {
-            has_new_exclusion |= self.exclusions.exclude_range(
-                row_id,
-                row.read_sequence,
-                start..next,
-                Rules::CURRENT,
-            );
+            has_new_exclusion |=
+                self.exclusions.exclude_range(row_id, row.read_sequence, start..next, Rules::V0_5);
             start = next.saturating_add(1);
         }
         let is_deferred = self.exclusions.deferred_recounts.contains_key(&row_id);

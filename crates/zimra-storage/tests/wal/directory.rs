@@ -42,11 +42,11 @@ fn older_format_is_raised_and_newer_format_is_refused() {
             .unwrap();
         open_directory(root.path())
     };
-    for version in [1, 2, 3, 4] {
+    for version in 1..=5 {
         open_with_format(version).unwrap();
-        assert!(fs::read_to_string(&path).unwrap().starts_with("format 5\n"));
+        assert!(fs::read_to_string(&path).unwrap().starts_with("format 6\n"));
     }
-    assert!(matches!(open_with_format(6), Err(StorageError::OtherFormat { version: 6, .. })));
+    assert!(matches!(open_with_format(7), Err(StorageError::OtherFormat { version: 7, .. })));
 }
 
 #[test]
