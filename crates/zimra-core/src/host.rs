@@ -2,6 +2,7 @@
 
 use std::cell::Ref;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -9,7 +10,7 @@ use rand::RngCore;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
     AccountKey, CellId, Error, ErrorCode, GroupId, JobPool, MonotonicTime, Now, Priority,
-    SatelliteId, WorkClass, WorkerAddress, codec,
+    SatelliteId, SlotTable, WorkClass, WorkerAddress, codec,
 };
 use zimra_service::{
     CallOptions, CellCall, CellReplica, CellReply, Host, KnownCells, Permit, WorkerCall,
@@ -192,7 +193,11 @@ impl Host for WorkerHost {
                 recovery_counts.push((cell, count));
             }
         }
-        KnownCells { replicas, recovery_counts }
+        KnownCells { replicas, recovery_counts, slot_digest: self.worker.get_slots().get_digest() }
+    }
+
+    fn get_slots(&self) -> Arc<SlotTable> {
+        self.worker.get_slots()
     }
 
     fn claim_handle(&self, handle: &str, account: AccountKey) -> HostFuture<AccountKey> {

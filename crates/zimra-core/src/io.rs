@@ -1,13 +1,15 @@
 //! What passes between a core and its driver.
 
 use std::any::Any;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use zimra_protocol::admin::{CoreRequest, LeaseEvent};
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{
-    Error, ErrorCode, GroupId, JobPool, LogOperation, Priority, SatelliteId, WorkerAddress,
+    Error, ErrorCode, GroupId, JobPool, LogOperation, Priority, SatelliteId, SlotTable,
+    WorkerAddress,
 };
 
 use crate::ingress::clients::PASSWORD_REQUEST_TIMEOUT;
@@ -42,6 +44,8 @@ pub enum Input {
     Draining(bool),
     /// Whether the disk is nearly full.
     DiskFull(bool),
+    /// The satellite's slot table, before the first turn and after each change.
+    Slots(Arc<SlotTable>),
 }
 
 /// The effects that a core asks of its driver.

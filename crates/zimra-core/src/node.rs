@@ -364,6 +364,11 @@ impl NodeCore {
                 groups.is_draining.set(is_draining);
                 self.update_replica_acceptance();
             }
+            Input::Slots(slots) => {
+                groups.engine.borrow_mut().set_slots(slots.clone());
+                self.sender.calls.borrow_mut().router.peers.slots = slots.clone();
+                worker.slots.replace(slots);
+            }
             Input::DiskFull(is_full) => {
                 groups.is_disk_full.set(is_full);
                 self.update_replica_acceptance();

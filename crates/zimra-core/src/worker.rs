@@ -15,7 +15,7 @@ use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::ServerFrame;
-use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
+use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, SlotTable, WorkerAddress};
 use zimra_replication::ReadTicket;
 use zimra_service::Permit;
 
@@ -32,6 +32,7 @@ pub(crate) struct Worker {
     pub(crate) address: WorkerAddress,
     pub(crate) cluster: Arc<ClusterConfig>,
     pub(crate) schedule: Arc<Schedule>,
+    pub(crate) slots: RefCell<Arc<SlotTable>>,
     pub(crate) timers: Timers,
     pub(crate) counters: Counters,
     pub(crate) slowdown: Cell<Slowdown>,
@@ -75,6 +76,7 @@ impl Worker {
             address,
             cluster,
             schedule,
+            slots: RefCell::default(),
             timers: Timers::default(),
             counters: Counters::default(),
             slowdown: Cell::default(),
@@ -91,6 +93,10 @@ impl Worker {
 
     pub(crate) fn get_time(&self) -> Now {
         self.timers.get_time()
+    }
+
+    pub(crate) fn get_slots(&self) -> Arc<SlotTable> {
+        self.slots.borrow().clone()
     }
 
     /// Returns the time at which the running task will be cancelled.

@@ -24,6 +24,7 @@ mod log;
 pub mod prefetch;
 mod public_ids;
 mod scheduling;
+mod slots;
 mod state_machine;
 mod time;
 
@@ -39,6 +40,7 @@ pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
 pub use public_ids::{AccountId, ConversationId, Cursor, ParseIdError, PostId, SessionId, Token};
 pub use scheduling::{JobPool, Priority, WorkClass};
+pub use slots::{Slot, SlotTable};
 pub use state_machine::{RecoveryOrder, StateMachine};
 pub use time::{MonotonicTime, Now, Timestamp};
 

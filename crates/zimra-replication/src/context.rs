@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use smallvec::SmallVec;
-use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine, Timestamp};
+use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, SlotTable, StateMachine, Timestamp};
 
 use crate::catch_up::CatchUp;
 use crate::checkpoint::{CheckpointSender, CheckpointWriter};
@@ -34,6 +34,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) is_accepting_replicas: bool,
     /// The host of each satellite, by its id. Those that are not listed share one.
     pub(crate) hosts: Arc<[u16]>,
+    pub(crate) slots: Arc<SlotTable>,
     pub(crate) arbiters: Vec<SatelliteId>,
     pub(crate) sort_witnesses: WitnessSorter,
     pub(crate) rank_candidate: CandidateRanker,
@@ -69,6 +70,7 @@ impl<M: StateMachine> Context<M> {
             catch_up: CatchUp::default(),
             is_accepting_replicas: true,
             hosts: Arc::default(),
+            slots: Arc::default(),
             arbiters: Vec::new(),
             sort_witnesses: Box::new(|_, _, _| ()),
             rank_candidate: Box::new(|_| 0),
@@ -110,6 +112,15 @@ impl<M: StateMachine> Context<M> {
 
     pub(crate) fn list_satellites(&self) -> impl Iterator<Item = SatelliteId> + use<M> {
         (0..=u16::MAX).take(self.hosts.len()).map(SatelliteId)
+    }
+
+    pub(crate) fn is_retired(&self, satellite: SatelliteId) -> bool {
+        self.slots.is_retired(satellite)
+    }
+
+    /// Counts the arbiters whose slots are not retired.
+    pub(crate) fn count_active_arbiters(&self) -> usize {
+        self.arbiters.iter().filter(|arbiter| !self.is_retired(**arbiter)).count()
     }
 
     /// Returns whether there are enough hosts for every voter of a group to have its own.

@@ -225,6 +225,8 @@ pub(crate) struct VoteResponse {
     /// The lowest term in which the responder can vote.
     pub(crate) min_term: Term,
     pub(crate) history: History,
+    /// The digest of the responder's slot table.
+    pub(crate) slot_digest: u64,
 }
 
 /// The vote of the leader of `term` for `successor` in the next term, with a grant.

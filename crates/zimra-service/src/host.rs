@@ -3,13 +3,14 @@
 use std::any::Any;
 use std::cell::Ref;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, JobPool, MonotonicTime, Now, Priority, SatelliteId, WorkClass,
-    WorkerAddress,
+    AccountKey, CellId, Error, JobPool, MonotonicTime, Now, Priority, SatelliteId, SlotTable,
+    WorkClass, WorkerAddress,
 };
 use zimra_social::{CellState, Command, Outcome};
 
@@ -111,6 +112,11 @@ pub trait Host {
 
     /// Lists this worker's replicas of cells, and the forced recoveries that it knows of.
     fn list_replicas(&self) -> KnownCells;
+
+    /// Returns this satellite's copy of the slot table, which may be stale.
+    fn get_slots(&self) -> Arc<SlotTable> {
+        Arc::default()
+    }
 
     /// Assigns a normalized `handle` to `account` unless it is taken, and returns its owner.
     fn claim_handle(

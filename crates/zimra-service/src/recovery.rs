@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, CellId, Error, GroupId, SatelliteId, WorkClass, WorkerAddress};
+use zimra_protocol::{
+    AccountKey, CellId, Error, ErrorCode, GroupId, SatelliteId, WorkClass, WorkerAddress,
+};
 use zimra_social::define_requests;
 use zimra_social::publishing::{RecountPosts, build_post_finder};
 use zimra_social::recovery::AnnounceRecovery;
@@ -36,6 +38,8 @@ pub struct KnownCells {
     pub replicas: Vec<CellReplica>,
     /// Lower bounds of the number of a cell's forced recoveries. A cell may have several.
     pub recovery_counts: Vec<(CellId, u64)>,
+    /// The digest of the slot table of the worker that replies. It is not merged.
+    pub slot_digest: u64,
 }
 
 impl KnownCells {
@@ -187,7 +191,11 @@ impl Service {
         let mut cells = KnownCells::default();
         for worker in 0..self.cluster.get_worker_layout().worker_count {
             let address = WorkerAddress { satellite, worker };
-            cells.merge(self.call_worker(address, ListReplicas, CallOptions::default()).await?);
+            let reply = self.call_worker(address, ListReplicas, CallOptions::default()).await?;
+            if !self.host.get_slots().is_confirmed_by(reply.slot_digest) {
+                return Err(ErrorCode::Unavailable.into());
+            }
+            cells.merge(reply);
         }
         Ok(cells)
     }

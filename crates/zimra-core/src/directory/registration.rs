@@ -3,6 +3,7 @@
 //! Safety argument: a claimed cell has replicas on at least two satellites. So once all satellites but
 //! one have listed their replicas, a cell without an entry does not exist. Until then the shard
 //! permits no new cell. Hosts prove nothing, because a cell's voters share them while others are down.
+//! Retired slots are skipped, provided that those which answer have the same slot table.
 //! It permits no new handle until every cell that has a reachable replica has listed its own.
 //! For a cell without an entry, it records the forced recoveries that arbiters or the operator know of.
 
@@ -41,17 +42,21 @@ impl Registration<'_> {
         }
         let mut registered_cells = BTreeSet::new();
         while self.get_state().is_some_and(|state| state.is_registration_pending()) {
-            let satellites = self.worker.schedule.get_constellation().list_satellites().collect();
+            let slots = self.worker.get_slots();
+            let has_new_slots = || self.worker.get_slots().get_digest() != slots.get_digest();
+            let satellites = self.worker.schedule.get_constellation().list_satellites();
+            let satellites = satellites.filter(|it| !slots.is_retired(*it)).collect();
             let (cells, silent) = self.fetch_replicas(satellites).await;
-            let is_complete = silent.len() <= 1;
+            let is_complete = silent.len() <= 1 && !has_new_slots();
             let is_committed =
                 self.commit_claims(cells, is_complete, &mut registered_cells).await.is_ok();
-            // The others are asked again only when a silent satellite has returned.
+            // The others are asked again only when a silent satellite has returned or is retired.
             loop {
                 let time = self.worker.get_time().monotonic + RETRY_INTERVAL;
                 self.worker.timers.sleep_until(time).await;
                 if is_complete
                     || !is_committed
+                    || has_new_slots()
                     || self.fetch_replicas(silent.clone()).await.1.len() < silent.len()
                 {
                     break;
@@ -84,7 +89,7 @@ impl Registration<'_> {
     /// `registered_cells` are those whose handles are committed.
     async fn commit_claims(
         &self,
-        KnownCells { mut replicas, recovery_counts }: KnownCells,
+        KnownCells { mut replicas, recovery_counts, .. }: KnownCells,
         is_complete: bool,
         registered_cells: &mut BTreeSet<CellId>,
     ) -> Result<(), Error> {

@@ -95,8 +95,9 @@ impl RelayRoutes<'_> {
         // Satellites with consecutive ids are neighbours, so the relay adds little delay.
         let satellites = Vec::from_iter(schedule.get_constellation().list_satellites());
         let (lower, higher) = satellites.split_at(address.satellite.0.into());
-        let relays =
-            higher.iter().chain(lower).filter(|it| !hosts.contains(&schedule.get_host(**it)));
+        let slots = self.0.get_slots();
+        let relays = (higher.iter().chain(lower))
+            .filter(|it| !hosts.contains(&schedule.get_host(**it)) && !slots.is_retired(**it));
         for relay in [None, relays.cycle().nth(path.relay_index).copied()] {
             self.send_through(relay, to, Priority::Control, &PeerMessage::Ping(*address, now));
         }

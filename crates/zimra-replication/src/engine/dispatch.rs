@@ -282,6 +282,7 @@ impl<M: StateMachine> Engine<M> {
             term: tombstone.term,
             min_term,
             history: tombstone.history.clone(),
+            slot_digest: self.context.slots.get_digest(),
         };
         let message = GroupMessage::VoteResponse { candidate: request.candidate, response };
         if let (VoteKind::Vote(term), true) = (request.kind, is_granted) {

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zimra_protocol::codec::DecodeError;
 use zimra_protocol::{
-    GroupId, LeaseNumber, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine,
+    GroupId, LeaseNumber, LogOperation, LogRecord, MonotonicTime, SatelliteId, SlotTable,
+    StateMachine,
 };
 
 use crate::checkpoint::Repair;
@@ -141,6 +142,16 @@ impl<M: StateMachine> Engine<M> {
         self.context.hosts = hosts;
     }
 
+    /// Sets the slot table. A retired satellite is suspected, and no election waits for it.
+    pub fn set_slots(&mut self, slots: Arc<SlotTable>) {
+        let previous = std::mem::replace(&mut self.context.slots, slots.clone());
+        for (satellite, slot) in slots.list_entries() {
+            if slot.is_retired != previous.is_retired(satellite) {
+                self.context.emit(Event::SuspicionChanged { satellite });
+            }
+        }
+    }
+
     /// Sets which of two candidates with equal logs yields to the other.
     pub fn set_candidate_ranker(&mut self, ranker: CandidateRanker) {
         self.context.rank_candidate = ranker;
@@ -202,11 +213,11 @@ impl<M: StateMachine> Engine<M> {
         }
     }
 
-    /// Returns whether `satellite` fails to answer heartbeats, has a stalled disk or declines
-    /// replicas. It is false for satellites that this engine has no reason to contact. The result
+    /// Returns whether `satellite` is retired, fails to answer heartbeats, has a stalled disk or declines
+    /// replicas. It is false for other satellites that this engine has no reason to contact. The result
     /// changes only together with an [`Event::SuspicionChanged`].
     pub fn is_suspected(&self, satellite: SatelliteId) -> bool {
-        self.context.peers.is_suspected(satellite)
+        self.context.peers.is_suspected(satellite) || self.context.is_retired(satellite)
     }
 
     /// Lists the hosts on which several satellites are suspected, and none answers that it accepts
@@ -214,7 +225,8 @@ impl<M: StateMachine> Engine<M> {
     pub fn list_suspected_hosts(&self) -> Vec<usize> {
         let get_host = |satellite: SatelliteId| self.context.hosts.get(usize::from(satellite.0));
         let peers = &self.context.peers;
-        let suspected_peers = peers.iter().filter(|(_, peer)| peer.is_suspected());
+        let suspected_peers =
+            peers.iter().filter(|(id, peer)| peer.is_suspected() && !self.context.is_retired(**id));
         let mut counts = BTreeMap::<u16, usize>::new();
         for host in suspected_peers.filter_map(|(&satellite, _)| get_host(satellite)) {
             *counts.entry(*host).or_default() += 1;

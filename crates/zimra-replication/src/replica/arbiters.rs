@@ -50,7 +50,8 @@ impl TermAnnouncement {
     /// Returns whether a majority of the arbiters has synced the term, or has had the time to. A
     /// forced recovery must also be possible when most of them are lost.
     pub(super) fn is_finished<M: StateMachine>(&self, context: &Context<M>) -> bool {
-        2 * self.unacknowledged.len() < context.arbiters.len()
+        let awaited = self.unacknowledged.iter().filter(|arbiter| !context.is_retired(**arbiter));
+        2 * awaited.count() < context.count_active_arbiters()
             || self.started_at + context.config.election_timeout <= context.now
     }
 }

@@ -1,10 +1,10 @@
 //! Counts the responses of one round of an election.
 
-use zimra_protocol::SatelliteId;
+use zimra_protocol::{SatelliteId, SlotTable};
 
 use crate::log::{Log, Position, Term};
 use crate::membership::{Member, Membership};
-use crate::message::VoteResponse;
+use crate::message::{VoteKind, VoteResponse};
 use crate::tombstones::History;
 
 pub(super) enum ElectionResult {
@@ -26,6 +26,22 @@ impl Ballot {
     pub(super) fn record_response(&mut self, from: SatelliteId, response: VoteResponse) {
         self.responses.retain(|(satellite, _)| *satellite != from);
         self.responses.push((from, response));
+    }
+
+    /// Records for each retired satellite of the membership what an empty disk would answer.
+    pub(super) fn record_retired_voters(&mut self, log: &Log, slots: &SlotTable, kind: VoteKind) {
+        for voter in log.get_membership().iter().filter(|it| slots.is_retired(it.satellite)) {
+            let response = VoteResponse {
+                kind,
+                is_granted: true,
+                replica: None,
+                term: 0,
+                min_term: 1,
+                history: History::Unknown,
+                slot_digest: slots.get_digest(),
+            };
+            self.record_response(voter.satellite, response);
+        }
     }
 
     pub(super) fn record_witness_term(&mut self, term: Term) {

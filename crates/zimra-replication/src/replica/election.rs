@@ -12,6 +12,7 @@
 //!   responding replicas the voters. Every surviving old voter is among them, so old and new
 //!   quorums intersect.
 //!   The candidate first asks other satellites for a newer membership: `witnesses.rs`.
+//!   A retired satellite counts as one that grants from an empty disk.
 //!
 //! A voter's vote waits for no sync, so that a slow disk does not prolong a failover. A voter never
 //! forgets it, and its disk is at most `MAX_UNSYNCED_TERM_COUNT` terms behind. Whatever replaces it
@@ -132,7 +133,12 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    fn build_vote_response(&self, kind: VoteKind, is_granted: bool) -> VoteResponse {
+    fn build_vote_response(
+        &self,
+        context: &Context<M>,
+        kind: VoteKind,
+        is_granted: bool,
+    ) -> VoteResponse {
         // A replica on an empty disk can learn the current term, which must not vouch for that disk.
         let is_initial = self.state.is_some() && self.log.get_last().index == 0;
         VoteResponse {
@@ -142,6 +148,7 @@ impl<M: StateMachine> Replica<M> {
             term: if is_initial { 0 } else { self.term },
             min_term: self.get_min_vote_term(),
             history: self.get_history(),
+            slot_digest: context.slots.get_digest(),
         }
     }
 
@@ -203,10 +210,11 @@ impl<M: StateMachine> Replica<M> {
     }
 
     fn request_pre_votes(&mut self, context: &mut Context<M>) {
-        let own_response = self.build_vote_response(VoteKind::PreVote, true);
+        let own_response = self.build_vote_response(context, VoteKind::PreVote, true);
         let RoleState::Leaderless(election) = &mut self.role else { return };
         election.is_campaigning = true;
         election.pre_votes.record_response(self.member.satellite, own_response);
+        election.pre_votes.record_retired_voters(&self.log, &context.slots, VoteKind::PreVote);
         let kind = if election.force_at.is_some() { VoteKind::Forced } else { VoteKind::PreVote };
         let mut recipients = self.log.get_membership().list_satellites();
         if let History::Committed { position, satellites } = &election.newest_history
@@ -351,7 +359,7 @@ impl<M: StateMachine> Replica<M> {
             }
             _ => self.storage.term_batch_number,
         };
-        let response = self.build_vote_response(request.kind, is_granted);
+        let response = self.build_vote_response(context, request.kind, is_granted);
         let message = GroupMessage::VoteResponse { candidate: request.candidate, response };
         self.send_after_sync(context, batch_number, from, message);
     }
@@ -427,7 +435,9 @@ impl<M: StateMachine> Replica<M> {
 
         if !matches!(response.kind, VoteKind::Vote(_)) {
             let may_proceed = election.is_campaigning && response.is_granted;
-            if let Some(witnesses) = &mut election.witnesses {
+            if let Some(witnesses) = &mut election.witnesses
+                && context.slots.is_confirmed_by(response.slot_digest)
+            {
                 witnesses.record_answer(from);
             }
             if self.log.get_membership().contains_satellite(from) {
@@ -500,7 +510,11 @@ impl<M: StateMachine> Replica<M> {
         let kind = VoteKind::Vote(term);
         let [pre_votes, votes] = [VoteKind::PreVote, kind].map(|kind| {
             let mut ballot = Ballot::default();
-            ballot.record_response(self.member.satellite, self.build_vote_response(kind, true));
+            ballot.record_response(
+                self.member.satellite,
+                self.build_vote_response(context, kind, true),
+            );
+            ballot.record_retired_voters(&self.log, &context.slots, kind);
             ballot
         });
         if let RoleState::Leaderless(election) = &mut self.role {

@@ -13,6 +13,9 @@
 //! recovery on good disks asks too, but only where the group would be running, and for a limited time.
 //! If no voter has survived, the operator may have stopped them all for a forced recovery. The
 //! candidate then waits for half of the arbiters, a majority of which would have its term.
+//!
+//! Retired slots are not asked, because their disks are gone. A new satellite may have taken such a
+//! slot and the group, so a witness counts only if it has the candidate's slot table.
 
 use std::collections::BTreeSet;
 
@@ -40,6 +43,7 @@ pub(super) struct Witnesses {
     quorum: WitnessQuorum,
     unanswered: BTreeSet<SatelliteId>,
     started_at: MonotonicTime,
+    slot_digest: u64,
 }
 
 impl Witnesses {
@@ -56,15 +60,21 @@ impl Witnesses {
             _ => (membership.list_satellites(), MAX_WITNESS_COUNT),
         };
         let mut satellites = Vec::from_iter(context.list_satellites());
-        satellites.retain(|&satellite| !membership.contains_satellite(satellite));
+        let is_witness =
+            |it: &SatelliteId| !membership.contains_satellite(*it) && !context.is_retired(*it);
+        satellites.retain(is_witness);
         (context.sort_witnesses)(group, &members, &mut satellites);
         satellites.truncate(count);
         if quorum >= WitnessQuorum::HalfOfArbiters {
-            satellites
-                .extend(context.arbiters.iter().filter(|it| !membership.contains_satellite(**it)));
+            satellites.extend(context.arbiters.iter().copied().filter(is_witness));
         }
         let unanswered = satellites.into_iter().collect();
-        Self { quorum, unanswered, started_at: context.now }
+        Self {
+            quorum,
+            unanswered,
+            started_at: context.now,
+            slot_digest: context.slots.get_digest(),
+        }
     }
 
     pub(super) fn record_answer(&mut self, from: SatelliteId) {
@@ -79,9 +89,10 @@ impl Witnesses {
         self.quorum >= quorum
     }
 
-    /// Returns whether the group may have moved since the first answers.
+    /// Returns whether the group may have moved, or the slot table has changed, since the first answers.
     pub(super) fn is_expired<M: StateMachine>(&self, context: &Context<M>) -> bool {
         self.started_at + context.config.orphan_timeout <= context.now
+            || self.slot_digest != context.slots.get_digest()
     }
 
     pub(super) fn has_enough_answers<M: StateMachine>(
@@ -96,7 +107,7 @@ impl Witnesses {
             WitnessQuorum::Scheduled => has_timed_out,
             WitnessQuorum::HalfOfArbiters => {
                 let silent = context.arbiters.iter().filter(|it| self.unanswered.contains(it));
-                has_timed_out && 2 * silent.count() <= context.arbiters.len()
+                has_timed_out && 2 * silent.count() <= context.count_active_arbiters()
             }
             WitnessQuorum::AllButOne => {
                 hosts.all(|host| host == first_host && context.has_three_hosts())

@@ -10,6 +10,7 @@ mod harness;
 mod model;
 mod random;
 mod restart;
+mod retired_slots;
 mod steady_state;
 mod superseded;
 mod time_limits;

@@ -8,7 +8,7 @@ use crate::{Config, Role};
 
 /// Returns a group that has moved from nodes 0 to 2 to nodes 3 to 5 while `stop_node` kept node 0
 /// from noticing, and the length of each first disk before that.
-fn start_with_missed_retirement(
+pub(super) fn start_with_missed_retirement(
     hosts: [u16; 7],
     stop_node: fn(&mut Cluster, usize),
 ) -> (Cluster, [usize; 3]) {

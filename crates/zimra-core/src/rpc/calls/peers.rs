@@ -1,9 +1,10 @@
 //! [`Peers`]: what the frames and replies of other satellites show about their health.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zimra_protocol::{MonotonicTime, SatelliteId};
+use zimra_protocol::{MonotonicTime, SatelliteId, SlotTable};
 
 /// How long a satellite that did not answer is tried last, unless it replies or returns a later
 /// attempt. Other frames also come from one that receives nothing.
@@ -26,12 +27,14 @@ struct Peer {
 #[derive(Default)]
 pub(crate) struct Peers {
     by_satellite: FxHashMap<SatelliteId, Peer>,
+    pub(crate) slots: Arc<SlotTable>,
 }
 
 impl Peers {
-    /// Returns false for a while after a timeout, unless `satellite` has replied since.
+    /// Returns false if `satellite` is retired, and for a while after a timeout unless it has replied since.
     pub(crate) fn is_responsive(&self, now: MonotonicTime, satellite: SatelliteId) -> bool {
         self.by_satellite.get(&satellite).is_none_or(|peer| peer.unresponsive_until <= now)
+            && !self.slots.is_retired(satellite)
     }
 
     /// Returns whether a holder would place a replica on `satellite`, as far as is known here.
