@@ -202,4 +202,11 @@ mod tests {
         assert!(!has_log_entries(&Record::Term(1).encode()));
         assert!(!has_log_entries(&Record::CheckpointChunk(entries.encode()).encode()));
     }
+
+    #[test]
+    fn records_match_their_golden_file() {
+        zimra_golden::Golden::default()
+            .add_type::<Record>("record")
+            .assert_file("golden/records.txt");
+    }
 }

@@ -27,6 +27,10 @@ pub(crate) trait Section {
 
     /// Consumes one entry from the start of `input`.
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError>;
+
+    /// Adds the type of the entries under `name`.
+    #[cfg(test)]
+    fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str);
 }
 
 /// A section, or a struct of sections. See [`checkpoint_fields`].
@@ -34,6 +38,10 @@ pub(crate) trait Checkpoint {
     fn collect_encoders(&self, encoders: &mut Vec<Encoder>);
 
     fn collect_sections<'a>(&'a mut self, sections: &mut Vec<&'a mut dyn Section>);
+
+    /// Appends each section with the path of its field, which starts with `path`.
+    #[cfg(test)]
+    fn collect_paths<'a>(&'a self, path: String, sections: &mut Vec<(String, &'a dyn Section)>);
 }
 
 impl<T: Section> Checkpoint for T {
@@ -43,6 +51,11 @@ impl<T: Section> Checkpoint for T {
 
     fn collect_sections<'a>(&'a mut self, sections: &mut Vec<&'a mut dyn Section>) {
         sections.push(self);
+    }
+
+    #[cfg(test)]
+    fn collect_paths<'a>(&'a self, path: String, sections: &mut Vec<(String, &'a dyn Section)>) {
+        sections.push((path, self));
     }
 }
 
@@ -60,6 +73,19 @@ macro_rules! checkpoint_fields {
             ) {
                 $($crate::checkpoint::Checkpoint::collect_sections(
                     &mut self.$($field).+,
+                    sections,
+                );)+
+            }
+
+            #[cfg(test)]
+            fn collect_paths<'a>(
+                &'a self,
+                path: String,
+                sections: &mut Vec<(String, &'a dyn $crate::checkpoint::Section)>,
+            ) {
+                $($crate::checkpoint::Checkpoint::collect_paths(
+                    &self.$($field).+,
+                    path.clone() + concat!($(".", stringify!($field)),+),
                     sections,
                 );)+
             }
@@ -81,6 +107,11 @@ impl<T: Copy + Serialize + DeserializeOwned + Send + 'static> Section for Option
         *self = Some(codec::decode_next(input)?);
         Ok(())
     }
+
+    #[cfg(test)]
+    fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str) {
+        golden.add_type::<T>(name);
+    }
 }
 
 /// A counter that starts at 0.
@@ -92,6 +123,11 @@ impl Section for u64 {
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
         *self = codec::decode_next(input)?;
         Ok(())
+    }
+
+    #[cfg(test)]
+    fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str) {
+        golden.add_type::<Self>(name);
     }
 }
 

@@ -14,6 +14,8 @@ mod clock;
 mod command;
 #[cfg(feature = "defects")]
 pub mod defects;
+#[cfg(test)]
+mod golden_tests;
 mod keyed_write;
 pub mod messaging;
 pub mod outbox;

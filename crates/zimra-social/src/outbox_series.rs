@@ -26,7 +26,7 @@ const CHUNK_TOPIC_COUNT: usize = 256;
 const MAX_NEW_CHUNKS: usize = 16;
 
 /// The number of a topic, its version and its time of deferral.
-type DeferredTopic = (u64, (u64, Timestamp));
+pub(crate) type DeferredTopic = (u64, (u64, Timestamp));
 
 /// Names consecutive topics of a series that have moved to one record.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

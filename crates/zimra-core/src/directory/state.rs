@@ -245,4 +245,11 @@ mod tests {
         checkpoint.for_each(|chunk| copy.load_chunk(&chunk).unwrap());
         assert_eq!(copy.entries, expected);
     }
+
+    #[test]
+    fn claims_match_their_golden_file() {
+        zimra_golden::Golden::default()
+            .add_type::<(DirectoryKey, DirectoryEntry)>("claim")
+            .assert_file("golden/directory.txt");
+    }
 }

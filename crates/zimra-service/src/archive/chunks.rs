@@ -16,7 +16,7 @@ use super::layout::{Entry, decode_value, encode_entry};
 const WINDOW_RECORD_COUNT: u64 = 16;
 
 #[derive(Serialize, Deserialize)]
-struct Chunk<Records = Vec<Record>> {
+pub(super) struct Chunk<Records = Vec<Record>> {
     /// After a forced recovery, a cell archives some numbers again. The newest chunk wins.
     version: u64,
     first_sequence: u64,

@@ -97,3 +97,47 @@ fn compute_checksum(key: &[u8], encoding: &[u8]) -> [u8; 4] {
     hasher.update(encoding);
     hasher.finalize().to_le_bytes()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use zimra_social::streams::Manifest;
+
+    use super::super::chunks::Chunk;
+    use super::*;
+
+    #[test]
+    fn values_match_their_golden_file() {
+        zimra_golden::Golden::default()
+            .add_type::<Manifest>("manifest")
+            .add_type::<BTreeMap<RecordId, u64>>("early_erasures")
+            .add_type::<Chunk>("chunk")
+            .add_type::<Vec<(KeyHash, u64)>>("timely_keys")
+            .assert_file("golden/archive.txt");
+    }
+
+    #[test]
+    fn keys_and_checksum_have_their_documented_bytes() {
+        let partition = PartitionId { cell: CellId(2), number: 3 };
+        let stream = StreamId { owner: 4, discriminator: 5 };
+        let to_digits =
+            |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("{it:02x}")));
+        for (key, kind, suffix) in [
+            (partition.build_version_key(), b'v', String::new()),
+            (partition.build_manifest_key(6), b'm', format!("{:016x}", 6)),
+            (partition.build_erasure_key(), b'e', String::new()),
+            (
+                partition.build_chunk_key((stream, 6)),
+                b'r',
+                format!("{:08x}{:016x}{:016x}", 4, 5, 6),
+            ),
+            (partition.build_period_key(6, 7), b't', format!("{:016x}{:016x}", 6, 7)),
+            (partition.build_index_key(&KeyHash::new([8; 16])), b'k', "08".repeat(16)),
+        ] {
+            assert_eq!(to_digits(&key), format!("01{kind:02x}0000000200000003{suffix}"));
+        }
+        // The CRC-32 of "123456789" is 0xcbf43926.
+        assert_eq!(to_digits(&encode_entry(b"12345678".to_vec(), &b'9').1), "392639f4cb");
+    }
+}

@@ -98,6 +98,12 @@ where
     fn collect_sections<'a>(&'a mut self, sections: &mut Vec<&'a mut dyn Section>) {
         sections.extend([&mut self.watermarks as &mut dyn Section, &mut self.later_numbers]);
     }
+
+    #[cfg(test)]
+    fn collect_paths<'a>(&'a self, path: String, sections: &mut Vec<(String, &'a dyn Section)>) {
+        self.watermarks.collect_paths(format!("{path}.watermarks"), sections);
+        self.later_numbers.collect_paths(format!("{path}.later_numbers"), sections);
+    }
 }
 
 impl<K: Ord + Copy> AppliedDeletions<K> {

@@ -63,6 +63,8 @@ pub(crate) use peer_names::{
 };
 pub use pending::PendingRecords;
 pub(crate) use pending::settle_records;
+#[cfg(test)]
+pub(crate) use previews::Fields as PreviewFields;
 pub use previews::{
     LatePreview, Preview, Previews, Summary, find_record, find_summary, is_copy_current,
 };

@@ -34,7 +34,7 @@ const MAX_EVICTION_COUNT: usize = 128;
 
 /// The content of a [`Preview`].
 #[derive(Serialize, Deserialize)]
-struct Fields<'a, R> {
+pub(crate) struct Fields<'a, R> {
     /// The record reflects this many deletions, and no tombstone of a later one.
     progress: Progress,
     /// The record `progress.last_sequence`, unless it is long or was not at hand.

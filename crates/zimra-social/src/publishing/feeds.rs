@@ -163,6 +163,11 @@ impl Section for Feeds {
         self.insert_feed(self.feeds.get_next_index(), codec::decode_next(input)?);
         Ok(())
     }
+
+    #[cfg(test)]
+    fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str) {
+        self.feeds.add_entry_type(golden, name);
+    }
 }
 
 fn deliver_heads(state: &mut CellState, deliveries: &[(Follower, AccountKey, &AuthorHead)]) {

@@ -33,6 +33,8 @@ pub use record::{Body, Record, RecordRef};
 pub use reply_lists::{EvictReplyLists, RestoreReplyList, build_header_record};
 pub(crate) use results::ResultLookup;
 pub use results::{ResultKind, ResultQuery, WriteResult};
+#[cfg(test)]
+pub(crate) use tail::EvictedHeader;
 
 use crate::table::FlatTable;
 use crate::{CellClock, Gaps, Rules, Table};

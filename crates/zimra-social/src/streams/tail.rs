@@ -31,7 +31,7 @@ impl Header {
 
 /// The header of a reply list whose records are all archived.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct EvictedHeader {
+pub(crate) struct EvictedHeader {
     pub(super) record_count: u32,
     pub(super) watermarks: Watermarks,
 }

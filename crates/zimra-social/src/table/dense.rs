@@ -215,4 +215,9 @@ where
         self.push(codec::decode_next(input)?);
         Ok(())
     }
+
+    #[cfg(test)]
+    fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str) {
+        golden.add_type::<V>(name);
+    }
 }

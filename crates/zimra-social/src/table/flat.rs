@@ -97,4 +97,9 @@ where
         self.push(key, value);
         Ok(())
     }
+
+    #[cfg(test)]
+    fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str) {
+        golden.add_type::<(K, V)>(name);
+    }
 }

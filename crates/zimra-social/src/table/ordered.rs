@@ -341,4 +341,9 @@ where
         self.insert(key, value);
         Ok(())
     }
+
+    #[cfg(test)]
+    fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str) {
+        golden.add_type::<(K, V)>(name);
+    }
 }

@@ -255,3 +255,15 @@ fn insert_batch(tree: &AnyTree, batch: &JournalBatch) {
         tree.insert(key.as_slice(), value.as_slice(), batch.number);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn journal_batch_matches_its_golden_file() {
+        zimra_golden::Golden::default()
+            .add_type::<JournalBatch>("batch")
+            .assert_file("golden/archive_journal.txt");
+    }
+}

@@ -131,3 +131,15 @@ impl Retention {
         index
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_match_their_golden_file() {
+        zimra_golden::Golden::default()
+            .add_type::<Vec<Entry>>("batch")
+            .assert_file("golden/wal.txt");
+    }
+}
