@@ -310,6 +310,7 @@ impl<M: StateMachine> Replica<M> {
         let other_copies = leader.followers.iter().filter(|progress| progress.match_index >= index);
         self.stored_on =
             own_copy.into_iter().chain(other_copies.map(|it| it.satellite)).take(3).collect();
+        self.assert_two_copies(index);
         context.catch_up.entry_count += index - self.commit.index;
         self.clear_minority_suffix(context);
         self.commit_through(context, index);

@@ -7,6 +7,7 @@ mod election;
 mod follower;
 mod install;
 mod interim_voter;
+mod invariants;
 mod leader;
 mod minority_suffix;
 mod placement;
@@ -29,6 +30,7 @@ pub(crate) use self::arbiters::select_arbiters;
 use self::confirmation::TransferredLease;
 use self::election::Election;
 use self::install::Installation;
+use self::invariants::Watermarks;
 use self::leader::Leader;
 use self::storage::Storage;
 use crate::context::Context;
@@ -97,6 +99,7 @@ pub(crate) struct Replica<M> {
     fixed_satellites: Option<[SatelliteId; 3]>,
     /// Set when the engine should replace this replica by a tombstone with this history.
     removal: Option<History>,
+    watermarks: Watermarks,
     /// The engine's timer for this replica.
     pub(crate) deadline: Option<MonotonicTime>,
     /// Whether the engine will advance this replica in the current turn.
@@ -129,6 +132,7 @@ impl<M: StateMachine> Replica<M> {
             last_committed_proposal: None,
             fixed_satellites: None,
             removal: None,
+            watermarks: Watermarks::default(),
             deadline: None,
             is_dirty: false,
         }
@@ -310,6 +314,7 @@ impl<M: StateMachine> Replica<M> {
             self.proposals.front().map(|proposal| proposal.expires_at),
         ];
         self.schedule_checkpoint(context);
+        self.assert_invariants();
         deadlines.into_iter().flatten().min()
     }
 
