@@ -12,7 +12,7 @@ use zimra_protocol::admin::{AdminRequest, Fault};
 use zimra_protocol::{CellId, ErrorCode, SatelliteId};
 
 use crate::AdminClient;
-use crate::launcher::{self, DiskDamage, ProcessCommand};
+use crate::launcher::{self, CpuLimit, DiskDamage, ProcessCommand};
 
 const INJECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -91,6 +91,35 @@ pub enum FaultKind {
         #[arg(long, default_value_t = 50, allow_negative_numbers = true)]
         offset_ms: i64,
     },
+    /// Stop the process for a part of every 100 ms, as a hypervisor's steal time does
+    CpuThrottle {
+        /// The part in which the process is stopped
+        #[arg(long, default_value_t = 85)]
+        stopped_percent: u8,
+        /// Throttle every satellite of the target's host
+        #[arg(long)]
+        #[serde(default)]
+        whole_host: bool,
+    },
+    /// Confine all satellites of every host to a part of its cores
+    CpuShortage {
+        /// The part of the cores that remains; at least one core does
+        #[arg(long, default_value_t = 25)]
+        core_percent: u8,
+    },
+}
+
+impl FaultKind {
+    /// Fails if a parameter is out of its range.
+    pub fn validate(self) -> Result<()> {
+        let (name, percent) = match self {
+            Self::CpuThrottle { stopped_percent, .. } => ("stopped_percent", stopped_percent),
+            Self::CpuShortage { core_percent } => ("core_percent", core_percent),
+            _ => return Ok(()),
+        };
+        ensure!((1..100).contains(&percent), "`{name}` must be from 1 to 99, but is {percent}");
+        Ok(())
+    }
 }
 
 /// The part of a satellite's disk on which syncs or reads fail.
@@ -161,6 +190,7 @@ impl AdminClient {
             config.constellation.contains(satellite),
             "satellite {satellite} does not exist: ids are below {satellite_count}"
         );
+        kind.validate()?;
         let injection = Injection { client: self, satellite, duration };
         match kind {
             FaultKind::Kill => injection.kill_process(None).await,
@@ -199,6 +229,10 @@ impl AdminClient {
             FaultKind::ClockOffset { offset_ms } => {
                 injection.send_fault(Fault::ClockOffset { offset_ms }).await
             }
+            FaultKind::CpuThrottle { stopped_percent, whole_host } => {
+                injection.limit_cpu(CpuLimit::Throttle { stopped_percent }, whole_host).await
+            }
+            FaultKind::CpuShortage { core_percent } => injection.confine_hosts(core_percent).await,
         }
     }
 }
@@ -214,6 +248,22 @@ impl Injection<'_> {
     async fn kill_process(&self, damage: Option<DiskDamage>) -> Result<()> {
         self.control_process(ProcessCommand::Kill { downtime: self.duration, damage }).await?;
         self.announce_outage(Fault::RouterDown(self.satellite)).await
+    }
+
+    async fn limit_cpu(&self, limit: CpuLimit, is_host_wide: bool) -> Result<()> {
+        let duration = self.duration;
+        self.control_process(ProcessCommand::LimitCpu { limit, duration, is_host_wide }).await
+    }
+
+    async fn confine_hosts(&self, core_percent: u8) -> Result<()> {
+        let cluster = &self.client.cluster;
+        let satellites = (0..cluster.config.hosts.len())
+            .filter_map(|host| cluster.list_host_satellites(host).first().copied());
+        let confine_host = async |satellite| {
+            let injection = Injection { satellite, ..*self };
+            injection.limit_cpu(CpuLimit::Confinement { core_percent }, true).await
+        };
+        futures::future::try_join_all(satellites.map(confine_host)).await.map(drop)
     }
 
     async fn send_fatal_fault(&self, fault: Fault) -> Result<()> {

@@ -53,6 +53,12 @@ impl PlannedFault {
         )
     }
 
+    /// Returns whether latency targets and errors are excused around the fault. A lack of CPU time
+    /// is judged like any other load, by the scenario's phases.
+    pub(crate) fn is_disturbance(&self) -> bool {
+        !matches!(self.kind, FaultKind::CpuThrottle { .. } | FaultKind::CpuShortage { .. })
+    }
+
     /// Returns whether the fault takes a voter out of its groups.
     fn is_outage(&self) -> bool {
         use FaultKind::{Cutoff, FullDisk, Pause};

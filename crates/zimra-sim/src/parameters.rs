@@ -87,6 +87,8 @@ impl Parameters {
         let is_overlapping = fault_mode == FaultMode::Overlapping;
         let mut fault_kinds = FaultKind::VARIANTS.to_vec();
         fault_kinds.retain(|kind| is_overlapping || *kind != FaultKind::ClusterStop);
+        // It accompanies `CpuShortage`. A draw of its own would change every directed test's seed.
+        fault_kinds.retain(|kind| *kind != FaultKind::CpuThrottle);
         let locations = COORDINATES.map(|(latitude, longitude)| {
             Location::new(latitude, longitude).expect("COORDINATES are in range")
         });
@@ -102,7 +104,7 @@ impl Parameters {
             },
             network: if is_overlapping { draw_network(random) } else { NetworkQuality::default() },
             fault_mode,
-            fault_kinds: random.choose_subset(&fault_kinds, random.choose_item(&[0.1, 0.3, 1.0])),
+            fault_kinds: draw_fault_kinds(random, &fault_kinds),
             fault_steps: Step::VARIANTS.to_vec(),
             // Shorter than the election timeout, close to it, and one or several tenures.
             fault_durations_ms: vec![
@@ -125,6 +127,12 @@ impl Parameters {
             max_event_count: 3_000_000,
         }
     }
+}
+
+fn draw_fault_kinds(random: &Random, candidates: &[FaultKind]) -> Vec<FaultKind> {
+    let mut kinds = random.choose_subset(candidates, random.choose_item(&[0.1, 0.3, 1.0]));
+    kinds.extend(kinds.contains(&FaultKind::CpuShortage).then_some(FaultKind::CpuThrottle));
+    kinds
 }
 
 fn draw_config(random: &Random) -> ClusterConfig {

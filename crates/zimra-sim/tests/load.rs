@@ -57,6 +57,17 @@ fn pause_of_every_process_leaves_no_overload() {
 }
 
 #[test]
+fn host_that_loses_most_of_its_cores_holds_no_election_and_recovers() {
+    assert_seed_passes(LoadScenario::CpuShortage, 1);
+}
+
+#[test]
+#[should_panic(expected = "in seconds 11..23")]
+fn starved_owner_gives_its_load_to_other_satellites() {
+    assert_seed_passes(LoadScenario::CpuThrottle, 1);
+}
+
+#[test]
 fn load_that_exceeds_the_capacity_fails_and_replays_exactly() {
     let options = LoadOptions {
         utilization: Some(200),

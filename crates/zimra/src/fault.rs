@@ -43,6 +43,7 @@ impl Arguments {
     pub(crate) async fn run(self) -> Result<()> {
         let admin = self.cluster.create_admin_client()?;
         let cell = self.cell.find_cell(admin.get_cluster())?;
+        let is_cluster_wide = matches!(self.kind, FaultKind::CpuShortage { .. });
         let target = match (cell, self.successor, self.satellite, self.random) {
             (Some(cell), false, None, false) => FaultTarget::Owner(cell),
             (Some(cell), true, None, false) => FaultTarget::Successor(cell),
@@ -50,6 +51,7 @@ impl Arguments {
             (None, false, None, true) => FaultTarget::Satellite(
                 *admin.list_satellites().choose(&mut rand::rng()).expect("satellites exist"),
             ),
+            (None, false, None, false) if is_cluster_wide => FaultTarget::Satellite(SatelliteId(0)),
             _ => bail!(
                 "pass one target: --satellite ID, --random, or a cell (--at LAT,LON or \
                  --cell INDEX), optionally with --successor"
@@ -67,7 +69,11 @@ impl Arguments {
         sleep_until(injection_time).await;
         let duration = Duration::from_millis(self.duration_ms.into());
         admin.inject_fault(satellite, self.kind, duration).await?;
-        println!("Injected {:?} into satellite {satellite} for {duration:?}.", self.kind);
+        let scope = match is_cluster_wide {
+            true => "all satellites".to_owned(),
+            false => format!("satellite {satellite}"),
+        };
+        println!("Injected {:?} into {scope} for {duration:?}.", self.kind);
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -187,7 +188,11 @@ async fn execute_request(request: Request, handles: &Handles, allows_faults: boo
     if let Some((satellite, command)) = request {
         ensure!(allows_faults, "the cluster was started without emulation");
         let handle = handles.get(&satellite).context("the satellite belongs to another host")?;
-        handle.execute_command(command).await?;
+        if let ProcessCommand::LimitCpu { is_host_wide: true, .. } = command {
+            try_join_all(handles.values().map(|handle| handle.execute_command(command))).await?;
+        } else {
+            handle.execute_command(command).await?;
+        }
     }
     Ok(handles.iter().filter_map(|(id, handle)| Some((*id, handle.get_pid()?))).collect())
 }

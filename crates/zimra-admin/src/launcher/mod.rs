@@ -5,6 +5,7 @@
 //! Satellites are stopped with SIGKILL too, since everything acknowledged is already synced.
 
 mod control;
+mod cpu_limit;
 mod disk;
 mod preflight;
 mod supervisor;
@@ -23,6 +24,7 @@ use tokio::time;
 use self::control::ControlSocket;
 pub(crate) use self::control::control_process;
 pub use self::control::list_pids;
+pub(crate) use self::cpu_limit::CpuLimit;
 pub(crate) use self::disk::DiskDamage;
 pub use self::preflight::raise_descriptor_limit;
 pub(crate) use self::supervisor::ProcessCommand;

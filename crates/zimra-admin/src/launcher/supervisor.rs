@@ -15,6 +15,7 @@ use tokio::time::{self, Instant};
 use zimra_config::DataDirectory;
 use zimra_protocol::SatelliteId;
 
+use super::cpu_limit::{ActiveLimit, CpuLimit};
 use super::disk::{self, DiskDamage};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
@@ -32,6 +33,8 @@ pub(crate) enum ProcessCommand {
     ExpectExit { downtime: Duration },
     /// Copies the disk, for a later [`DiskDamage::RollBack`].
     SaveDisk,
+    /// Replaces any earlier limit, on every process of the launcher if `is_host_wide`.
+    LimitCpu { limit: CpuLimit, duration: Duration, is_host_wide: bool },
 }
 
 type QueuedCommand = (ProcessCommand, oneshot::Sender<Result<()>>);
@@ -66,6 +69,7 @@ pub(super) struct Supervisor {
     started_at: Instant,
     backoff: Duration,
     expected_downtime: Option<Duration>,
+    cpu_limit: Option<ActiveLimit>,
 }
 
 impl Supervisor {
@@ -96,6 +100,7 @@ impl Supervisor {
             started_at: Instant::now(),
             backoff: MIN_BACKOFF,
             expected_downtime: None,
+            cpu_limit: None,
         };
         (supervisor, SupervisorHandle { commands: command_sender, pid: pid_receiver })
     }
@@ -103,6 +108,7 @@ impl Supervisor {
     pub(super) async fn run(mut self) {
         loop {
             let resume_at = self.resume_at.unwrap_or(self.started_at);
+            let step_at = self.cpu_limit.as_ref().map_or(self.started_at, |it| it.next_step_at);
             tokio::select! {
                 biased;
                 Some(status) = wait_for_exit(&mut self.child) => self.handle_exit(status),
@@ -111,6 +117,7 @@ impl Supervisor {
                     let _ = result_sender.send(self.execute_command(command).await);
                 }
                 () = time::sleep_until(resume_at), if self.resume_at.is_some() => self.resume_process(),
+                () = time::sleep_until(step_at), if self.cpu_limit.is_some() => self.advance_cpu_limit(),
             }
         }
         if let Err(error) = self.kill_process().await {
@@ -121,13 +128,25 @@ impl Supervisor {
     fn resume_process(&mut self) {
         self.resume_at = None;
         if self.child.is_some() {
-            return self.send_signal(Signal::CONT);
+            return self.apply_run_state();
         }
         self.started_at = Instant::now();
         match self.command_line.spawn() {
             Ok(child) => self.set_child(Some(child)),
             Err(error) => self.handle_exit(Err(error)),
         }
+    }
+
+    fn advance_cpu_limit(&mut self) {
+        self.cpu_limit = self.cpu_limit.take().and_then(|limit| limit.advance(self.get_pid()));
+        self.apply_run_state();
+    }
+
+    /// Stops the process while a pause or a throttle requires it, and resumes it otherwise.
+    fn apply_run_state(&self) {
+        let is_throttled = self.cpu_limit.as_ref().is_some_and(|limit| limit.is_stopped);
+        let is_stopped = is_throttled || self.resume_at.is_some();
+        self.send_signal(if is_stopped { Signal::STOP } else { Signal::CONT });
     }
 
     fn handle_exit(&mut self, status: io::Result<ExitStatus>) {
@@ -168,6 +187,11 @@ impl Supervisor {
                 self.resume_at.get_or_insert_with(Instant::now);
                 task::spawn_blocking(move || disk::save_disk(&disk)).await??;
             }
+            ProcessCommand::LimitCpu { limit, duration, .. } => {
+                if let Some(earlier) = self.cpu_limit.replace(ActiveLimit::new(limit, duration)) {
+                    earlier.release(self.get_pid());
+                }
+            }
         }
         Ok(())
     }
@@ -191,11 +215,17 @@ impl Supervisor {
         self.pid.send_replace(child.as_ref().and_then(Child::id));
         self.child = child;
         self.expected_downtime = None;
+        if let Some(limit) = &mut self.cpu_limit {
+            limit.next_step_at = Instant::now();
+        }
+    }
+
+    fn get_pid(&self) -> Option<Pid> {
+        Pid::from_raw(self.child.as_ref()?.id()? as i32)
     }
 
     fn send_signal(&self, signal: Signal) {
-        let pid = self.child.as_ref().and_then(|child| Pid::from_raw(child.id()? as i32));
-        if let Some(Err(error)) = pid.map(|pid| kill_process(pid, signal)) {
+        if let Some(Err(error)) = self.get_pid().map(|pid| kill_process(pid, signal)) {
             tracing::error!(satellite = %self.satellite, ?signal, %error, "cannot signal the satellite");
         }
     }

@@ -69,6 +69,8 @@ pub(super) struct Timeline<'a> {
     terminal_moves: FxHashMap<u32, Vec<Timestamp>>,
     /// In ascending order.
     fault_starts: Vec<Timestamp>,
+    /// Those of `fault_starts` that belong to disturbances.
+    disturbance_starts: Vec<Timestamp>,
 }
 
 impl<'a> Timeline<'a> {
@@ -94,6 +96,9 @@ impl<'a> Timeline<'a> {
             ),
             terminal_moves,
             fault_starts: observations.faults.iter().map(|fault| fault.start).collect(),
+            disturbance_starts: (observations.faults.iter())
+                .filter_map(|fault| fault.is_disturbance().then_some(fault.start))
+                .collect(),
         }
     }
 
@@ -122,7 +127,7 @@ impl<'a> Timeline<'a> {
         let cells = cells.iter().filter_map(|id| self.cells.get(id));
         let interval = &(interval.start..interval.end.min(interval.start + MAX_EXCUSED_AGE));
         let rerouting_window = interval.start - REROUTING_TIME..interval.end;
-        if contains_time(&self.fault_starts, |time| *time, &rerouting_window)
+        if contains_time(&self.disturbance_starts, |time| *time, &rerouting_window)
             || cells.clone().flat_map(|cell| &cell.disturbances).any(|it| is_overlap(it, interval))
         {
             return Period::Disturbed;
@@ -199,7 +204,7 @@ impl<'a> CellTimeline<'a> {
         let takeover = (self.leases.iter())
             .find(|(time, holder)| is_holder && *time > fault.start && *holder != fault.satellite);
         self.faults.push(CellFault { index, role, takeover: takeover.map(|it| it.0) });
-        self.disturbances.push(fault.get_impact());
+        self.disturbances.extend(fault.is_disturbance().then(|| fault.get_impact()));
     }
 }
 

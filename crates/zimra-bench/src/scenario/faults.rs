@@ -59,6 +59,7 @@ impl TryFrom<toml::Table> for NamedFault {
 
     fn try_from(table: toml::Table) -> Result<Self> {
         let kind = FaultKind::deserialize(table.clone())?;
+        kind.validate()?;
         let known = toml::Table::try_from(kind)?;
         let name = String::deserialize(known["kind"].clone())?;
         for key in table.keys() {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use zimra_protocol::{SatelliteId, Timestamp};
 
+use super::Throttle;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
     /// No process runs.
@@ -13,6 +15,7 @@ pub(crate) enum Condition {
     CpuShortage {
         run_queue_delay: Duration,
     },
+    CpuThrottle(Throttle),
     SlowDisk {
         sync_delay: Duration,
     },
@@ -71,6 +74,15 @@ impl Conditions {
             _ => None,
         });
         delays.max().unwrap_or_default()
+    }
+
+    /// Returns when `cpu_time` of work that has a core from `start` is done.
+    pub(super) fn compute_finish_time(&self, start: Timestamp, cpu_time: Duration) -> Timestamp {
+        let times = self.0.iter().filter_map(|&(condition, end)| match condition {
+            Condition::CpuThrottle(it) => Some(it.compute_finish_time(start, cpu_time, end)),
+            _ => None,
+        });
+        times.max().unwrap_or(start + cpu_time)
     }
 
     pub(super) fn find_link_rate(&self) -> Option<u64> {

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use zimra_core::{ConnectionId, ThreadTimes};
 use zimra_protocol::{JobPool, SatelliteId, Timestamp};
 
+use super::Throttle;
 use super::queue::{Event, EventQueue};
 
 const TIME_SLICE: Duration = Duration::from_millis(3);
@@ -44,10 +45,13 @@ struct Thread {
 }
 
 pub(super) struct Host {
-    idle_core_count: usize,
+    core_count: usize,
+    busy_core_count: usize,
     /// Each with the time since which it waits.
     run_queue: VecDeque<(ThreadId, Timestamp)>,
     threads: BTreeMap<ThreadId, Thread>,
+    /// Each with its end. A throttled thread keeps its core, and counts only the time that it runs.
+    pub(super) throttles: FxHashMap<SatelliteId, (Throttle, Timestamp)>,
     interface_idle_at: Timestamp,
     /// When the queued writes of each flow leave, oldest first.
     departures: FxHashMap<Flow, VecDeque<Timestamp>>,
@@ -56,12 +60,20 @@ pub(super) struct Host {
 impl Host {
     pub(super) fn new(core_count: usize) -> Self {
         Self {
-            idle_core_count: core_count,
+            core_count,
+            busy_core_count: 0,
             run_queue: VecDeque::new(),
             threads: BTreeMap::new(),
+            throttles: FxHashMap::default(),
             interface_idle_at: Timestamp(0),
             departures: FxHashMap::default(),
         }
+    }
+
+    /// A thread that loses its core first finishes its time slice.
+    pub(super) fn set_core_count(&mut self, queue: &mut EventQueue, core_count: usize) {
+        self.core_count = core_count;
+        self.fill_cores(queue);
     }
 
     pub(super) fn list_times(&self) -> impl Iterator<Item = (ThreadId, ThreadTimes)> {
@@ -120,12 +132,12 @@ impl Host {
         let thread = self.threads.get_mut(&id).expect("the thread has run");
         thread.is_runnable = !thread.work.is_empty();
         if thread.is_runnable && !thread.remaining_slice.is_zero() {
-            return thread.run_work(queue, id);
+            return thread.run_work(queue, id, self.throttles.get(&id.0));
         }
         if thread.is_runnable {
             self.run_queue.push_back((id, queue.now));
         }
-        self.idle_core_count += 1;
+        self.busy_core_count -= 1;
         self.fill_cores(queue);
     }
 
@@ -135,20 +147,25 @@ impl Host {
     }
 
     fn fill_cores(&mut self, queue: &mut EventQueue) {
-        while self.idle_core_count > 0
+        while self.busy_core_count < self.core_count
             && let Some((id, since)) = self.run_queue.pop_front()
         {
-            self.idle_core_count -= 1;
+            self.busy_core_count += 1;
             let thread = self.threads.get_mut(&id).expect("the thread has had work");
             thread.times.waiting += queue.now - since;
             thread.remaining_slice = TIME_SLICE;
-            thread.run_work(queue, id);
+            thread.run_work(queue, id, self.throttles.get(&id.0));
         }
     }
 }
 
 impl Thread {
-    fn run_work(&mut self, queue: &mut EventQueue, id: ThreadId) {
+    fn run_work(
+        &mut self,
+        queue: &mut EventQueue,
+        id: ThreadId,
+        throttle: Option<&(Throttle, Timestamp)>,
+    ) {
         let mut duration = Duration::ZERO;
         if let Some((remaining, _)) = self.work.front_mut() {
             duration = self.remaining_slice.min(*remaining);
@@ -156,7 +173,10 @@ impl Thread {
         }
         self.remaining_slice -= duration;
         self.times.running += duration;
-        queue.schedule_event(queue.now + duration, Event::ThreadRan(id));
+        let finish_time = throttle.map_or(queue.now + duration, |&(throttle, end)| {
+            throttle.compute_finish_time(queue.now, duration, end)
+        });
+        queue.schedule_event(finish_time, Event::ThreadRan(id));
     }
 }
 

@@ -17,7 +17,7 @@ use super::event_loop::{EventLoop, Reads};
 use super::host::{Flow, Host, ThreadId, ThreadKind};
 use super::queue::Event;
 use super::turn::TurnOutputs;
-use super::{Cluster, Condition, costs};
+use super::{Cluster, Condition, Throttle, costs};
 
 const PACKET_BYTES: f64 = 9000.0;
 
@@ -117,6 +117,18 @@ impl Cluster {
 
     pub(crate) fn start_charging(&mut self) {
         self.machines.as_mut().expect("machines are installed").is_charging = true;
+    }
+
+    /// Leaves every host `core_count` cores.
+    pub(crate) fn set_core_count(&mut self, core_count: usize) {
+        let hosts = &mut self.machines.as_mut().expect("machines are installed").hosts;
+        hosts.iter_mut().for_each(|host| host.set_core_count(&mut self.queue, core_count));
+    }
+
+    pub(super) fn throttle_threads(&mut self, id: SatelliteId, throttle: Throttle, end: Timestamp) {
+        if let Some(machines) = &mut self.machines {
+            machines.hosts[self.schedule.get_host(id)].throttles.insert(id, (throttle, end));
+        }
     }
 
     pub(crate) fn measure_usage(&self) -> Usage {

@@ -12,6 +12,7 @@ mod machines;
 mod network;
 mod process;
 mod queue;
+mod throttle;
 mod turn;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,7 @@ pub(crate) use self::machines::{MachineSize, Usage};
 pub(crate) use self::network::NetworkQuality;
 use self::process::Process;
 use self::queue::{Event, EventQueue};
+pub(crate) use self::throttle::Throttle;
 use crate::random::Random;
 
 /// The true time at which every run starts.

@@ -53,6 +53,9 @@ impl Cluster {
         if matches!(condition, Condition::Stopped | Condition::Paused) {
             satellite.responsive_since = satellite.responsive_since.max(end);
         }
+        if let Condition::CpuThrottle(throttle) = condition {
+            self.throttle_threads(id, throttle, end);
+        }
         self.queue.schedule_event(end, Event::ConditionEnded(id));
         self.apply_conditions(id);
     }

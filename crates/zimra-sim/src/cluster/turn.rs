@@ -64,6 +64,7 @@ impl Cluster {
         let time = time + self.draw_delay(self.hardware.max_turn_delay_us);
         if let Some(satellite) = self.satellites.get_mut(&address.satellite)
             && let time = time + satellite.conditions.get_run_queue_delay()
+            && let time = satellite.conditions.compute_finish_time(time, Duration::ZERO)
             && let Some(process) = &mut satellite.process
             && let Some(worker) = process.workers.get_mut(&address.worker)
             && !worker.thread.is_in_turn

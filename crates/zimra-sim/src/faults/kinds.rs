@@ -5,7 +5,7 @@ use std::time::Duration;
 use strum::VariantArray;
 use zimra_protocol::SatelliteId;
 
-use crate::cluster::{Cluster, Condition};
+use crate::cluster::{Cluster, Condition, Throttle};
 use crate::random::Random;
 
 /// A kind of fault.
@@ -55,6 +55,8 @@ pub enum FaultKind {
     FailingSync,
     /// The process restarts with an unreadable log segment and an unreadable archive.
     FailingRead,
+    /// The process is stopped for up to 85 ms of every 100 ms.
+    CpuThrottle,
 }
 
 impl FaultKind {
@@ -69,6 +71,7 @@ impl FaultKind {
         !matches!(
             self,
             Self::CpuShortage
+                | Self::CpuThrottle
                 | Self::SlowDisk
                 | Self::LinkThrottle
                 | Self::LinkCut
@@ -115,6 +118,9 @@ impl FaultKind {
             Self::Pause => Condition::Paused,
             Self::CpuShortage => {
                 Condition::CpuShortage { run_queue_delay: random.draw_duration(3..40) }
+            }
+            Self::CpuThrottle => {
+                Condition::CpuThrottle(Throttle { stopped_percent: random.draw_number(40..=85) })
             }
             Self::SlowDisk => Condition::SlowDisk { sync_delay: random.draw_duration(20..400) },
             Self::HungDisk => Condition::SlowDisk { sync_delay: duration },

@@ -126,7 +126,8 @@ fn permit_retry_signals(
     let outage = if kind.is_masked() { Duration::ZERO } else { duration };
     let mut checks = simulation.checks.borrow_mut();
     checks.available_since = Some(now + outage + FAILOVER_TIMEOUT).max(checks.available_since);
-    let is_local = matches!(kind, FaultKind::LinkThrottle | FaultKind::CpuShortage);
+    let is_local =
+        matches!(kind, FaultKind::LinkThrottle | FaultKind::CpuShortage | FaultKind::CpuThrottle);
     let outage_end = if is_local { now } else { now + outage };
     checks.other_cells_available_since =
         Some(outage_end + FAILOVER_TIMEOUT).max(checks.other_cells_available_since);

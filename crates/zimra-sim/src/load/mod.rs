@@ -43,6 +43,10 @@ pub enum LoadScenario {
     SuccessorPowerLoss,
     /// Every process pauses for 3 s
     Pause,
+    /// The busy satellite is stopped for 85 ms of every 100 ms
+    CpuThrottle,
+    /// A host that runs every satellite is left a quarter of its cores
+    CpuShortage,
 }
 
 /// Values that replace those that a seed draws or measures.

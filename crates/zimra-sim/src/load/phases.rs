@@ -17,7 +17,7 @@ use super::sessions::{REQUEST_TIMEOUT, Session};
 use super::terminal::start_terminal;
 use super::timeline::Timeline;
 use super::verdict::{Capacity, STEP_DURATION_S};
-use crate::cluster::Condition;
+use crate::cluster::{Condition, Throttle};
 use crate::simulation::Simulation;
 
 const SESSIONS_PER_TERMINAL: usize = 32;
@@ -129,6 +129,11 @@ impl Run {
             if second == plan.incident_s.start {
                 self.inject_fault();
             }
+            if plan.scenario == LoadScenario::CpuShortage {
+                let divisor = if plan.incident_s.contains(&second) { 4 } else { 1 };
+                let core_count = plan.machine_size.core_count / divisor;
+                simulation.cluster.borrow_mut().set_core_count(core_count);
+            }
             self.finish_second(second).await;
         }
         measured.rate.set(0.0);
@@ -144,17 +149,20 @@ impl Run {
         let Self { simulation, plan, .. } = self;
         let now = simulation.get_time();
         let mut cluster = simulation.cluster.borrow_mut();
+        let duration = Duration::from_secs(plan.incident_s.len() as u64);
         let mut tenures = simulation.schedule.list_tenures(plan.cities[0][0], now);
-        let victim = match plan.scenario {
-            LoadScenario::OwnerPowerLoss => tenures.next(),
-            LoadScenario::SuccessorPowerLoss => tenures.nth(1),
+        let power_loss = (Condition::Stopped, plan.outage_duration);
+        let throttle = (Condition::CpuThrottle(Throttle { stopped_percent: 85 }), duration);
+        let fault = match plan.scenario {
+            LoadScenario::OwnerPowerLoss => tenures.next().zip(Some(power_loss)),
+            LoadScenario::SuccessorPowerLoss => tenures.nth(1).zip(Some(power_loss)),
+            LoadScenario::CpuThrottle => tenures.next().zip(Some(throttle)),
             _ => None,
         };
-        if let Some(tenure) = victim {
-            cluster.add_condition(tenure.owner, Condition::Stopped, plan.outage_duration);
+        if let Some((tenure, (condition, duration))) = fault {
+            cluster.add_condition(tenure.owner, condition, duration);
         }
         if plan.scenario == LoadScenario::Pause {
-            let duration = Duration::from_secs(plan.incident_s.len() as u64);
             simulation.checks.borrow_mut().options.time_limits_start = now + duration;
             // A client may hedge to a satellite that has not started yet.
             let visible = plan.cities.iter().flatten().flat_map(|cell| {

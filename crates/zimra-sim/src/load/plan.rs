@@ -42,7 +42,7 @@ pub(super) const LOAD_START: Timestamp =
     Timestamp(START_TIME.0 + PRELOAD_DURATION.as_micros() as u64);
 const INCIDENT_START_S: usize = 6;
 /// The time after an overload or a pause from which latency must be normal.
-const RECOVERY_DURATION_S: usize = 5;
+pub(super) const RECOVERY_DURATION_S: usize = 5;
 /// The same after a power loss or a burst of sessions, whose overload ends at an unknown time.
 const FAILOVER_DURATION_S: usize = 10;
 /// Sessions that start within less time are a burst, which may cause errors.
@@ -75,7 +75,8 @@ pub(super) struct Plan {
 impl Plan {
     pub(super) fn new(scenario: LoadScenario, random: &Random, options: LoadOptions) -> Self {
         let cost_scale = options.cost_scale.unwrap_or(DEFAULT_COST_SCALE);
-        let is_host_shared = scenario == LoadScenario::HostOverload;
+        let is_host_shared =
+            matches!(scenario, LoadScenario::HostOverload | LoadScenario::CpuShortage);
         let host_count = if is_host_shared { 1 } else { random.choose_item(&[1, 5]) };
         let config = ClusterConfig {
             hosts: (0..host_count).map(|index| format!("host{index}")).collect(),
@@ -100,6 +101,7 @@ impl Plan {
         let cities = CITIES.into_iter().zip(divide_among_cities(REAL_CELL_COUNT));
         let cities = cities.map(|(centre, count)| select_cells(&schedule, centre, count, random));
         let (core_count, packets_per_s) = match is_host_shared {
+            _ if scenario == LoadScenario::CpuShortage => (4, 1_000_000),
             true => random.choose_item(&[(2, 1_000_000), (16, 60_000)]),
             false => (32, 1_000_000),
         };
@@ -107,6 +109,9 @@ impl Plan {
             LoadScenario::ColdStart => 0..random.draw_number(5..=30),
             LoadScenario::SatelliteOverload | LoadScenario::HostOverload => {
                 INCIDENT_START_S..INCIDENT_START_S + random.draw_number(6..=10)
+            }
+            LoadScenario::CpuThrottle | LoadScenario::CpuShortage => {
+                INCIDENT_START_S..INCIDENT_START_S + 12
             }
             LoadScenario::Pause => INCIDENT_START_S..INCIDENT_START_S + 3,
             _ => INCIDENT_START_S..INCIDENT_START_S,

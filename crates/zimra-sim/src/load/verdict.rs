@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::LoadScenario;
-use super::plan::Plan;
+use super::plan::{Plan, RECOVERY_DURATION_S};
 use super::timeline::Timeline;
 
 /// The length of each step of the load while the capacity is measured.
@@ -50,7 +50,12 @@ pub(super) fn list_violations(plan: &Plan, capacity: f64, timeline: &Timeline) -
     let before = 0..incident.start.saturating_sub(1);
     let mut results = vec![check_no_error(timeline, before.clone())];
     match plan.scenario {
-        LoadScenario::Pause => {}
+        LoadScenario::Pause | LoadScenario::CpuShortage => {}
+        // Other satellites have room for the load.
+        LoadScenario::CpuThrottle => {
+            let start = incident.start + RECOVERY_DURATION_S;
+            results.push(check_no_error(timeline, start..recovered.start));
+        }
         LoadScenario::ColdStart if plan.is_session_burst() => {}
         LoadScenario::Steady | LoadScenario::ColdStart => {
             results.push(check_no_error(timeline, before.end..recovered.start))

@@ -116,6 +116,40 @@ fn degraded_links_disks_and_clocks_lose_nothing() {
 }
 
 #[test]
+fn cpu_faults_limit_the_process_and_end_by_themselves() {
+    let mut fixture = Fixture::new();
+    let pid = fixture.environment.get_lagos_status()["owner"]["pid"].as_u64().unwrap();
+    let read_status = |name: &str| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        status.lines().find_map(|line| line.strip_prefix(name)).unwrap().trim().to_owned()
+    };
+    let is_stopped = || read_status("State:").starts_with('T');
+    let all_cores = read_status("Cpus_allowed_list:");
+    let environment = &fixture.environment;
+    environment.expect_error("fault cpu-shortage --core-percent 0", "from 1 to 99");
+
+    environment.expect_success("fault cpu-shortage --core-percent 1 --duration-ms 600000");
+    wait_until("the owner has one core", || {
+        read_status("Cpus_allowed_list:").parse::<u32>().is_ok()
+    });
+    let throttle = "fault cpu-throttle --satellite 0 --whole-host --stopped-percent 50";
+    environment.expect_success(&format!("{throttle} --duration-ms 600000"));
+    wait_until("the owner is stopped", is_stopped);
+    wait_until("the owner runs between two stops", || !is_stopped());
+    assert_eq!(read_status("Cpus_allowed_list:"), all_cores);
+    fixture.conversation.send_message_with_retries(&fixture.user);
+
+    environment.expect_success(&format!("{throttle} --duration-ms 20"));
+    fixture.check_recovery();
+    wait_until("the owner runs for two whole periods", || {
+        (0..20).all(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            !is_stopped()
+        })
+    });
+}
+
+#[test]
 fn r1_successor_is_paused_just_before_its_handoff() {
     let environment = Environment::new();
     let server = environment.start_cluster("--time-scale 3");
