@@ -7,6 +7,7 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, RawPathParams, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use zimra_client::ErrorCode;
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
@@ -18,7 +19,15 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A JSON object. An empty body and `null` are the empty object. `Content-Type` is ignored, because `curl -d`
 /// sends a form type; that permits no cross-site request forgery, since there are no cookies.
+/// `T` denies unknown fields, because the write would otherwise succeed and lose them.
 pub(crate) struct Body<T>(pub(crate) T);
+
+/// The body of a write that has no fields.
+pub(crate) type EmptyBody = Body<NoFields>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NoFields {}
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;

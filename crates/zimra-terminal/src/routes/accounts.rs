@@ -16,7 +16,7 @@ use zimra_protocol::ParseIdError;
 
 use super::{Created, execute_command, respond_created};
 use crate::caller::{AnonymousCaller, Caller};
-use crate::extract::{Body, Path, Query, create_syntax_problem};
+use crate::extract::{Body, EmptyBody, Path, Query, create_syntax_problem};
 use crate::model::{Credentials, List, Profile, Session};
 use crate::problem::Result;
 
@@ -108,6 +108,7 @@ async fn sign_up(
 }
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 struct SignInBody {
     #[schema(pattern = r"^\s*[A-Za-z0-9_]{3,30}\s*$", example = "amara")]
     handle: String,
@@ -147,7 +148,11 @@ async fn list_sessions(caller: Caller) -> Result<Json<List<Session>>> {
     delete, path = "/v1/sessions/{id}", tag = "accounts",
     responses((status = NO_CONTENT, description = "The session is revoked."))
 )]
-async fn revoke_session(caller: Caller, Path(session_id): Path<SessionId>) -> Result<StatusCode> {
+async fn revoke_session(
+    caller: Caller,
+    Path(session_id): Path<SessionId>,
+    _: EmptyBody,
+) -> Result<StatusCode> {
     execute_command(caller, AccountRequest::RevokeSession { session_id }).await
 }
 
@@ -206,6 +211,7 @@ async fn update_profile(caller: Caller, Body(body): Body<ProfileBody>) -> Result
 }
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 struct PasswordBody {
     #[schema(format = Password)]
     current_password: String,
@@ -228,6 +234,7 @@ async fn change_password(caller: Caller, Body(body): Body<PasswordBody>) -> Resu
 }
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 struct DeletionBody {
     #[schema(format = Password)]
     password: String,

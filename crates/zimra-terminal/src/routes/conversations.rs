@@ -11,7 +11,7 @@ use zimra_client::{AccountId, Client, ConversationId};
 
 use super::{Created, execute_command, respond_created};
 use crate::caller::Caller;
-use crate::extract::{Body, Path, Query};
+use crate::extract::{Body, EmptyBody, Path, Query};
 use crate::model::{self, Conversation, Role, SyncList, SyncQuery};
 use crate::problem::Result;
 
@@ -89,6 +89,7 @@ async fn get_conversation(
 }
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 struct TitleBody {
     /// At most 256 bytes.
     title: String,
@@ -141,6 +142,7 @@ async fn remove_member(
     caller: Caller,
     Path(conversation_id): Path<ConversationId>,
     Path(account_id): Path<AccountId, 1>,
+    _: EmptyBody,
 ) -> Result<StatusCode> {
     let request = ConversationRequest::RemoveMember { conversation_id, account_id };
     execute_command(caller, request).await

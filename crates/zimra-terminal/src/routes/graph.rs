@@ -9,7 +9,7 @@ use zimra_client::{AccountId, Client};
 
 use super::execute_command;
 use crate::caller::Caller;
-use crate::extract::{Path, Query};
+use crate::extract::{EmptyBody, Path, Query};
 use crate::model::{Account, List, ListQuery};
 use crate::problem::Result;
 
@@ -26,7 +26,11 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
     put, path = "/v1/following/{account_id}", tag = "graph",
     responses((status = NO_CONTENT, description = "The caller follows the account."))
 )]
-async fn follow_account(caller: Caller, Path(account_id): Path<AccountId>) -> Result<StatusCode> {
+async fn follow_account(
+    caller: Caller,
+    Path(account_id): Path<AccountId>,
+    _: EmptyBody,
+) -> Result<StatusCode> {
     let request = PostRequest::SetFollowing { account_id, is_following: true };
     execute_command(caller, request).await
 }
@@ -36,7 +40,11 @@ async fn follow_account(caller: Caller, Path(account_id): Path<AccountId>) -> Re
     delete, path = "/v1/following/{account_id}", tag = "graph",
     responses((status = NO_CONTENT, description = "The caller does not follow the account."))
 )]
-async fn unfollow_account(caller: Caller, Path(account_id): Path<AccountId>) -> Result<StatusCode> {
+async fn unfollow_account(
+    caller: Caller,
+    Path(account_id): Path<AccountId>,
+    _: EmptyBody,
+) -> Result<StatusCode> {
     let request = PostRequest::SetFollowing { account_id, is_following: false };
     execute_command(caller, request).await
 }
@@ -58,7 +66,11 @@ async fn list_following(
     put, path = "/v1/blocks/{account_id}", tag = "graph",
     responses((status = NO_CONTENT, description = "The caller blocks the account."))
 )]
-async fn block_account(caller: Caller, Path(account_id): Path<AccountId>) -> Result<StatusCode> {
+async fn block_account(
+    caller: Caller,
+    Path(account_id): Path<AccountId>,
+    _: EmptyBody,
+) -> Result<StatusCode> {
     let request = PostRequest::SetBlocked { account_id, is_blocked: true };
     execute_command(caller, request).await
 }
@@ -68,7 +80,11 @@ async fn block_account(caller: Caller, Path(account_id): Path<AccountId>) -> Res
     delete, path = "/v1/blocks/{account_id}", tag = "graph",
     responses((status = NO_CONTENT, description = "The caller does not block the account."))
 )]
-async fn unblock_account(caller: Caller, Path(account_id): Path<AccountId>) -> Result<StatusCode> {
+async fn unblock_account(
+    caller: Caller,
+    Path(account_id): Path<AccountId>,
+    _: EmptyBody,
+) -> Result<StatusCode> {
     let request = PostRequest::SetBlocked { account_id, is_blocked: false };
     execute_command(caller, request).await
 }

@@ -14,7 +14,7 @@ use zimra_protocol::limits::DEFAULT_MESSAGE_PAGE_ITEMS;
 
 use super::{Created, execute_command, respond_created};
 use crate::caller::Caller;
-use crate::extract::{Body, Path, Query, create_syntax_problem};
+use crate::extract::{Body, EmptyBody, Path, Query, create_syntax_problem};
 use crate::model::{Message, convert_items};
 use crate::openapi::RequiredKey;
 use crate::problem::{Result, create_field_problem};
@@ -27,6 +27,7 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 }
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 struct MessageBody {
     /// At most 16 KiB of UTF-8.
     #[schema(min_length = 1)]
@@ -154,12 +155,14 @@ async fn delete_message(
     caller: Caller,
     Path(conversation_id): Path<ConversationId>,
     Path(sequence): Path<u64, 1>,
+    _: EmptyBody,
 ) -> Result<StatusCode> {
     let request = ConversationRequest::DeleteMessage { conversation_id, sequence };
     execute_command(caller, request).await
 }
 
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 struct ReadBody {
     /// The last message that the caller has read. A lower value than before changes nothing.
     sequence: u64,

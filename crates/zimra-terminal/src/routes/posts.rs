@@ -12,7 +12,7 @@ use zimra_client::{Acknowledged, Client, PostId};
 use super::accounts::AccountSelector;
 use super::{Created, execute_command, respond_created};
 use crate::caller::Caller;
-use crate::extract::{Body, Path, Query};
+use crate::extract::{Body, EmptyBody, Path, Query};
 use crate::model::{self, Feed, List, ListQuery, Post, SyncQuery};
 use crate::openapi::RequiredKey;
 use crate::problem::Result;
@@ -62,7 +62,11 @@ async fn get_post(caller: Caller, Path(post_id): Path<PostId>) -> Result<Json<Po
     delete, path = "/v1/posts/{id}", tag = "posts",
     responses((status = NO_CONTENT, description = "The post is deleted."))
 )]
-async fn delete_post(caller: Caller, Path(post_id): Path<PostId>) -> Result<StatusCode> {
+async fn delete_post(
+    caller: Caller,
+    Path(post_id): Path<PostId>,
+    _: EmptyBody,
+) -> Result<StatusCode> {
     execute_command(caller, PostRequest::DeletePost { post_id }).await
 }
 

@@ -95,6 +95,30 @@ fn problem_names_the_field() {
 }
 
 #[test]
+fn every_write_refuses_an_unknown_field() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let user = User::sign_up(&server, "ada");
+    let document = read_json(&mut user.send_raw_request("GET", "/openapi.json", &[], ""));
+    let mut write_count = 0;
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        let path = path.replace("{id}", UNKNOWN_ID).replace("{account_id}", UNKNOWN_ID);
+        let path = path.replace("{sequence}", "1");
+        for method in operations.as_object().unwrap().keys().filter(|&method| method != "get") {
+            let request = format!(r#"{} {path} {{"attachments": []}}"#, method.to_uppercase());
+            let problem = describe_problem(&user, &request, &[("Idempotency-Key", "key")]);
+            assert_eq!(problem, "400 invalid_request attachments", "{request}");
+            write_count += 1;
+        }
+    }
+    assert!(write_count >= 19, "the document has only {write_count} writes");
+    let schemas = document["components"]["schemas"].as_object().unwrap();
+    for (name, schema) in schemas.iter().filter(|(name, _)| name.ends_with("Body")) {
+        assert_eq!(schema["additionalProperties"], false, "{name}");
+    }
+}
+
+#[test]
 fn r20_empty_or_malformed_cursor_is_invalid() {
     let environment = Environment::new();
     let server = environment.start_cluster("");
