@@ -68,6 +68,8 @@ pub enum Notice {
     Recovery(recovery::RecoveryNotice),
     /// The retry of several topics of a [`Series`].
     Series(Vec<messaging::OvertakingNotice>),
+    NumberedNames(Box<messaging::NumberedNamesNotice>),
+    Suspension(messaging::SuspensionNotice),
 }
 
 impl Notice {
@@ -79,8 +81,9 @@ impl Notice {
             Self::Conversation(it) => it.notice.count_recipients(),
             Self::Overtaking(it) => it.notice.count_recipients(),
             Self::PeerNames(it) => it.recipients.len(),
+            Self::NumberedNames(it) => it.notice.recipients.len(),
             Self::Series(notices) => notices.iter().map(|it| it.notice.count_recipients()).sum(),
-            Self::Publishing(_) | Self::Recovery(_) | Self::Names(..) => 0,
+            Self::Publishing(_) | Self::Recovery(_) | Self::Names(..) | Self::Suspension(_) => 0,
         }
     }
 }
@@ -443,6 +446,12 @@ pub(crate) fn apply_command(
                         .for_each(|it| messaging::apply_overtaking(state, it, effects)),
                     Notice::Names(account, names) => messaging::merge_names(state, account, names),
                     Notice::PeerNames(it) => messaging::apply_names_notice(state, *it, effects),
+                    Notice::NumberedNames(it) => {
+                        messaging::apply_numbered_names(state, *it, effects)
+                    }
+                    Notice::Suspension(it) => {
+                        messaging::apply_suspension_notice(state, it, effects)
+                    }
                     Notice::Records(it) => messaging::apply_notice(state, &it, &[], effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
                     Notice::Recovery(notice) => recovery_notices.push(notice),

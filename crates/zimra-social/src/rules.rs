@@ -70,4 +70,6 @@ fn migrate_to_v0_5(state: &mut CellState, effects: &mut Effects) {
     crate::recovery::complete_earlier_recovery(state);
 }
 
-fn migrate_to_v0_6(_state: &mut CellState, _effects: &mut Effects) {}
+fn migrate_to_v0_6(state: &mut CellState, effects: &mut Effects) {
+    crate::messaging::migrate_suspensions(state, effects);
+}

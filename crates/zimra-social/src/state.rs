@@ -104,6 +104,8 @@ checkpoint_fields!(CellState {
     archive_mismatch_count,
     post_recounts,
     outbox.interactive.series.chunks,
+    messaging.applied_names,
+    messaging.succession,
 });
 
 impl CellState {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Response;
 use zimra_protocol::{ConversationKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::{RefuseWrite, WriteFingerprint};
-use zimra_social::messaging::{ChangeGroup, GroupChange};
+use zimra_social::messaging::{ChangeGroup, GroupChange, list_unchecked_recipients};
 use zimra_social::streams::StreamKey;
 
 use super::conversations::read_conversation;
@@ -132,11 +132,17 @@ pub(super) async fn commit_change(
     let ChangeGroup { conversation, actor, ref change, mut is_blocked, .. } = call.command;
     let cell = conversation.get_home_cell();
     // The call may be older than a block. If that involves an account of this cell, the command sees it.
-    if let GroupChange::AddMember(account, _) = *change
-        && !is_blocked
-        && ![actor.cell, account.cell].contains(&cell)
-    {
-        let query = AreAllBlocked { sender: actor, recipients: vec![account] };
+    let recipients = match *change {
+        GroupChange::AddMember(account, _) if ![actor.cell, account.cell].contains(&cell) => {
+            vec![account]
+        }
+        GroupChange::SetTitle(_) => {
+            list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, actor)
+        }
+        _ => Vec::new(),
+    };
+    if !is_blocked && !recipients.is_empty() {
+        let query = AreAllBlocked { sender: actor, recipients };
         is_blocked = service.call_cell(actor.cell, query).await?;
     }
     check_change_capacity(service, conversation, change)?;

@@ -16,6 +16,7 @@ mod lists;
 mod messages;
 mod notices;
 mod pages;
+mod promotions;
 mod record_cache;
 mod recounts;
 mod sender_erasure;
@@ -45,6 +46,7 @@ pub(crate) use intents::handle_lease_acquired;
 pub(crate) use notices::{
     Attachment, accept_attachment, build_envelopes, build_series_envelope, complete_notice,
 };
+pub(crate) use promotions::promote_members;
 pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};
 pub(crate) use used_keys::settle_write;
 

@@ -6,6 +6,7 @@ use zimra_protocol::{CellId, ConversationKey, Error};
 use zimra_social::CellState;
 use zimra_social::messaging::{
     self, Preview, SeriesRetry, Topic, build_names_notices, build_notices, build_series_retry,
+    build_suspension_notices,
 };
 use zimra_social::outbox::{Notice, RestoreTopics, TopicChunk, Versions};
 use zimra_social::streams::Record;
@@ -35,7 +36,8 @@ pub(crate) fn build_envelopes(
     destination: Option<CellId>,
     envelopes: &mut Vec<outbox::Envelope>,
 ) {
-    for (cell, notice) in build_names_notices(state, topic, versions.last, destination) {
+    let names = build_names_notices(state, topic, versions.last, destination).into_iter();
+    for (cell, notice) in names.chain(build_suspension_notices(state, topic, destination)) {
         envelopes.push(outbox::Envelope {
             notice,
             attachment: None,

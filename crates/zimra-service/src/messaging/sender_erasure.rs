@@ -34,7 +34,7 @@ pub(crate) const ERASURE_CALL_INTERVAL: Duration =
     UPDATE_INTERVAL.saturating_mul(STEP_UPDATE_COUNT as u32);
 /// A call starts no step later than this, so that it answers before its caller's timeout. It
 /// covers one step for each concurrent call of one cell.
-const MAX_CALL_DURATION: Duration = Duration::from_millis(700);
+pub(super) const MAX_CALL_DURATION: Duration = Duration::from_millis(700);
 
 /// The time at which a worker may start its next step.
 #[derive(Default)]
@@ -99,7 +99,7 @@ pub(super) async fn erase_page(service: &Service, call: &EraseSender) -> Result<
 
 /// Waits until the worker may propose `update_count` inbox updates of `conversation`. Returns
 /// `Overloaded` if that is after `deadline`, or if other cells are behind with the earlier ones.
-async fn admit_updates(
+pub(super) async fn admit_updates(
     service: &Service,
     conversation: ConversationKey,
     update_count: usize,

@@ -1,6 +1,6 @@
 //! Completes the work that a notice leaves in its cell: expansions to many followers, and reply
-//! links that need an archive check. It also runs the erasure of deleted accounts. The work is
-//! replicated and idempotent, so each holder simply starts it again.
+//! links that need an archive check. It also runs the erasure of deleted accounts, and promotions in
+//! groups. The work is replicated and idempotent, so each holder simply starts it again.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
 use super::notices::append_reply_link;
 use crate::accounts::erase_accounts;
+use crate::messaging::promote_members;
 use crate::steps::{Pacer, STEP_ITEM_COUNT, run_jobs};
 use crate::{RETRY_DELAY, Service};
 
@@ -19,7 +20,12 @@ const EXPANSION_DURATION: Duration = Duration::from_millis(600);
 
 /// Resumes the work that the previous holder left.
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
-    for effect in [Effect::ExpansionPending, Effect::ReplyLinkPending, Effect::ErasurePending] {
+    for effect in [
+        Effect::ExpansionPending,
+        Effect::ReplyLinkPending,
+        Effect::ErasurePending,
+        Effect::PromotionPending,
+    ] {
         handle_effect(service, cell, effect);
     }
 }
@@ -46,6 +52,7 @@ fn has_work(service: &Service, cell: CellId, effect: Effect) -> bool {
         Effect::ExpansionPending => !state.publishing.pending_expansions.is_empty(),
         Effect::ReplyLinkPending => !state.publishing.pending_reply_links.is_empty(),
         Effect::ErasurePending => !state.erasures.is_empty(),
+        Effect::PromotionPending => !state.messaging.succession.pending_groups.is_empty(),
     })
 }
 
@@ -55,6 +62,7 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
             Effect::ExpansionPending => expand_heads(&service, cell).await,
             Effect::ReplyLinkPending => append_reply_links(&service, cell).await,
             Effect::ErasurePending => erase_accounts(&service, cell).await,
+            Effect::PromotionPending => promote_members(&service, cell).await,
         };
         if result.is_err() {
             service.sleep_for(RETRY_DELAY).await;

@@ -233,7 +233,11 @@ fn apply_verdict(
     Err(ErrorCode::InvalidCredentials.into())
 }
 
-fn set_suspended(state: &mut CellState, command: &SetSuspended) -> Result<(), Error> {
+fn set_suspended(
+    state: &mut CellState,
+    command: &SetSuspended,
+    effects: &mut Effects,
+) -> Result<(), Error> {
     let SetSuspended { index, is_suspended, write, now } = *command;
     let account = state.accounts.require_account_mut(index)?;
     if !account.recent_writes.is_repeat(Some(write))? {
@@ -243,6 +247,7 @@ fn set_suspended(state: &mut CellState, command: &SetSuspended) -> Result<(), Er
         if state.clock.is_running() {
             publishing::set_author_hidden(state, index, is_suspended);
             crate::messaging::publish_names(state, index);
+            crate::messaging::handle_suspension_changed(state, index, effects);
         }
     }
     Ok(())
@@ -309,7 +314,9 @@ pub(crate) fn apply_command(
             let former_costs = &mut state.former_hash_costs;
             Outcome::ChangePassword(accounts.change_password(&command, clock, former_costs)?)
         }
-        Command::SetSuspended(command) => Outcome::SetSuspended(set_suspended(state, &command)?),
+        Command::SetSuspended(command) => {
+            Outcome::SetSuspended(set_suspended(state, &command, effects)?)
+        }
         Command::DeleteAccount(command) => {
             Outcome::DeleteAccount(deletion::delete_account(state, &command, effects)?)
         }

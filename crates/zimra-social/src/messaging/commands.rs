@@ -92,11 +92,21 @@ pub struct ChangeGroup {
     pub actor: AccountKey,
     /// The change.
     pub change: GroupChange,
-    /// Whether the actor's home cell knows of a block between the actor and the account to add.
+    /// Whether the actor's home cell knows of a block between the actor and the account to add, or for
+    /// a title with every other member.
     pub is_blocked: bool,
     /// Identifies a repeat.
     pub write: Option<WriteFingerprint>,
     /// The time of the request.
+    pub now: Timestamp,
+}
+
+/// Makes the earliest member that is not suspended an admin, if all admins of the group are suspended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PromoteMember {
+    /// The group.
+    pub conversation: ConversationKey,
+    /// The holder's time.
     pub now: Timestamp,
 }
 
@@ -246,5 +256,6 @@ define_requests! {
         DeferRecounts -> (),
         StorePass -> u64,
         RefuseMessage -> AppendOutcome,
+        PromoteMember -> (),
     }
 }

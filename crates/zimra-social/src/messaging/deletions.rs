@@ -1,20 +1,15 @@
 //! Deletions of messages, each of which is one event for every account that could read the message.
 //!
-//! A cell numbers its deletions by their outbox positions, and a member's cell records which numbers
-//! it has applied. It receives only some of them. So each notice also names the lowest number that
-//! the outbox may still hold for that cell. An entry leaves the outbox only after its destinations
-//! have committed it, so all lower numbers are final, and one watermark for each cell covers them.
+//! A member's cell recognizes a repeated notice by its [number](super::applied_numbers).
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Error, ErrorCode};
 
 use super::commands::{EraseMessage, RequireMessage};
 use super::delivery::{Notice, Topic, apply_notice, deliver_topic};
 use super::get_view;
-use crate::checkpoint::{Checkpoint, Encoder, Section};
 use crate::outbox::{self, DeliveryClass};
-use crate::{CellState, Effects, Table};
+use crate::{CellState, Effects};
 
 /// Identifies a deletion among those of its cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,60 +68,6 @@ pub struct DeletionNoticeV2 {
     pub(super) first_pending_number: u64,
 }
 
-/// The numbers of the deletions that this cell has applied, for each source `K` of numbers.
-pub(crate) struct AppliedDeletions<K> {
-    /// No number up to the watermark is new.
-    watermarks: Table<K, u64>,
-    /// The numbers above the watermark, which have overtaken a pending one.
-    later_numbers: Table<(K, u64), ()>,
-}
-
-impl<K> Default for AppliedDeletions<K> {
-    fn default() -> Self {
-        Self { watermarks: Table::default(), later_numbers: Table::default() }
-    }
-}
-
-impl<K> Checkpoint for AppliedDeletions<K>
-where
-    K: Ord + Copy + Serialize + DeserializeOwned + Send + Sync + 'static,
-{
-    fn collect_encoders(&self, encoders: &mut Vec<Encoder>) {
-        encoders.extend([self.watermarks.create_encoder(), self.later_numbers.create_encoder()]);
-    }
-
-    fn collect_sections<'a>(&'a mut self, sections: &mut Vec<&'a mut dyn Section>) {
-        sections.extend([&mut self.watermarks as &mut dyn Section, &mut self.later_numbers]);
-    }
-
-    #[cfg(test)]
-    fn collect_paths<'a>(&'a self, path: String, sections: &mut Vec<(String, &'a dyn Section)>) {
-        self.watermarks.collect_paths(format!("{path}.watermarks"), sections);
-        self.later_numbers.collect_paths(format!("{path}.later_numbers"), sections);
-    }
-}
-
-impl<K: Ord + Copy> AppliedDeletions<K> {
-    pub(super) fn count_entries(&self) -> usize {
-        self.watermarks.len() + self.later_numbers.len()
-    }
-
-    /// Records `number`, and returns whether it is new.
-    fn insert_number(&mut self, key: K, number: u64, first_pending_number: u64) -> bool {
-        let watermark = self.watermarks.get_or_default(key);
-        let is_new = number > *watermark && self.later_numbers.insert((key, number), ()).is_none();
-        *watermark = first_pending_number.saturating_sub(1).max(*watermark);
-        loop {
-            let mut covered =
-                self.later_numbers.range((key, 0)..=(key, watermark.saturating_add(1)));
-            let Some((&(_, lowest), ())) = covered.next() else { return is_new };
-            drop(covered);
-            self.later_numbers.remove(&(key, lowest));
-            *watermark = lowest.max(*watermark);
-        }
-    }
-}
-
 /// Returns `NotFound` unless the reader of `command` may read its record.
 pub fn require_message(state: &CellState, command: &RequireMessage) -> Result<(), Error> {
     if get_view(state, command.conversation, command.reader)?.contains_record(command.sequence) {
@@ -164,28 +105,5 @@ pub(crate) fn apply_deletion_v2(
         first_pending_number,
     ) {
         apply_notice(state, &notice, &[], effects);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use zimra_protocol::{AccountKey, ConversationKey};
-
-    use super::*;
-
-    #[test]
-    fn numbers_are_new_once_in_any_order_and_leave_only_a_watermark() {
-        let creator = AccountKey { cell: CellId(1), index: 0 };
-        let conversation = ConversationKey::Group { creator, number: 0 };
-        let mut deletions = AppliedDeletions::default();
-        // Numbers 1 and 4 are not sent to this cell, and 2 arrives late.
-        let notices = [(5, 2), (3, 2), (2, 2), (6, 6)];
-        for (index, &(number, first_pending_number)) in notices.iter().enumerate() {
-            assert!(deletions.insert_number(conversation, number, first_pending_number));
-            for &(number, first_pending_number) in &notices[..=index] {
-                assert!(!deletions.insert_number(conversation, number, first_pending_number));
-            }
-        }
-        assert!(deletions.later_numbers.is_empty());
     }
 }

@@ -16,6 +16,7 @@ use super::inbox::{Inboxes, Update};
 use super::peer_names::handle_row_changes;
 use super::pending::PendingRecords;
 use super::previews::Preview;
+use super::succession::handle_member_joined;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
 use crate::streams::Record;
@@ -46,6 +47,8 @@ pub enum Topic {
     NewPeer(u32, AccountKey),
     /// All records, for the current members in one cell, after a forced recovery of that cell.
     Reconciliation(ConversationKey, CellId),
+    /// Whether the account with this index is suspended, for one cell or for those of all its groups.
+    Suspension(u32, Option<CellId>),
 }
 
 impl Topic {
@@ -60,7 +63,7 @@ impl Topic {
             | Self::DeletionV2(key, _)
             | Self::Deletion(_, key)
             | Self::GroupChange(key, _) => Some(key),
-            Self::Names(..) | Self::NewPeer(..) => None,
+            Self::Names(..) | Self::NewPeer(..) | Self::Suspension(..) => None,
         }
     }
 
@@ -110,7 +113,7 @@ impl Topic {
                 .list_participants(conversation, destination)
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
                 .for_each(visit),
-            Self::Names(..) | Self::NewPeer(..) => {}
+            Self::Names(..) | Self::NewPeer(..) | Self::Suspension(..) => {}
         }
     }
 
@@ -423,6 +426,7 @@ pub(crate) fn apply_notice(
                 let key = (account.index, update.conversation);
                 state.erasures.restart_erasure(key, state.clock.get_rules(), effects);
             }
+            let has_joined = changes.has_joined;
             handle_row_changes(
                 account,
                 changes,
@@ -431,6 +435,9 @@ pub(crate) fn apply_notice(
                 &state.publishing,
                 state.clock.get_rules(),
             );
+            if has_joined {
+                handle_member_joined(state, index, update.conversation);
+            }
         }
     }
 }

@@ -4,14 +4,15 @@
 use zimra_protocol::api::Role;
 use zimra_protocol::hash::hash_integer;
 use zimra_protocol::limits::{MAX_GROUP_JOINS, MAX_GROUP_MEMBERS};
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
 
 use super::commands::{ChangeGroup, CreateGroup, GroupChange};
 use super::content::{Content, encode_content};
 use super::conversations::{Conversations, Group};
 use super::create_not_found_error;
 use super::delivery::{Topic, deliver_topic};
-use super::sends::is_blocked_between;
+use super::sends::{check_sender, is_blocked_between};
+use super::succession::{find_successor, is_active, queue_promotion};
 use crate::accounts::WriteFingerprint;
 use crate::streams::Record;
 use crate::{CellState, Effects, Rules, Shared};
@@ -63,6 +64,7 @@ pub(super) fn create_group(
     let groups = &mut state.messaging.conversations.groups;
     groups.insert(conversation, Shared::new(Group { creation: Some(command.write), ..group }));
     deliver_topic(state, Topic::Records(conversation), 0, None, command.now, effects);
+    queue_promotion(state, conversation, effects);
     Ok(conversation)
 }
 
@@ -94,23 +96,41 @@ pub(super) fn change_group(
     command: &ChangeGroup,
     effects: &mut Effects,
 ) -> Result<(), Error> {
-    let admission = check_admission(state, command);
-    let groups = &mut state.messaging.conversations.groups;
-    let group = groups.get_mut(&command.conversation).ok_or_else(create_not_found_error)?;
-    if group.recent_changes.is_repeat(command.write)? {
+    let ChangeGroup { conversation, actor, write, now, .. } = *command;
+    let group = state.messaging.conversations.get_group(conversation);
+    let group = group.ok_or_else(create_not_found_error)?;
+    if group.recent_changes.is_repeat(write)? {
         return Ok(());
     }
-    let contents = plan_records(group, command, admission)?;
-    group.recent_changes.record_write(command.write);
-    for content in contents {
-        append_change(state, command, content, effects);
+    let contents = plan_records(state, group, command)?;
+    if let Some(group) = state.messaging.conversations.groups.get_mut(&conversation) {
+        group.recent_changes.record_write(write);
     }
+    for content in contents {
+        append_change(state, conversation, actor, content, now, effects);
+    }
+    // A call of a suspended admin can arrive after the suspension.
+    queue_promotion(state, conversation, effects);
     Ok(())
 }
 
-/// Decides whether the account that `command` adds may join, in case it is not a member.
-fn check_admission(state: &CellState, command: &ChangeGroup) -> Result<(), Error> {
-    let GroupChange::AddMember(account, _) = command.change else { return Ok(()) };
+/// A title is text for the other members, so it has the rule of a message.
+fn check_title_sender(state: &CellState, command: &ChangeGroup) -> Result<(), Error> {
+    if state.clock.get_rules() < Rules::V0_6 {
+        return Ok(());
+    }
+    if command.is_blocked {
+        return Err(ErrorCode::Blocked.into());
+    }
+    check_sender(state, command.conversation, command.actor)
+}
+
+/// Decides whether `account`, which `command` adds, may join.
+fn check_admission(
+    state: &CellState,
+    command: &ChangeGroup,
+    account: AccountKey,
+) -> Result<(), Error> {
     if command.is_blocked
         || state.clock.get_rules() >= Rules::V0_5
             && is_blocked_between(state, command.actor, account)
@@ -128,9 +148,9 @@ fn check_admission(state: &CellState, command: &ChangeGroup) -> Result<(), Error
 
 /// Checks a change, and returns its records: none if the group is already as requested.
 fn plan_records(
+    state: &CellState,
     group: &Group,
     command: &ChangeGroup,
-    admission: Result<(), Error>,
 ) -> Result<Vec<Content>, Error> {
     let actor = group.get_member(command.actor).ok_or_else(create_not_found_error)?;
     let is_leaving =
@@ -140,59 +160,63 @@ fn plan_records(
     }
     Ok(match command.change {
         GroupChange::SetTitle(ref title) if **title == *group.title => Vec::new(),
-        GroupChange::SetTitle(ref title) => vec![Content::TitleChanged(title.clone())],
-        GroupChange::AddMember(account, role) => {
-            Vec::from_iter(plan_addition(group, account, role, admission)?)
+        GroupChange::SetTitle(ref title) => {
+            check_title_sender(state, command)?;
+            vec![Content::TitleChanged(title.clone())]
         }
-        GroupChange::RemoveMember(account) => plan_removal(group, account),
+        GroupChange::AddMember(account, role) => {
+            Vec::from_iter(plan_addition(state, group, command, account, role)?)
+        }
+        GroupChange::RemoveMember(account) => plan_removal(state, group, account),
     })
 }
 
 fn plan_addition(
+    state: &CellState,
     group: &Group,
+    command: &ChangeGroup,
     account: AccountKey,
     role: Option<Role>,
-    admission: Result<(), Error>,
 ) -> Result<Option<Content>, Error> {
     let Some(member) = group.get_member(account) else {
-        admission?;
+        check_admission(state, command, account)?;
         check_member_count(group.members.len() + 1)?;
         return Ok(Some(Content::MemberAdded { account, role: role.unwrap_or(Role::Member) }));
     };
     let Some(role) = role.filter(|&role| role != member.role) else { return Ok(None) };
-    if !has_other_admin(group, account) {
+    if role != Role::Admin && !has_other_admin(state, group, account) {
         let detail = "role must stay admin for a group's only admin";
         return Err(Error::new(ErrorCode::Forbidden, detail).with_field("role"));
     }
     Ok(Some(Content::RoleChanged { account, role }))
 }
 
-/// The only admin passes the role to the earliest remaining member before leaving.
-fn plan_removal(group: &Group, account: AccountKey) -> Vec<Content> {
+/// The only active admin passes the role to the earliest active member before leaving. If there is
+/// none, the only admin passes it to the earliest member.
+fn plan_removal(state: &CellState, group: &Group, account: AccountKey) -> Vec<Content> {
     if group.get_member(account).is_none() {
         return Vec::new();
     }
-    let others = group.members.iter().filter(|member| member.account != account);
-    let promotion = others
-        .min_by_key(|member| {
-            (member.spans.last().map(|span| span.previous_sequence), member.founder_index)
-        })
-        .filter(|_| !has_other_admin(group, account))
-        .map(|member| Content::RoleChanged { account: member.account, role: Role::Admin });
+    let successor = find_successor(group, |it| it != account && is_active(state, it))
+        .or_else(|| find_successor(group, |it| it != account));
+    let promotion = successor.map(|account| Content::RoleChanged { account, role: Role::Admin });
     promotion.into_iter().chain([Content::MemberRemoved { account }]).collect()
 }
 
-fn has_other_admin(group: &Group, account: AccountKey) -> bool {
-    group.members.iter().any(|member| member.role == Role::Admin && member.account != account)
+/// An active `account` counts only active admins.
+fn has_other_admin(state: &CellState, group: &Group, account: AccountKey) -> bool {
+    let admins = group.members.iter().filter(|it| it.role == Role::Admin && it.account != account);
+    admins.map(|it| it.account).any(|it| is_active(state, it) || !is_active(state, account))
 }
 
-fn append_change(
+pub(super) fn append_change(
     state: &mut CellState,
-    command: &ChangeGroup,
+    conversation: ConversationKey,
+    actor: AccountKey,
     content: Content,
+    now: Timestamp,
     effects: &mut Effects,
 ) {
-    let ChangeGroup { conversation, actor, now, .. } = *command;
     let body = encode_content(&content);
     let record = Record { sender: actor, idempotency_key: None, created_at: now, body };
     let sequence = state.streams.push_record(conversation.into(), &record);

@@ -8,6 +8,7 @@
 //! Until a cell's clock runs, its log is that of a version up to 0.3.0, and replay must add no state
 //! that those lacked. `has_current_rules` marks each such branch.
 
+mod applied_numbers;
 mod change_log;
 mod changes;
 mod commands;
@@ -28,6 +29,7 @@ mod row;
 mod sends;
 mod series;
 mod stream_passes;
+mod succession;
 mod unread;
 mod view;
 
@@ -39,8 +41,8 @@ pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
     DeferRecounts, EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeNames, MergePage,
-    MergeView, OpenDirect, OpenIntent, Outcome, Recount, RefuseMessage, RequireMessage,
-    ResolveIntent, SetPreview, StorePass, StorePreviews,
+    MergeView, OpenDirect, OpenIntent, Outcome, PromoteMember, Recount, RefuseMessage,
+    RequireMessage, ResolveIntent, SetPreview, StorePass, StorePreviews,
 };
 pub use content::{Content, decode_content, encode_text, is_live_message};
 pub use conversations::Conversations;
@@ -55,11 +57,12 @@ pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use peer_names::{
-    Names, NamesNotice, NamesUpdate, VersionedNames, build_names_notices, find_peer_names,
-    get_peer_revision, list_cells_with_stale_names,
+    Names, NamesNotice, NamesUpdate, NumberedNamesNotice, VersionedNames, build_names_notices,
+    find_peer_names, get_peer_revision, list_cells_with_stale_names,
 };
 pub(crate) use peer_names::{
-    apply_names_notice, copy_feed_revisions, merge_names, publish_names, publish_revision,
+    apply_names_notice, apply_numbered_names, copy_feed_revisions, merge_names, publish_names,
+    publish_revision,
 };
 pub use pending::PendingRecords;
 pub(crate) use pending::settle_records;
@@ -74,10 +77,15 @@ pub(crate) use sends::prefetch_sends;
 pub use sends::{list_unchecked_recipients, needs_deletion_check};
 pub use series::{Series, SeriesRetry, build_series_retry};
 pub use stream_passes::StreamPass;
+pub use succession::{Succession, SuspensionNotice, build_suspension_notices};
+pub(crate) use succession::{
+    apply_suspension_notice, handle_suspension_changed, migrate_suspensions, publish_suspensions,
+};
 pub use unread::ReadState;
 pub use view::{Progress, View, get_view};
 
-use self::deletions::AppliedDeletions;
+use self::applied_numbers::AppliedNumbers;
+use crate::outbox::DeliveryClass;
 use crate::streams::{self, StreamKey};
 use crate::{CellState, Effects, Table};
 
@@ -99,9 +107,13 @@ pub struct Messaging {
     pub(crate) peer_revisions: Table<AccountKey, u32>,
     pub(crate) unsettled_records: pending::UnsettledRecords,
     /// The deletions of other cells that the inboxes reflect, by cell and its forced recoveries.
-    pub(crate) applied_deletions: AppliedDeletions<(CellId, u8)>,
+    pub(crate) applied_deletions: AppliedNumbers<(CellId, u8)>,
     /// The same for version 0.3.0, which numbered them by conversation. No later deletion adds to it.
-    pub(crate) applied_deletions_v2: AppliedDeletions<ConversationKey>,
+    pub(crate) applied_deletions_v2: AppliedNumbers<ConversationKey>,
+    /// The notices of names that have changed rows, by cell, its forced recoveries and its queue.
+    pub(crate) applied_names: AppliedNumbers<(CellId, u8, DeliveryClass)>,
+    /// The suspended members of the cell's groups, and the groups that lack an active admin.
+    pub succession: Succession,
 }
 
 impl Messaging {
@@ -268,6 +280,10 @@ pub(crate) fn apply_command(
         }
         Command::StorePass(command) => {
             Ok(Outcome::StorePass(stream_passes::store_pass(state, command)))
+        }
+        Command::PromoteMember(command) => {
+            succession::promote_member(state, command, effects);
+            Ok(Outcome::PromoteMember(()))
         }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {

@@ -23,8 +23,11 @@ use crate::{CellState, Effects, Rules, Table};
 /// No handle contains it.
 const SEPARATOR: &str = "\n";
 const RECOVERY_COUNT_BITS: u32 = 8;
-/// The outbox version of a [`Topic::Names`] whose rows must change. The others have version 0.
+/// The outbox version under [`Rules::V0_5`] of a [`Topic::Names`] whose rows must change. One that
+/// changes no row has version 0.
 const CHANGED_VERSION: u64 = 1;
+/// From [`Rules::V0_6`] on, the version of a topic that changes rows is its outbox position plus this.
+const FIRST_NUMBER: u64 = 2;
 
 /// The names of an account.
 #[derive(Clone, Copy, Debug)]
@@ -106,6 +109,44 @@ pub struct NamesNotice {
     pub(crate) recipients: Vec<u32>,
 }
 
+/// A [`NamesNotice`] that changes its rows once, by its [number](super::applied_numbers).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NumberedNamesNotice {
+    pub(crate) notice: NamesNotice,
+    /// A forced recovery can lower the outbox's positions.
+    recovery_count: u8,
+    class: DeliveryClass,
+    number: u64,
+    /// The destination has committed every notice of `class` with a lower number.
+    first_pending_number: u64,
+}
+
+impl NumberedNamesNotice {
+    fn new(
+        state: &CellState,
+        topic: Topic,
+        number: u64,
+        cell: CellId,
+        notice: NamesNotice,
+    ) -> Self {
+        let class = topic.get_delivery_class();
+        let queue = state.outbox.get_queue(class);
+        let first_queued = queue.list_entries(0).next().map(|entry| entry.0 + FIRST_NUMBER);
+        // The backlog is not in the order of numbers, so any other topic in it stops the watermark.
+        let is_other = |(other, _)| other != outbox::Topic::Messaging(topic);
+        let first_deferred = queue.list_backlog(cell).any(is_other).then_some(0);
+        let first_pending_number =
+            first_queued.into_iter().chain(first_deferred).fold(number, u64::min);
+        let recovery_count = state.streams.gaps.count_recoveries();
+        Self { notice, recovery_count, class, number, first_pending_number }
+    }
+}
+
+/// Returns the version of `topic` if it changes rows, and is the next entry of its queue.
+fn get_next_number(outbox: &Outbox, topic: Topic) -> u64 {
+    outbox.get_queue(topic.get_delivery_class()).get_end_position() + FIRST_NUMBER
+}
+
 pub(crate) type PeerNames = Table<AccountKey, VersionedNames>;
 
 /// Returns the revision of the names that the cell of `state` has of `peer`, in another cell.
@@ -125,8 +166,12 @@ pub fn find_peer_names(state: &CellState, peer: AccountKey) -> Option<Names<'_>>
 
 /// Sends the changed names of the account `index` to the cells of its peers.
 pub(crate) fn publish_names(state: &mut CellState, index: u32) {
-    let has_rows_to_change = state.clock.get_rules() >= Rules::V0_5;
-    publish_to_peers(state, index, if has_rows_to_change { CHANGED_VERSION } else { 0 });
+    let version = match state.clock.get_rules() {
+        Rules::V0_3 | Rules::V0_4 => 0,
+        Rules::V0_5 => CHANGED_VERSION,
+        _ => get_next_number(&state.outbox, Topic::Names(index, None)),
+    };
+    publish_to_peers(state, index, version);
 }
 
 /// Tells the cells of the peers of the account `index` that its names are those of its new revision.
@@ -144,7 +189,7 @@ fn publish_to_peers(state: &mut CellState, index: u32, version: u64) {
 
 fn list_destinations(state: &CellState, index: u32, version: u64) -> Vec<CellId> {
     let mut cells = state.messaging.inboxes.list_peer_cells(AccountKey { cell: state.cell, index });
-    cells.retain(|&cell| cell != state.cell || version == CHANGED_VERSION);
+    cells.retain(|&cell| cell != state.cell || version >= CHANGED_VERSION);
     cells
 }
 
@@ -194,7 +239,9 @@ pub(super) fn handle_row_changes(
             true => Topic::NewPeer(owner.index, peer),
             false => Topic::Names(owner.index, Some(peer.cell)),
         };
-        outbox.publish_topic(outbox::Topic::Messaging(topic), 0);
+        let is_numbered = rules >= Rules::V0_6 && matches!(topic, Topic::NewPeer(..));
+        let version = if is_numbered { get_next_number(outbox, topic) } else { 0 };
+        outbox.publish_topic(outbox::Topic::Messaging(topic), version);
     }
     // Other accounts of the cell may have the same peer.
     if let Some(peer) = evicted_peer.filter(|_| rules < Rules::V0_5) {
@@ -225,10 +272,15 @@ pub fn build_names_notices(
         let peers = state.messaging.inboxes.list_peers(update.account, cell);
         let recipients = match topic {
             Topic::NewPeer(_, peer) => vec![peer.index],
-            _ if version == CHANGED_VERSION => peers.map(|peer| peer.index).collect(),
+            _ if version >= CHANGED_VERSION => peers.map(|peer| peer.index).collect(),
             _ => Vec::new(),
         };
-        (cell, outbox::Notice::PeerNames(Box::new(NamesNotice { update, recipients })))
+        let notice = NamesNotice { update, recipients };
+        if version < FIRST_NUMBER {
+            return (cell, outbox::Notice::PeerNames(Box::new(notice)));
+        }
+        let notice = NumberedNamesNotice::new(state, topic, version, cell, notice);
+        (cell, outbox::Notice::NumberedNames(Box::new(notice)))
     };
     cells.into_iter().map(build_notice).collect()
 }
@@ -248,6 +300,19 @@ pub(crate) fn apply_names_notice(
             effects,
         );
     }
+}
+
+pub(crate) fn apply_numbered_names(
+    state: &mut CellState,
+    numbered: NumberedNamesNotice,
+    effects: &mut Effects,
+) {
+    let NumberedNamesNotice { mut notice, recovery_count, class, number, .. } = numbered;
+    let source = (notice.update.account.cell, recovery_count, class);
+    if !state.messaging.applied_names.insert_number(source, number, numbered.first_pending_number) {
+        notice.recipients.clear();
+    }
+    apply_names_notice(state, notice, effects);
 }
 
 pub(super) fn merge_update(

@@ -11,6 +11,7 @@ use crate::{CellState, outbox};
 /// copies and unread counts of theirs, which lists then fetch.
 pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellId>) {
     reset_rows(state, |cell| cells.contains(&cell));
+    super::publish_suspensions(state);
     let messaging = &mut state.messaging;
     let peers = messaging.peer_names.iter().map(|(peer, _)| *peer);
     for peer in Vec::from_iter(peers.filter(|peer| cells.contains(&peer.cell))) {

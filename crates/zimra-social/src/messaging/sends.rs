@@ -69,7 +69,7 @@ pub fn needs_deletion_check(state: &CellState, sender: AccountKey, peer: Account
 
 /// A message needs a recipient that has no block with its sender. In a group, one such member is
 /// enough, or else any member could silence all others.
-fn check_sender(
+pub(super) fn check_sender(
     state: &CellState,
     conversation: ConversationKey,
     sender: AccountKey,

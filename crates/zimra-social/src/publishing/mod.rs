@@ -152,6 +152,8 @@ pub enum Effect {
     ReplyLinkPending,
     /// The cell's [`crate::accounts::Erasures`] have a new account or conversation.
     ErasurePending,
+    /// The cell's [`crate::messaging::Succession`] has a new group.
+    PromotionPending,
 }
 
 pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<Outcome, Error> {

@@ -90,6 +90,7 @@ pub(super) fn announce_recovery(
             accounts::restart_erasures(state, |cell| cell == own_cell, effects);
             messaging::reset_rows(state, |cell| cell == own_cell);
         }
+        messaging::publish_suspensions(state);
         publishing::supersede_lost_heads(state);
         publishing::query_follower_counts(state, |cell| cell != own_cell);
         publish_notices(state, cells.into_iter().filter(|&cell| cell != own_cell));

@@ -61,7 +61,7 @@ async fn list_following(
     request_accounts(caller, PostRequest::ListFollowing { page: query.into() }).await
 }
 
-/// Blocks an account, which stops messages, group adds, follows and replies between the two.
+/// Blocks an account, which stops messages, titles, group adds, follows and replies between the two.
 #[utoipa::path(
     put, path = "/v1/blocks/{account_id}", tag = "graph",
     responses((status = NO_CONTENT, description = "The caller blocks the account."))

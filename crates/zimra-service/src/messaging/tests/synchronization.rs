@@ -120,3 +120,34 @@ fn since_delivers_a_name_that_changed_before_the_peer_learnt_of_the_conversation
         .map(|position| reader.list_conversations(position, 20).items);
     assert_eq!(changed, all, "since omits the new name");
 }
+
+#[test]
+fn since_repeats_no_row_when_the_next_holder_repeats_a_notice_of_names() {
+    for (home, is_renamed_first) in [(LAGOS, false), (DHAKA, false), (DHAKA, true)] {
+        let cluster = create_cluster();
+        let reader = TestUser::sign_up(&cluster, "amara", LAGOS);
+        let peer = TestUser::sign_up(&cluster, "bashir", home);
+        let rename_peer = |name: &str| {
+            let display_name = Some(name.into());
+            peer.execute(AccountRequest::UpdateProfile { display_name, bio: None }).unwrap();
+        };
+        if is_renamed_first {
+            rename_peer("First");
+        }
+        reader.create_conversation(&[peer], None).unwrap();
+        let mut cursor = reader.list_conversations(SyncPosition::Newest, 20).since_cursor;
+        for name in [None, Some("Second"), Some("Third"), Some("Second")] {
+            name.map(rename_peer);
+            cluster.advance_time(DELIVERY_TIME / 2);
+            let page = reader.list_conversations(SyncPosition::Since(cursor), 20);
+            assert!(name.is_none() || page.items.len() == 1, "since omits {name:?}");
+            cursor = page.since_cursor;
+            let entry_count = cluster.get_state(peer.key.cell).outbox.count_entries();
+            assert!(entry_count > 0 || name.is_none() && !is_renamed_first, "{name:?} is settled");
+            cluster.move_lease(peer.key.cell);
+            cluster.advance_time(MAX_LAG);
+            let page = reader.list_conversations(SyncPosition::Since(cursor), 20);
+            assert_eq!(page.items, [], "home {home:?}, name {name:?}");
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Promotes a member of each group whose admins are all suspended. The queue of those groups is
+//! replicated, so every holder continues it.
+
+use futures::{StreamExt, stream};
+use zimra_protocol::{CellId, ConversationKey, Error};
+use zimra_social::messaging::PromoteMember;
+
+use super::sender_erasure::{MAX_CALL_DURATION, admit_updates};
+use crate::Service;
+use crate::steps::STEP_ITEM_COUNT;
+
+/// Makes one attempt for each queued group of `cell`. A failure holds back no other group.
+pub(crate) async fn promote_members(service: &Service, cell: CellId) -> Result<(), Error> {
+    let groups = {
+        let state = service.host.read_cell(cell)?;
+        Vec::from_iter(state.messaging.succession.pending_groups.iter().map(|(&group, ())| group))
+    };
+    let attempts = stream::iter(groups).map(|group| promote_member(service, group));
+    attempts.buffer_unordered(STEP_ITEM_COUNT).fold(Ok(()), async |all, one| all.and(one)).await
+}
+
+/// A promotion updates the inbox of every member, so it shares the rate of erasures.
+async fn promote_member(service: &Service, conversation: ConversationKey) -> Result<(), Error> {
+    let cell = conversation.get_home_cell();
+    let inbox_count =
+        service.host.read_cell(cell)?.messaging.conversations.count_participants(conversation);
+    let deadline = service.host.get_time().monotonic + MAX_CALL_DURATION;
+    admit_updates(service, conversation, inbox_count, deadline).await?;
+    let command = PromoteMember { conversation, now: service.host.get_time().wall };
+    service.propose_command(cell, command).await
+}

@@ -1,0 +1,173 @@
+//! A group has an admin who is not suspended, and a block also stops an admin's titles.
+
+use zimra_protocol::api::{ConversationKind, Role};
+
+use super::repeats::set_suspended;
+use super::*;
+use crate::testing::user::{Coordinates, LIMA};
+
+/// The lag that is promised for other accounts' writes.
+const MAX_LAG: Duration = Duration::from_secs(10);
+
+/// Returns a group's creator in Lagos and its members at `homes`, in the order of joining.
+fn create_group<const N: usize>(
+    cluster: &TestCluster,
+    homes: [Coordinates; N],
+) -> (TestUser<'_>, [TestUser<'_>; N], ConversationId) {
+    let creator = TestUser::sign_up(cluster, "creator", LAGOS);
+    let conversation_id = creator.create_conversation(&[], Some("Old")).unwrap();
+    let members = std::array::from_fn(|index| {
+        let member = TestUser::sign_up(cluster, &format!("member{index}"), homes[index]);
+        creator.set_role(conversation_id, member, Role::Member).unwrap();
+        member
+    });
+    cluster.advance_time(DELIVERY_TIME);
+    (creator, members, conversation_id)
+}
+
+fn change_suspension(user: TestUser, is_suspended: bool) {
+    set_suspended(user, is_suspended);
+    user.cluster.advance_time(MAX_LAG);
+}
+
+impl TestUser<'_> {
+    fn set_role(&self, id: ConversationId, member: TestUser, role: Role) -> Result<(), ErrorCode> {
+        let (conversation_id, account_id, role) = (id, member.id, Some(role));
+        self.execute(ConversationRequest::AddMember { conversation_id, account_id, role }).map(drop)
+    }
+
+    fn leave_group(&self, conversation_id: ConversationId) {
+        let account_id = self.id;
+        self.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
+    }
+
+    /// Asserts that the admins of the group are exactly `expected`.
+    #[track_caller]
+    fn assert_admins(&self, conversation_id: ConversationId, expected: &[TestUser]) {
+        let members = self.get_conversation(conversation_id).unwrap().members.unwrap();
+        let admins = members.iter().filter(|member| member.role == Role::Admin);
+        assert_eq!(
+            std::collections::BTreeSet::from_iter(admins.map(|it| it.account.account_id)),
+            expected.iter().map(|user| user.id).collect()
+        );
+    }
+}
+
+#[test]
+fn last_admin_passes_the_role_over_a_suspended_member_but_not_a_reinstated_one() {
+    for (home, is_reinstated) in [(LAGOS, false), (LIMA, false), (LAGOS, true), (LIMA, true)] {
+        let cluster = create_cluster();
+        let (creator, [first, second], id) = create_group(&cluster, [home, DHAKA]);
+        change_suspension(first, true);
+        if is_reinstated {
+            change_suspension(first, false);
+        }
+        cluster.move_lease(creator.key.cell);
+        creator.leave_group(id);
+        second.assert_admins(id, &[if is_reinstated { first } else { second }]);
+    }
+}
+
+#[test]
+fn suspension_of_the_only_active_admin_promotes_the_earliest_active_member() {
+    let cluster = create_cluster();
+    let (creator, [first, second, third], id) = create_group(&cluster, [LIMA, DHAKA, LAGOS]);
+    creator.set_role(id, second, Role::Admin).unwrap();
+    change_suspension(first, true);
+    change_suspension(creator, true);
+    third.assert_admins(id, &[creator, second]);
+    change_suspension(second, true);
+    third.assert_admins(id, &[creator, second, third]);
+    change_suspension(creator, false);
+    third.assert_admins(id, &[creator, second, third]);
+}
+
+#[test]
+fn member_whose_suspension_arrives_after_its_promotion_gets_a_successor() {
+    let cluster = create_cluster();
+    let (creator, [first, second], id) = create_group(&cluster, [LIMA, DHAKA]);
+    creator.drop_notices(DELIVERY_TIME, || {
+        set_suspended(first, true);
+        creator.leave_group(id);
+    });
+    cluster.advance_time(MAX_LAG);
+    second.assert_admins(id, &[first, second]);
+}
+
+#[test]
+fn account_that_joins_during_its_suspension_counts_as_suspended() {
+    let cluster = create_cluster();
+    let (creator, [member], id) = create_group(&cluster, [DHAKA]);
+    let suspended = TestUser::sign_up(&cluster, "suspended", LIMA);
+    change_suspension(suspended, true);
+    creator.set_role(id, suspended, Role::Admin).unwrap();
+    cluster.advance_time(MAX_LAG);
+    assert_eq!(creator.set_role(id, creator, Role::Member), Err(ErrorCode::Forbidden));
+    creator.leave_group(id);
+    member.assert_admins(id, &[suspended, member]);
+}
+
+#[test]
+fn first_member_to_be_reinstated_becomes_an_admin() {
+    let cluster = create_cluster();
+    let (creator, [first, second], id) = create_group(&cluster, [LIMA, DHAKA]);
+    for user in [first, second, creator] {
+        change_suspension(user, true);
+    }
+    change_suspension(second, false);
+    second.assert_admins(id, &[creator, second]);
+}
+
+#[test]
+fn upgrade_promotes_a_member_of_a_group_whose_admins_are_suspended() {
+    let cluster = create_cluster();
+    cluster.set_old_rules(true);
+    let (creator, [first, second], id) = create_group(&cluster, [LIMA, DHAKA]);
+    creator.set_role(id, first, Role::Admin).unwrap();
+    change_suspension(first, true);
+    change_suspension(creator, true);
+    second.assert_admins(id, &[creator, first]);
+    cluster.set_old_rules(false);
+    for user in [first, creator] {
+        cluster.move_lease(user.key.cell);
+        cluster.advance_time(MAX_LAG);
+    }
+    second.assert_admins(id, &[creator, first, second]);
+}
+
+#[test]
+fn recovered_cell_of_a_group_learns_of_a_suspension_again() {
+    let cluster = create_cluster();
+    let (creator, [first, second], id) = create_group(&cluster, [LIMA, DHAKA]);
+    let recover = cluster.prepare_forced_recovery(creator.key.cell);
+    change_suspension(first, true);
+    recover();
+    cluster.advance_time(6 * MAX_LAG);
+    creator.leave_group(id);
+    second.assert_admins(id, &[second]);
+}
+
+#[test]
+fn block_with_every_other_member_stops_a_title_wherever_the_group_is() {
+    for homes in [[LAGOS, LIMA], [LIMA, LAGOS], [LIMA, DHAKA]] {
+        let cluster = create_cluster();
+        let (creator, [admin, blocker], conversation_id) = create_group(&cluster, homes);
+        creator.set_role(conversation_id, admin, Role::Admin).unwrap();
+        blocker.set_blocked(admin, true);
+        cluster.advance_time(MAX_LAG);
+        let build_change = |title: &str| {
+            let title = title.into();
+            admin.build_request(ConversationRequest::SetTitle { conversation_id, title })
+        };
+        let get_error = |request| cluster.execute_request(request).err().map(|error| error.code);
+        let [accepted, refused, later] = ["Accepted", "Refused", "Later"].map(build_change);
+        assert_eq!(get_error(&accepted), None, "the creator has no block with the admin");
+        creator.leave_group(conversation_id);
+        assert_eq!([&refused, &accepted].map(get_error), [Some(ErrorCode::Blocked), None]);
+        let kind = blocker.get_conversation(conversation_id).unwrap().kind;
+        assert_eq!(kind, ConversationKind::Group { title: "Accepted".into() });
+        blocker.set_blocked(admin, false);
+        cluster.advance_time(MAX_LAG);
+        assert_eq!([&refused, &later].map(get_error), [Some(ErrorCode::Blocked), None]);
+    }
+}
