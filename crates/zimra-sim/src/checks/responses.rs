@@ -210,7 +210,7 @@ impl Checks {
         use ConversationRequest::*;
         use ErrorCode::{Blocked, Forbidden, NotFound};
         match request {
-            CreateConversation { .. } | SendMessage { .. } | AddMember { .. }
+            CreateConversation { .. } | SendMessage { .. } | SetTitle { .. } | AddMember { .. }
                 if code == Blocked =>
             {
                 true
