@@ -38,6 +38,11 @@ impl Golden {
         }
     }
 
+    /// Adds a line for a stored value that no type determines, such as a hash.
+    pub fn add_line(&mut self, line: String) {
+        self.sampler.lines.insert(line);
+    }
+
     /// Panics unless the file at `path` has exactly the added lines. If the environment variable
     /// `EXTEND_GOLDEN` is set, it writes the missing ones. It never changes or removes a line.
     pub fn assert_file(&self, path: impl AsRef<Path>) {

@@ -7,6 +7,7 @@ mod events;
 mod exact_counts;
 mod group_admins;
 mod groups;
+mod identities;
 mod intents;
 mod late_calls;
 mod lists;
