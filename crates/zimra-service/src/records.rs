@@ -64,7 +64,7 @@ impl Service {
     where
         C: TypedRequest<Command, Outcome, Output = AppendOutcome>,
     {
-        // A repeat adds no record, and its sender may need it to settle an unknown outcome.
+        // A repeat adds no record, and its sender may need it to resolve an unknown outcome.
         archive::check_append_capacity(self, stream).or_else(|error| {
             let state = self.host.read_cell(stream.get_home_cell())?;
             state.streams.find_tail_key(stream, &record).map(drop).ok_or(error)

@@ -92,7 +92,7 @@ impl Service {
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),
             publishing,
-            outbox: outbox::WorkerState::default(),
+            outbox: outbox::WorkerState::new(&crate::notices::NoticeDispatcher),
             archive: archive::WorkerState::default(),
             recovery: crate::recovery::WorkerState::default(),
         }))

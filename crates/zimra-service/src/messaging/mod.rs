@@ -44,7 +44,7 @@ pub use events::StreamRequest;
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
 pub(crate) use notices::{
-    Attachment, accept_attachment, build_envelopes, build_series_envelope, complete_notice,
+    accept_attachment, build_envelopes, build_series_envelope, complete_notice,
 };
 pub(crate) use promotions::promote_members;
 pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};

@@ -1,6 +1,5 @@
 //! Sends the notices of messaging topics, and caches the records that accompany them.
 
-use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use zimra_protocol::{CellId, ConversationKey, Error};
 use zimra_social::CellState;
@@ -13,17 +12,8 @@ use zimra_social::streams::Record;
 
 use super::event_batch::MAX_BATCH_BYTES;
 use super::record_cache::cache_record;
-use crate::{Service, outbox};
-
-/// The newest records that a notice announces.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Attachment {
-    conversation: ConversationKey,
-    preview: Preview,
-    deletion_count: u64,
-    /// Those that are not in `preview`. They fill at most one batch of events.
-    records: Vec<(u64, Record)>,
-}
+use crate::Service;
+use crate::outbox::{self, RecordAttachment};
 
 fn estimate_size(record: &Record<impl AsRef<[u8]>>) -> usize {
     size_of::<Record>() + record.get_payload().map_or(0, |payload| payload.len())
@@ -98,7 +88,7 @@ fn build_attachment(
     conversation: ConversationKey,
     preview: Preview,
     versions: Versions,
-) -> Attachment {
+) -> RecordAttachment {
     let end = preview.get_record().map_or(u64::MAX, |(progress, _)| progress.last_sequence);
     let sequences = Some(versions.first..=versions.last.min(end - 1)).filter(|it| !it.is_empty());
     let records = sequences
@@ -109,7 +99,7 @@ fn build_attachment(
         total_bytes += estimate_size(record);
         total_bytes <= MAX_BATCH_BYTES
     });
-    Attachment {
+    RecordAttachment {
         conversation,
         preview,
         deletion_count: state.messaging.conversations.get_deletion_count(conversation),
@@ -118,8 +108,8 @@ fn build_attachment(
 }
 
 /// It also caches the record of the preview, which the next one may replace before a stream has read it.
-pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {
-    let Attachment { conversation, ref preview, deletion_count, ref records } = *attachment;
+pub(crate) fn accept_attachment(service: &Service, attachment: &RecordAttachment) {
+    let RecordAttachment { conversation, ref preview, deletion_count, ref records } = *attachment;
     for (sequence, record) in records {
         cache_record(service, conversation, *sequence, record, deletion_count);
     }
@@ -129,7 +119,11 @@ pub(crate) fn accept_attachment(service: &Service, attachment: &Attachment) {
 }
 
 /// Returns what `cell` commits for a `notice` that arrived with `attachment`.
-pub(crate) fn complete_notice(cell: CellId, notice: Notice, attachment: &Attachment) -> Notice {
+pub(crate) fn complete_notice(
+    cell: CellId,
+    notice: Notice,
+    attachment: &RecordAttachment,
+) -> Notice {
     let complete =
         |notice: messaging::Notice| notice.add_preview(attachment.preview.omit_foreign_key(cell));
     match notice {

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
-use zimra_protocol::CellId;
+use smallvec::SmallVec;
+use zimra_protocol::{CellId, ConversationKey};
 use zimra_social::CellState;
+use zimra_social::messaging::Preview;
 use zimra_social::outbox::{Notice, Topic, Versions};
-use zimra_social::recovery::RecoveryNotice;
+use zimra_social::streams::Record;
 
-use crate::{Service, messaging, publishing};
+use super::retries::Retry;
+use crate::Service;
+use crate::post_bodies::Bodies;
 
 /// One notice with its destinations. It crosses once to each satellite that holds any of them.
 /// A module keeps its encoding under about 256 KiB.
@@ -26,74 +29,50 @@ pub(crate) struct Envelope {
 /// They are accepted before the notice is proposed, on each worker that probably holds a destination.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Attachment {
-    Messaging(messaging::Attachment),
-    Publishing(publishing::Attachment),
+    Messaging(RecordAttachment),
+    Publishing(Bodies),
     /// The attachment of the preceding envelope, which a worker accepts only once.
     Shared,
 }
 
-/// Appends the envelopes that cover `versions` of `topic`, built from the current state. With a
-/// `destination`, they have at most one notice for that cell, and usually none for another.
-/// `includes_bodies` attaches new posts.
-pub(super) fn build_envelopes(
-    service: &Service,
-    state: &CellState,
-    topic: Topic,
-    versions: Versions,
-    destination: Option<CellId>,
-    includes_bodies: bool,
-    envelopes: &mut Vec<Envelope>,
-) {
-    match topic {
-        Topic::Messaging(topic) => {
-            messaging::build_envelopes(state, topic, versions, destination, envelopes);
-        }
-        Topic::Recovery(cell) => {
-            let notice = Notice::Recovery(RecoveryNotice::from_state(state));
-            envelopes.push(Envelope { notice, attachment: None, destinations: smallvec![cell] });
-        }
-        Topic::Publishing(topic) => {
-            publishing::build_envelopes(
-                service,
-                state,
-                topic,
-                versions,
-                destination,
-                includes_bodies,
-                envelopes,
-            );
-        }
-    }
+/// The newest records that a notice announces.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordAttachment {
+    pub(crate) conversation: ConversationKey,
+    pub(crate) preview: Preview,
+    pub(crate) deletion_count: u64,
+    /// Those that are not in `preview`. They fill at most one batch of events.
+    pub(crate) records: Vec<(u64, Record)>,
 }
 
-/// Accepts the attachments of `envelopes`, and returns the notices that each destination commits,
-/// with their indexes.
-pub(super) fn open_envelopes(
-    service: &Service,
-    envelopes: &[Envelope],
-) -> BTreeMap<CellId, Vec<(u32, Notice)>> {
-    let (mut notices, mut records) = (BTreeMap::<_, Vec<_>>::new(), None);
-    let mut indexes = 0..;
-    for Envelope { notice, attachment, destinations } in envelopes {
-        records = match attachment {
-            Some(Attachment::Messaging(attachment)) => {
-                messaging::accept_attachment(service, attachment);
-                Some(attachment)
-            }
-            Some(Attachment::Publishing(attachment)) => {
-                publishing::accept_attachment(service, attachment, destinations);
-                None
-            }
-            Some(Attachment::Shared) => records,
-            None => None,
-        };
-        for (&cell, index) in destinations.iter().zip(&mut indexes) {
-            let notice = match records {
-                Some(records) => messaging::complete_notice(cell, notice.clone(), records),
-                None => notice.clone(),
-            };
-            notices.entry(cell).or_default().push((index, notice));
-        }
-    }
-    notices
+/// The part of a delivery that depends on its topic's module.
+pub(crate) trait EnvelopeHandler {
+    /// Appends the envelopes that cover `versions` of a topic, built from the current state. With a
+    /// `destination`, they have at most one notice for that cell, and usually none for another.
+    /// `includes_bodies` attaches new posts.
+    fn build_envelopes(
+        &self,
+        service: &Service,
+        state: &CellState,
+        versions: (Topic, Versions),
+        destination: Option<CellId>,
+        includes_bodies: bool,
+        envelopes: &mut Vec<Envelope>,
+    );
+
+    /// If the topic of `retry` starts a series, returns the envelope and last topic of a part of that.
+    fn build_series_envelope(
+        &self,
+        service: &Service,
+        state: &CellState,
+        retry: &Retry,
+    ) -> Option<(Option<Envelope>, Topic)>;
+
+    /// Accepts the attachments of `envelopes`, and returns the notices that each destination commits,
+    /// with their indexes.
+    fn open_envelopes(
+        &self,
+        service: &Service,
+        envelopes: &[Envelope],
+    ) -> BTreeMap<CellId, Vec<(u32, Notice)>>;
 }

@@ -32,10 +32,11 @@ pub(crate) use age::get_backlog_age;
 pub(crate) use capacity::{
     admit_deletion, check_backlog, check_change_capacity, check_spare_capacity, check_wait,
 };
-pub(crate) use envelope::{Attachment, Envelope};
+pub(crate) use envelope::{Attachment, Envelope, EnvelopeHandler, RecordAttachment};
 pub(crate) use pump::handle_new_entries;
 pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub(crate) use receiver::{get_call_timeout, handle_cell_call, handle_worker_call};
+pub(crate) use retries::Retry;
 pub(crate) use ticker::BULK_INTERVAL;
 
 use crate::Service;
@@ -50,15 +51,14 @@ const MAX_BUFFERED_BYTES: usize = 64 * 1024 * 1024;
 pub(crate) struct WorkerState {
     pumps: [Pump; 2],
     receiver: Receiver,
-}
-
-impl Default for WorkerState {
-    fn default() -> Self {
-        Self { pumps: DeliveryClass::ALL.map(Pump::new), receiver: Receiver::default() }
-    }
+    handler: &'static dyn EnvelopeHandler,
 }
 
 impl WorkerState {
+    pub(crate) fn new(handler: &'static dyn EnvelopeHandler) -> Self {
+        Self { pumps: DeliveryClass::ALL.map(Pump::new), receiver: Receiver::default(), handler }
+    }
+
     fn get_pump(&self, class: DeliveryClass) -> &Pump {
         &self.pumps[class as usize]
     }

@@ -19,7 +19,7 @@ use zimra_social::outbox::{ApplyNotices, DeliveryClass, Notice};
 
 use super::MAX_BUFFERED_BYTES;
 use super::batches::{Batches, list_destinations};
-use super::envelope::{Envelope, open_envelopes};
+use super::envelope::Envelope;
 use super::ticker::{BULK_INTERVAL, Ticker};
 use crate::steps::{Pacer, STEP_INTERVAL, STEP_ITEM_COUNT};
 use crate::{CallOptions, Service};
@@ -193,7 +193,7 @@ fn locate_worker(service: &Service, cell: CellId) -> WorkerAddress {
 /// Commits each notice in its destinations, and follows those that have left this worker. Returns
 /// the [`Report::failed_indexes`].
 async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> Vec<u32> {
-    let notices_by_cell = open_envelopes(service, envelopes);
+    let notices_by_cell = service.outbox.handler.open_envelopes(service, envelopes);
     let (mut commands, mut notice_count) = (Vec::new(), 0);
     for (&cell, notices) in &notices_by_cell {
         for notices in notices.chunks(STEP_ITEM_COUNT) {

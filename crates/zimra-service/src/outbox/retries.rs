@@ -20,14 +20,14 @@ const MAX_WINDOW_COST: usize = 256 * 1024;
 
 /// The attempt to deliver one backlog entry.
 #[derive(Clone, Copy)]
-pub(super) struct Retry {
-    pub(super) destination: CellId,
-    pub(super) topic: Topic,
-    pub(super) entry: BacklogEntry,
+pub(crate) struct Retry {
+    pub(crate) destination: CellId,
+    pub(crate) topic: Topic,
+    pub(crate) entry: BacklogEntry,
     /// The size from which its notice covers no further topic of a series.
-    pub(super) max_bytes: usize,
+    pub(crate) max_bytes: usize,
     /// The last topic that its notice covers.
-    pub(super) last_topic: Topic,
+    pub(crate) last_topic: Topic,
 }
 
 #[derive(Default)]

@@ -6,15 +6,14 @@ use std::rc::{Rc, Weak};
 use rustc_hash::FxHashMap;
 use zimra_protocol::{CellId, MonotonicTime, SatelliteId};
 use zimra_social::CellState;
-use zimra_social::outbox::{DeliveryClass, Topic};
+use zimra_social::outbox::DeliveryClass;
 
 use super::batches::list_destinations;
 use super::budget::{NOTICE_COST, get_step_cost, get_window_cost, measure_cost};
-use super::envelope::{Envelope, build_envelopes};
+use super::envelope::Envelope;
 use super::retries::Retry;
 use super::source::{Delivery, Source};
 use crate::Service;
-use crate::messaging::build_series_envelope;
 
 struct SentDelivery {
     cell: CellId,
@@ -87,24 +86,18 @@ impl Step {
                 (topic, entry.versions, Some(destination))
             }
         };
-        let start = self.envelopes.len();
-        if let (Delivery::Retry(retry), Topic::Messaging(topic)) = (&mut delivery, topic)
-            && let Some((envelope, last_topic)) = build_series_envelope(
-                service,
-                state,
-                (topic, versions),
-                retry.destination,
-                retry.max_bytes,
-            )
+        let (start, handler) = (self.envelopes.len(), service.outbox.handler);
+        if let Delivery::Retry(retry) = &mut delivery
+            && let Some((envelope, last_topic)) =
+                handler.build_series_envelope(service, state, retry)
         {
-            retry.last_topic = Topic::Messaging(last_topic);
+            retry.last_topic = last_topic;
             self.envelopes.extend(envelope);
         } else {
-            let envelopes = &mut self.envelopes;
-            build_envelopes(
+            let (versions, envelopes) = ((topic, versions), &mut self.envelopes);
+            handler.build_envelopes(
                 service,
                 state,
-                topic,
                 versions,
                 destination,
                 includes_bodies,

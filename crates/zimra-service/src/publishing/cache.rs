@@ -20,7 +20,7 @@ use zimra_protocol::{PostKey, SatelliteId};
 use zimra_social::prefetch_value;
 use zimra_social::publishing::PostVersion;
 
-use super::bodies::Bodies;
+use crate::post_bodies::Bodies;
 
 const SEGMENT_BYTES: usize = 256 * 1024;
 /// The memory of one post's index entry and key, which counts toward its segment's size.

@@ -4,7 +4,6 @@
 //! posts arrive with their notices, a reader's first load fetches the rest, and a holder warms its
 //! successor's cache before a handoff.
 
-mod bodies;
 mod cache;
 mod evicted_posts;
 mod feed;
@@ -33,7 +32,6 @@ use zimra_protocol::{CellId, Error};
 use zimra_social::define_requests;
 use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
-pub(crate) use bodies::Bodies as Attachment;
 use cache::PostCache;
 pub(crate) use feed::{prefetch_reader, try_handle_request};
 pub(crate) use fetch::commit_heads;

@@ -10,11 +10,11 @@ use zimra_social::publishing::{
 };
 use zimra_social::streams::StreamKey;
 
-use super::bodies::Bodies;
 use super::fetch::encode_post;
 use super::{cache_posts, warming};
 use crate::Service;
 use crate::outbox::{Attachment, Envelope};
+use crate::post_bodies::Bodies;
 use crate::steps::STEP_BYTES;
 
 pub(crate) fn build_envelopes(

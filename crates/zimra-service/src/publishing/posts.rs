@@ -83,7 +83,7 @@ async fn create_reply(
     let author = record.sender;
     let searches = service.search_earlier_copies(StreamKey::Posts(author), &record);
     let (parent, searches) = try_join(fetch_parent(service, author, parent), searches).await?;
-    // A repeat adds no link, and its sender may need it to settle an unknown outcome.
+    // A repeat adds no link, and its sender may need it to resolve an unknown outcome.
     if !searches.is_repeat() {
         parent.capacity?;
     }

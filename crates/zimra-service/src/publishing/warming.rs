@@ -16,10 +16,10 @@ use zimra_protocol::{
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::publishing::{FeedRange, PostVersion};
 
-use super::bodies::Bodies;
 use super::readers::ACTIVITY_S;
 use super::{add_count, cache_posts};
 use crate::outbox::{BULK_INTERVAL, get_call_timeout};
+use crate::post_bodies::Bodies;
 use crate::steps::{Pacer, STEP_BYTES, STEP_ITEM_COUNT};
 use crate::{CallOptions, RETRY_DELAY, Service};
 

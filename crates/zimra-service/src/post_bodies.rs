@@ -15,23 +15,23 @@ pub(crate) struct Bodies {
 }
 
 impl Bodies {
-    pub(super) fn push(&mut self, version: PostVersion, body: &[u8]) {
+    pub(crate) fn push(&mut self, version: PostVersion, body: &[u8]) {
         self.headers.push((version, body.len() as u32));
         self.bytes.extend_from_slice(body);
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (PostVersion, &[u8])> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (PostVersion, &[u8])> {
         let mut remainder = self.bytes.as_slice();
         self.headers.iter().map_while(move |&(version, length_bytes)| {
             Some((version, remainder.split_off(..length_bytes as usize)?))
         })
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.headers.is_empty()
     }
 
-    pub(super) fn get_size_bytes(&self) -> usize {
+    pub(crate) fn get_size_bytes(&self) -> usize {
         self.bytes.len()
     }
 }

@@ -1,0 +1,97 @@
+//! Connects the outbox to the modules that build and receive its notices.
+
+use std::collections::BTreeMap;
+
+use smallvec::smallvec;
+use zimra_protocol::CellId;
+use zimra_social::CellState;
+use zimra_social::outbox::{Notice, Topic, Versions};
+use zimra_social::recovery::RecoveryNotice;
+
+use crate::outbox::{Attachment, Envelope, EnvelopeHandler, Retry};
+use crate::{Service, messaging, publishing};
+
+pub(crate) struct NoticeDispatcher;
+
+impl EnvelopeHandler for NoticeDispatcher {
+    fn build_envelopes(
+        &self,
+        service: &Service,
+        state: &CellState,
+        (topic, versions): (Topic, Versions),
+        destination: Option<CellId>,
+        includes_bodies: bool,
+        envelopes: &mut Vec<Envelope>,
+    ) {
+        match topic {
+            Topic::Messaging(topic) => {
+                messaging::build_envelopes(state, topic, versions, destination, envelopes);
+            }
+            Topic::Recovery(cell) => {
+                let notice = Notice::Recovery(RecoveryNotice::from_state(state));
+                envelopes.push(Envelope {
+                    notice,
+                    attachment: None,
+                    destinations: smallvec![cell],
+                });
+            }
+            Topic::Publishing(topic) => {
+                publishing::build_envelopes(
+                    service,
+                    state,
+                    topic,
+                    versions,
+                    destination,
+                    includes_bodies,
+                    envelopes,
+                );
+            }
+        }
+    }
+
+    fn build_series_envelope(
+        &self,
+        service: &Service,
+        state: &CellState,
+        retry: &Retry,
+    ) -> Option<(Option<Envelope>, Topic)> {
+        let Retry { topic: Topic::Messaging(topic), entry, destination, max_bytes, .. } = *retry
+        else {
+            return None;
+        };
+        let versions = (topic, entry.versions);
+        messaging::build_series_envelope(service, state, versions, destination, max_bytes)
+            .map(|(envelope, last_topic)| (envelope, Topic::Messaging(last_topic)))
+    }
+
+    fn open_envelopes(
+        &self,
+        service: &Service,
+        envelopes: &[Envelope],
+    ) -> BTreeMap<CellId, Vec<(u32, Notice)>> {
+        let (mut notices, mut records) = (BTreeMap::<_, Vec<_>>::new(), None);
+        let mut indexes = 0..;
+        for Envelope { notice, attachment, destinations } in envelopes {
+            records = match attachment {
+                Some(Attachment::Messaging(attachment)) => {
+                    messaging::accept_attachment(service, attachment);
+                    Some(attachment)
+                }
+                Some(Attachment::Publishing(attachment)) => {
+                    publishing::accept_attachment(service, attachment, destinations);
+                    None
+                }
+                Some(Attachment::Shared) => records,
+                None => None,
+            };
+            for (&cell, index) in destinations.iter().zip(&mut indexes) {
+                let notice = match records {
+                    Some(records) => messaging::complete_notice(cell, notice.clone(), records),
+                    None => notice.clone(),
+                };
+                notices.entry(cell).or_default().push((index, notice));
+            }
+        }
+        notices
+    }
+}
