@@ -1,6 +1,6 @@
 //! Hashes whose results are stored or decide where data is stored, so they never change.
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
 use crate::codec;
@@ -19,6 +19,19 @@ pub fn hash_value<const N: usize>(value: &impl Serialize) -> [u8; N] {
     hash_bytes(&codec::encode(value))
 }
 
+/// The name and value of an optional field that a later release appends to a hashed tuple. It adds no
+/// bytes while it is absent, so the hashes of earlier releases still match.
+pub struct AddedField<T>(pub &'static str, pub Option<T>);
+
+impl<T: Serialize> Serialize for AddedField<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.1 {
+            Some(value) => (self.0, value).serialize(serializer),
+            None => serializer.serialize_unit(),
+        }
+    }
+}
+
 /// Returns the 32-bit Fibonacci hash of `key`. It does not resist chosen keys.
 #[inline]
 pub const fn hash_integer(key: u64) -> u64 {
@@ -29,4 +42,19 @@ pub const fn hash_integer(key: u64) -> u64 {
 #[inline]
 pub const fn select_bucket(key: u64, bucket_count: u16) -> u16 {
     ((hash_integer(key) * bucket_count as u64) >> 32) as u16
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn added_field_changes_a_hash_only_if_it_is_present() {
+        let compute_hash = |width: Option<u32>, height: Option<u32>| -> [u8; 16] {
+            hash_value(&("text", AddedField("width", width), AddedField("height", height)))
+        };
+        assert_eq!(compute_hash(None, None), hash_value(&"text"));
+        let hashes = [None, Some(0)].map(|width| [None, Some(0)].map(|it| compute_hash(width, it)));
+        assert_eq!(std::collections::BTreeSet::from_iter(hashes.as_flattened()).len(), 4);
+    }
 }

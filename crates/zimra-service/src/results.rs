@@ -69,13 +69,13 @@ impl<'a, I: Serialize> WriteRequest<'a, I> {
     }
 }
 
-/// Returns `request` of `sender`, identified by its key and operation. It must have no password.
+/// Returns `request` of `sender`, identified by its key and operation.
 pub(crate) fn to_write_request(
     sender: AccountKey,
     request: &Request,
 ) -> WriteRequest<'_, impl Serialize> {
     let key = request.idempotency_key.as_ref();
-    WriteRequest::new(sender, key.map(|key| (key, (key, &request.operation))))
+    WriteRequest::new(sender, key.map(|key| (key, (key, request.operation.get_content()))))
 }
 
 /// Returns whether the `result` of proposing a refusal shows that a write with its key was accepted.

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::content::declare_writes;
 use crate::{AccountId, SessionId, Timestamp, Token};
 
 /// A request about an account.
@@ -31,9 +32,16 @@ pub enum AccountRequest {
     DeleteAccount { password: Password },
 }
 
-impl AccountRequest {
-    pub(super) fn is_write(&self) -> bool {
-        !matches!(self, Self::ListSessions | Self::GetProfile { .. } | Self::LookUpHandle { .. })
+declare_writes! {
+    AccountRequest {
+        reads: ListSessions, GetProfile, LookUpHandle;
+        SignUp { handle, password: _, latitude, longitude, source: _ } =>
+            ([0_u8, 0], handle, latitude, longitude),
+        SignIn { handle, password: _, source: _ } => ([0_u8, 1], handle),
+        RevokeSession { session_id } => ([0_u8, 3], session_id),
+        UpdateProfile { display_name, bio } => ([0_u8, 6], display_name, bio),
+        ChangePassword { current_password: _, password: _ } => "password",
+        DeleteAccount { password: _ } => "deletion",
     }
 }
 

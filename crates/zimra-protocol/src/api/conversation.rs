@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::content::declare_writes;
 use super::{AccountSummary, SyncPosition};
 use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, Timestamp};
 
@@ -33,14 +34,17 @@ pub enum ConversationRequest {
     RemoveMember { conversation_id: ConversationId, account_id: AccountId },
 }
 
-impl ConversationRequest {
-    pub(super) fn is_write(&self) -> bool {
-        !matches!(
-            self,
-            Self::ListMessages { .. }
-                | Self::ListConversations { .. }
-                | Self::GetConversation { .. }
-        )
+declare_writes! {
+    ConversationRequest {
+        reads: ListMessages, ListConversations, GetConversation;
+        SendMessage { conversation_id, text } => ([2_u8, 0], conversation_id, text),
+        CreateConversation { member_ids, title } => ([2_u8, 2], member_ids, title),
+        SetTitle { conversation_id, title } => ([2_u8, 5], conversation_id, title),
+        DeleteMessage { conversation_id, sequence } => ([2_u8, 6], conversation_id, sequence),
+        MarkRead { conversation_id, sequence } => ([2_u8, 7], conversation_id, sequence),
+        AddMember { conversation_id, account_id, role } =>
+            ([2_u8, 8], conversation_id, account_id, role),
+        RemoveMember { conversation_id, account_id } => ([2_u8, 9], conversation_id, account_id),
     }
 }
 

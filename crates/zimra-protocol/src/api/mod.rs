@@ -4,6 +4,7 @@
 //! own token, so a change of satellite needs no sign-in.
 
 mod account;
+mod content;
 mod conversation;
 mod frame;
 mod post;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::content::declare_writes;
 use super::{AccountSummary, PageQuery, SyncPosition};
 use crate::codec::{DecodeError, Encoded};
 use crate::{AccountId, Cursor, PostId, Timestamp};
@@ -32,15 +33,13 @@ pub enum PostRequest {
     ListBlocks { page: PageQuery },
 }
 
-impl PostRequest {
-    pub(super) fn is_write(&self) -> bool {
-        matches!(
-            self,
-            Self::CreatePost { .. }
-                | Self::DeletePost { .. }
-                | Self::SetFollowing { .. }
-                | Self::SetBlocked { .. }
-        )
+declare_writes! {
+    PostRequest {
+        reads: GetFeed, GetPost, ListReplies, ListPosts, ListFollowing, ListBlocks;
+        CreatePost { text, reply_to } => ([1_u8, 1], text, reply_to),
+        DeletePost { post_id } => ([1_u8, 3], post_id),
+        SetFollowing { account_id, is_following } => ([1_u8, 6], account_id, is_following),
+        SetBlocked { account_id, is_blocked } => ([1_u8, 8], account_id, is_blocked),
     }
 }
 

@@ -70,12 +70,7 @@ fn build_query(
     key: &IdempotencyKey,
     operation: &Operation,
 ) -> ResultQuery {
-    // A fast hash of a password would speed up an offline attack.
-    let content: [u8; 16] = match operation {
-        Operation::Account(AccountRequest::ChangePassword { .. }) => hash_value(&"password"),
-        Operation::Account(AccountRequest::DeleteAccount { .. }) => hash_value(&"deletion"),
-        _ => hash_value(operation),
-    };
+    let content: [u8; 16] = hash_value(&operation.get_content());
     let (location, now) = ((account, ResultKind::Suspensions), service.host.get_time().wall);
     ResultQuery::new(location, account, key, &(key, content), now)
 }
