@@ -144,6 +144,16 @@ impl Cluster {
         Ok(Connector::new(self.load_credential(role)?, self.config.clone(), self.schedule.clone()))
     }
 
+    /// Fails if the constellation has no slot `satellite`.
+    pub fn check_satellite(&self, satellite: SatelliteId) -> Result<()> {
+        let satellite_count = self.config.constellation.get_satellite_count();
+        ensure!(
+            self.config.constellation.contains(satellite),
+            "satellite {satellite} does not exist: ids are below {satellite_count}"
+        );
+        Ok(())
+    }
+
     /// Returns the satellites of the host with index `host`.
     pub fn list_host_satellites(&self, host: usize) -> Vec<SatelliteId> {
         let satellites = self.config.constellation.list_satellites();

@@ -97,10 +97,7 @@ struct Drain<'a> {
 impl<'a> Drain<'a> {
     fn new(schedule: &Schedule, host: usize, status: &'a ClusterStatus) -> Self {
         let get_host = |satellite: &SatelliteId| schedule.get_host(*satellite);
-        let usable = status
-            .satellites
-            .iter()
-            .filter(|it| it.error.is_none() && it.mismatched_setting.is_none() && !it.is_draining);
+        let usable = status.satellites.iter().filter(|satellite| satellite.can_keep_copies());
         let remaining: BTreeSet<_> =
             usable.map(|satellite| satellite.id).filter(|id| get_host(id) != host).collect();
         Self {
@@ -181,6 +178,7 @@ mod tests {
             pid: Some(1),
             data_dir: None,
             is_draining,
+            is_retired: false,
             mismatched_setting: None,
             error: None,
             metrics: Default::default(),

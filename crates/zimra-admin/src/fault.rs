@@ -16,6 +16,8 @@ use crate::launcher::{self, CpuLimit, DiskDamage, ProcessCommand};
 
 const INJECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long routes avoid a destroyed satellite whose slot gets no new one.
+const MAX_VACANCY_DURATION: Duration = Duration::from_secs(365 * 86_400);
 
 /// A fault. Each has a duration, which for a fault that ends the process is the time until restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::Subcommand)]
@@ -30,6 +32,8 @@ pub enum FaultKind {
     PowerLoss,
     /// Kill the process and restart it on an empty disk
     EmptyDisk,
+    /// Kill the process and erase its disk; it stays down until `zimra retire` and `zimra admit`
+    Destroy,
     /// Copy the disk, wait, then kill the process and restart it on the copy
     OldDisk {
         /// The time between the copy and the kill
@@ -176,6 +180,12 @@ impl AdminClient {
         }
     }
 
+    /// Lets emulated routes pass through the slot `satellite` again.
+    pub(crate) async fn restore_routes(&self, satellite: SatelliteId) -> Result<()> {
+        let injection = Injection { client: self, satellite, duration: Duration::ZERO };
+        injection.announce_outage(Fault::RouterDown(satellite)).await
+    }
+
     /// Starts the fault `kind` on `satellite` and returns. The fault ends after `duration`.
     pub async fn inject_fault(
         &self,
@@ -185,11 +195,7 @@ impl AdminClient {
     ) -> Result<()> {
         let config = &self.cluster.config;
         ensure!(config.emulation.enabled, "faults need a cluster with `emulation.enabled = true`");
-        let satellite_count = config.constellation.get_satellite_count();
-        ensure!(
-            config.constellation.contains(satellite),
-            "satellite {satellite} does not exist: ids are below {satellite_count}"
-        );
+        self.cluster.check_satellite(satellite)?;
         kind.validate()?;
         let injection = Injection { client: self, satellite, duration };
         match kind {
@@ -197,6 +203,11 @@ impl AdminClient {
             FaultKind::Pause => injection.control_process(ProcessCommand::Pause(duration)).await,
             FaultKind::PowerLoss => injection.send_fatal_fault(Fault::PowerLoss).await,
             FaultKind::EmptyDisk => injection.kill_process(Some(DiskDamage::Erase)).await,
+            FaultKind::Destroy => {
+                injection.control_process(ProcessCommand::Destroy).await?;
+                let vacancy = Injection { duration: MAX_VACANCY_DURATION, ..injection };
+                vacancy.announce_outage(Fault::RouterDown(satellite)).await
+            }
             FaultKind::OldDisk { age_ms } => {
                 injection.control_process(ProcessCommand::SaveDisk).await?;
                 tokio::time::sleep(Duration::from_millis(age_ms)).await;

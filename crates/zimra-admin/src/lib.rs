@@ -3,7 +3,7 @@
 //! - [`Cluster`] creates or opens a data directory.
 //! - [`Launcher`] runs one host's satellites as child processes and restarts them.
 //! - [`AdminClient`] sends admin requests. On top of them it reports a [`ClusterStatus`] or a
-//!   [`CellStatus`], injects a [`FaultKind`], drains hosts and overrides recovery.
+//!   [`CellStatus`], injects a [`FaultKind`], drains hosts, retires satellites and overrides recovery.
 
 mod client;
 mod cluster;
@@ -14,7 +14,9 @@ mod launcher;
 mod maintenance;
 mod recovery;
 mod restore_detection;
+mod retirement;
 mod satellite_data;
+mod slots;
 mod status;
 
 pub use client::AdminClient;

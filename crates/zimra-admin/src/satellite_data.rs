@@ -9,11 +9,13 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rustix::io::Errno;
 use zimra_config::{ABSENT_VALUE, ClusterConfig, ID_KEY_NAME, get_mismatch_advice};
+use zimra_protocol::SlotTable;
 use zimra_protocol::hash::hash_value;
 use zimra_transport::{Refusal, Role, TransportError};
 
 use crate::cluster::write_atomically;
 use crate::fixed_keys::FixedKeys;
+use crate::slots::fetch_first_table;
 use crate::{Cluster, Launcher};
 
 const RECORD_FILE_NAME: &str = "fixed-keys.json";
@@ -163,13 +165,18 @@ impl Cluster {
         host: usize,
     ) -> Result<Vec<(usize, Result<(), TransportError>)>> {
         let connector = &self.create_connector(Role::Host)?;
-        let get_first_satellite = |host| self.list_host_satellites(host)[0];
+        let known = &self.load_slots()?;
+        let (satellite, generation) =
+            (self.list_host_satellites(host)[0], self.config.get_host_generation(host));
         let others = (0..self.config.hosts.len()).filter(|other| *other != host);
         let probes = others.map(|other| async move {
-            (
-                other,
-                connector.probe_peer(get_first_satellite(host), get_first_satellite(other)).await,
-            )
+            let result =
+                fetch_first_table(connector, self.list_host_satellites(other), known).await;
+            let check_generation = |table: SlotTable| {
+                let is_current = table.get_slot(satellite).host_generation <= generation;
+                is_current.then_some(()).ok_or(Refusal::ReplacedHost.into())
+            };
+            (other, result.and_then(check_generation))
         });
         Ok(join_all(probes).await)
     }

@@ -41,11 +41,14 @@ impl PlannedFault {
     }
 
     pub(crate) fn is_restart(&self) -> bool {
-        use FaultKind::{BitFlip, EmptyDisk, FailingRead, FailingSync, Kill, OldDisk, PowerLoss};
+        use FaultKind::{
+            BitFlip, Destroy, EmptyDisk, FailingRead, FailingSync, Kill, OldDisk, PowerLoss,
+        };
         matches!(
             self.kind,
             Kill | PowerLoss
                 | EmptyDisk
+                | Destroy
                 | OldDisk { .. }
                 | BitFlip { .. }
                 | FailingSync { store: FaultStore::Log }

@@ -30,6 +30,7 @@ mod run;
 mod samples;
 mod scenario;
 mod signals;
+mod turnover;
 
 use std::io::Write;
 use std::path::PathBuf;

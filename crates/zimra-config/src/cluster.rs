@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zimra_orbit::{Constellation, HostStrides, ParameterError, Schedule, ScheduleParameters};
-use zimra_protocol::{SatelliteId, Timestamp, WorkerLayout};
+use zimra_protocol::{SatelliteId, Slot, Timestamp, WorkerLayout};
 
 use crate::{ConfigError, EmulationConfig, LimitsConfig, PasswordHashConfig};
 
@@ -25,8 +25,8 @@ pub struct ClusterConfig {
     pub epoch_unix_ms: u64,
     /// The DNS names or IP addresses of the machines that run satellites.
     pub hosts: Vec<String>,
-    /// For each entry of `hosts`, a number that rises when its machine is replaced. Satellites refuse
-    /// a machine with a lower one. A missing entry is 0.
+    /// For each entry of `hosts`, a number that rises when its machine is replaced. It enters the slot
+    /// table, by which satellites refuse a machine with a lower one. A missing entry is 0.
     #[serde(default)]
     pub host_generations: Vec<u64>,
     /// The assignment of satellites to `hosts`, selected when the cluster is created. Without it,
@@ -118,6 +118,14 @@ impl ClusterConfig {
     /// Returns the generation of the host with index `host`.
     pub fn get_host_generation(&self, host: usize) -> u64 {
         self.host_generations.get(host).copied().unwrap_or(0)
+    }
+
+    /// Returns the entries of the slot table that this file implies.
+    pub fn list_slots(&self, schedule: &Schedule) -> impl Iterator<Item = (SatelliteId, Slot)> {
+        self.constellation.list_satellites().map(|satellite| {
+            let host_generation = self.get_host_generation(schedule.get_host(satellite));
+            (satellite, Slot { host_generation, ..Slot::default() })
+        })
     }
 
     /// Returns the host and port of `satellite`, a pair that implements `ToSocketAddrs`.

@@ -63,6 +63,11 @@ impl DataDirectory {
         self.root.join("satellites")
     }
 
+    /// Returns the directory with this machine's copy of the slot table.
+    pub fn get_slots_directory(&self) -> PathBuf {
+        self.get_satellites_directory().join("slots")
+    }
+
     /// Returns the directory that is the disk of `satellite`.
     pub fn get_satellite_directory(&self, satellite: SatelliteId) -> PathBuf {
         self.get_satellites_directory().join(satellite.to_string())

@@ -54,6 +54,7 @@ impl Collector for ClusterCollector {
                 "Satellites with other settings",
                 status.misconfigured.len(),
             ),
+            ("retired_satellites", "Slots that are vacant", status.retired.len()),
             ("satellite_faults", "Faults that satellites report", status.faults.len()),
             ("late_handoffs", "Cells whose handoff is overdue", status.late_handoffs.len()),
         ] {
@@ -70,7 +71,9 @@ struct SatelliteCollector(Arc<ClusterStatus>);
 impl Collector for SatelliteCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let encoder = &mut encoder;
-        self.encode_family(encoder, "up", |satellite| Some(satellite.error.is_none().into()))?;
+        self.encode_family(encoder, "up", |satellite| {
+            (!satellite.is_retired).then_some(satellite.error.is_none().into())
+        })?;
         self.encode_family(encoder, "draining", |satellite| Some(satellite.is_draining.into()))?;
         let names = self.0.satellites.iter().flat_map(|satellite| satellite.metrics.keys());
         BTreeSet::from_iter(names).into_iter().try_for_each(|name| {

@@ -14,7 +14,7 @@ use zimra_protocol::admin::{
     AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, NodeStatus,
     ReplicaFilter, ReplicaStatus,
 };
-use zimra_protocol::{Error, ErrorCode, Timestamp};
+use zimra_protocol::{Error, ErrorCode, SlotTable, Timestamp};
 use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
 use crate::event_loop::EventLoop;
@@ -104,6 +104,7 @@ impl Admin {
                 launcher_relay::relay_request(&self.satellite.launcher_directory, &request)
                     .map(AdminResponse::LauncherReply)
             }
+            AdminRequest::MergeSlots(table) => self.merge_slots(&table).map(AdminResponse::Slots),
             AdminRequest::InjectFault { fault, duration_ms } => {
                 faults::inject_fault(&self.satellite, fault, duration_ms)
                     .map(|()| AdminResponse::Done)
@@ -122,6 +123,14 @@ impl Admin {
         self.draining_issued_at = issued_at.min(SystemTime::now().into());
         self.satellite.set_draining(is_draining);
         Ok(())
+    }
+
+    /// An empty `change` only reads the table, and so needs no working disk.
+    fn merge_slots(&self, change: &SlotTable) -> Result<SlotTable, Error> {
+        let table = self.satellite.network.get_slots().merge_entries(change.list_entries());
+        zimra_storage::store_slots(&self.satellite.slots_directory, change)
+            .map_err(|error| Error::new(ErrorCode::Unavailable, error.to_string()))?;
+        Ok(Arc::unwrap_or_clone(table))
     }
 
     fn forward_request(&mut self, requester: Requester, request: CoreRequest) {
@@ -214,6 +223,7 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
         data_directory: path.display().to_string(),
         is_draining: satellite.is_draining(),
         setting_hashes: satellite.network.get_settings().list_hashes(),
+        slot_digest: satellite.network.get_slots().get_digest(),
         replicas: Vec::new(),
         metrics: Default::default(),
     };

@@ -10,6 +10,7 @@
 //! | `terminals-N` | two threads that run the terminals of `worker-N`, while that is busy |
 //! | `wal` | commits the log batches of all workers together |
 //! | `wal-deletion` | deletes log segments, and then ends |
+//! | `slots` | stores a change of the slot table, and then ends |
 //! | `admin` | serves operators |
 //! | `password-hash`, `archive`, `cleanup` | run the cores' blocking jobs |
 //!
@@ -29,6 +30,7 @@ mod pacer;
 mod process;
 mod runner;
 mod satellite;
+mod slots;
 mod sync_progress;
 mod terminals;
 mod threads;

@@ -20,6 +20,7 @@ use crate::lease_events::LeaseEvents;
 use crate::links::{self, Links};
 use crate::mailbox::Mailbox;
 use crate::runner::{Components, Runner, RunnerMetrics};
+use crate::slots::StoredSlots;
 use crate::sync_progress::SyncProgress;
 use crate::threads::Threads;
 use crate::worker::{self, Worker};
@@ -53,6 +54,7 @@ pub(crate) struct Satellite {
     pub(crate) network: Arc<Network>,
     pub(crate) directory: SatelliteDirectory,
     pub(crate) launcher_directory: PathBuf,
+    pub(crate) slots_directory: PathBuf,
     pub(crate) wal: Wal,
     /// By worker.
     pub(crate) sync_progress: Arc<[SyncProgress]>,
@@ -84,6 +86,7 @@ impl Satellite {
         let cipher = IdCipher::new(id_key).with_restore_generation(cluster.restore_generation);
         let path = data_directory.get_satellite_directory(id);
         let directory = SatelliteDirectory::open(&path, &cluster.cluster_id, id)?;
+        let slots = StoredSlots::open(data_directory, &directory, &cluster, &schedule, id)?;
         let deleted_text_retention = Duration::from_secs(cluster.deleted_text_retention_s.into());
         let verification_interval = Duration::from_secs(
             (TAIL_AGES_PER_VERIFICATION * u64::from(cluster.archive_tail_age_s))
@@ -115,17 +118,32 @@ impl Satellite {
         })?;
         tracing::info!(satellite = %id, record_count = replay.records.len(), "replayed the log");
 
+        let links = LazyComponent::new();
+        let slots = slots.share(threads.clone(), {
+            let (workers, links) = (workers.clone(), links.mailbox.clone());
+            move || {
+                workers.iter().for_each(|worker| worker.mailbox.request_turn());
+                links.request_turn();
+            }
+        });
         let satellite = Arc::new(Self {
             id,
             shared: SharedState::new(cipher, archive.clone()),
-            network: Arc::new(Network::new(&credential, cluster.clone(), schedule.clone(), id)),
+            network: Arc::new(Network::new(
+                &credential,
+                cluster.clone(),
+                schedule.clone(),
+                id,
+                slots,
+            )),
             clock: Clock::new(cluster.get_emulation()),
             jobs: JobPools::new(threads.clone()),
             launcher_directory,
             lease_events: LeaseEvents::default(),
             is_draining: AtomicBool::new(false),
             runner_metrics: RunnerMetrics::default(),
-            links: LazyComponent::new(),
+            slots_directory: data_directory.get_slots_directory(),
+            links,
             admin: LazyComponent::new(),
             cluster,
             schedule,

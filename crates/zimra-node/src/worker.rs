@@ -57,6 +57,7 @@ pub(crate) struct Worker {
     /// The satellite's state as last reported to the core.
     is_draining: bool,
     is_disk_full: bool,
+    slot_digest: u64,
 }
 
 impl Worker {
@@ -90,6 +91,7 @@ impl Worker {
             status_requests: Vec::new(),
             is_draining: false,
             is_disk_full: false,
+            slot_digest: 0,
         }
     }
 
@@ -174,6 +176,12 @@ impl Worker {
         }
         if mem::replace(&mut self.is_disk_full, is_disk_full) != is_disk_full {
             self.push_input(Input::DiskFull(is_disk_full));
+        }
+        let slots = self.satellite.network.get_slots();
+        if slots.get_digest() != self.slot_digest {
+            let table = slots.get_table();
+            self.slot_digest = table.get_digest();
+            self.push_input(Input::Slots(table));
         }
     }
 

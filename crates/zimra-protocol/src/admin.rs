@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::import::ImportBatch;
-use crate::{AccountId, CellId, Error, GroupId, LeaseNumber, SatelliteId, Timestamp};
+use crate::{AccountId, CellId, Error, GroupId, LeaseNumber, SatelliteId, SlotTable, Timestamp};
 
 /// A frame from an operator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +43,8 @@ pub enum AdminRequest {
     Core(CoreRequest),
     /// Relays a message to the control socket of the host's launcher. Returns `LauncherReply`.
     ControlLauncher(Vec<u8>),
+    /// Raises the satellite's slot table to these entries, stores it, and returns it as `Slots`.
+    MergeSlots(SlotTable),
 }
 
 /// An operator's request to a node core. Each returns `Done`.
@@ -128,6 +130,8 @@ pub enum AdminResponse {
     LeaseEvents(Vec<TimedLeaseEvent>),
     /// The message with which the host's launcher answered.
     LauncherReply(Vec<u8>),
+    /// The satellite's slot table.
+    Slots(SlotTable),
 }
 
 /// The hash of one setting's value.
@@ -146,6 +150,8 @@ pub struct NodeStatus {
     pub is_draining: bool,
     /// The hashes of the settings that must be equal on all machines.
     pub setting_hashes: Vec<SettingHash>,
+    /// The digest of the satellite's slot table.
+    pub slot_digest: u64,
     /// The replicas that the filter selected.
     pub replicas: Vec<ReplicaStatus>,
     /// Metrics by name, summed over workers. A counter's name ends in `_total`.

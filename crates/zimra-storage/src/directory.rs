@@ -16,6 +16,7 @@ use crate::{FORMAT_VERSION, StorageError};
 /// The disk counts as full below this much free space, which is left for handing cells off, and
 /// until twice as much is free again.
 pub(crate) const RESERVED_BYTES: u64 = 128 * 1024 * 1024;
+pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
 
 /// A satellite's directory, locked until the value is dropped or the process ends.
 #[derive(Debug)]
@@ -55,7 +56,7 @@ impl SatelliteDirectory {
     }
 
     fn claim_ownership(&self, owner: String) -> Result<(), StorageError> {
-        let identity_path = self.path.join("identity");
+        let identity_path = self.path.join(IDENTITY_FILE_NAME);
         let content = match fs::read(&identity_path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return write_identity(&identity_path, &owner);

@@ -9,12 +9,14 @@ mod directory;
 mod error;
 mod log;
 mod purge_timer;
+mod slots;
 mod verification;
 mod wal;
 
 pub use archive::{ArchiveFault, ArchiveStore};
 pub use directory::{SatelliteDirectory, create_directory, create_directory_with_mode};
 pub use error::StorageError;
+pub use slots::{load_slots, store_slots};
 pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent};
 
 /// The version of a satellite's directory. Each version can read the records of all earlier ones.

@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zimra_config::{ClusterConfig, SharedSettings, get_mismatch_advice};
-use zimra_orbit::{Location, Schedule};
-use zimra_protocol::SatelliteId;
+use zimra_config::get_mismatch_advice;
+use zimra_orbit::Location;
 use zimra_protocol::admin::SettingHash;
+use zimra_protocol::{SatelliteId, Slot};
 
 use crate::Role;
 
@@ -61,36 +61,29 @@ pub(crate) struct Hello {
 pub(crate) enum Origin {
     Satellite {
         id: SatelliteId,
-        host_generation: u64,
-        /// The entry of `host_generations` that the connector has for the acceptor's host.
-        acceptor_generation: u64,
+        greeting: Greeting,
+        /// The entry that the connector's slot table has for the acceptor.
+        acceptor_slot: Slot,
         setting_hashes: Vec<SettingHash>,
     },
     Terminal(Location),
     Admin,
+    /// A machine that is about to start satellites. The frame after the reply is the slot table.
+    Launcher {
+        setting_hashes: Vec<SettingHash>,
+    },
 }
 
-impl Origin {
-    pub(crate) fn from_satellite(
-        id: SatelliteId,
-        acceptor: SatelliteId,
-        cluster: &ClusterConfig,
-        schedule: &Schedule,
-        settings: &SharedSettings,
-    ) -> Self {
-        let [host_generation, acceptor_generation] =
-            [id, acceptor].map(|it| cluster.get_host_generation(schedule.get_host(it)));
-        Self::Satellite {
-            id,
-            host_generation,
-            acceptor_generation,
-            setting_hashes: settings.list_hashes(),
-        }
-    }
+/// What two satellites tell each other about their slots.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Greeting {
+    /// The entry of the slot table that the sender was started with.
+    pub(crate) identity: Slot,
+    pub(crate) slot_digest: u64,
 }
 
-/// The first frame from the satellite.
-pub(crate) type HelloReply = Result<(), Refusal>;
+/// The first frame from the satellite. Only another satellite receives a greeting.
+pub(crate) type HelloReply = Result<Option<Greeting>, Refusal>;
 
 /// Why a satellite refused an authenticated connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -111,16 +104,22 @@ pub enum Refusal {
     /// issue other ids.
     #[error("it has another `{0}`: {advice}", advice = get_mismatch_advice(.0))]
     OtherSetting(String),
-    /// The connector's entry of `host_generations` is lower than the satellite's, so another machine
+    /// The connector's entry of `host_generations` is lower than the slot table's, so another machine
     /// has taken over its satellites.
     #[error(
         "`zimra replace` gave this host's satellites to another machine: stop this host and keep it \
          stopped or, if it is the new machine, restart it with the cluster.toml that `replace` wrote"
     )]
     ReplacedHost,
-    /// The connector has a higher entry of `host_generations` for the satellite's own host.
+    /// The same holds for the satellite's own host.
     #[error(
         "it runs on a machine that `zimra replace` has replaced, or with an older cluster.toml"
     )]
     ReplacedAcceptor,
+    /// The connector has been retired, as this entry of its slot shows.
+    #[error("`zimra retire` has banned this satellite")]
+    Retired(Slot),
+    /// The satellite has been retired.
+    #[error("`zimra retire` has banned it")]
+    RetiredAcceptor,
 }

@@ -4,6 +4,7 @@
 //! - On the ground, a [`Connector`] opens a [`Connection`] on tokio.
 //! - A satellite has one [`Network`]. Its [`Listener`] accepts sockets, and non-blocking
 //!   [`Endpoint`]s serve them. A thread waits for its endpoints with a [`Waiter`].
+//! - Satellites refuse a peer that their [`Slots`] ban, and spread that table by gossip.
 
 mod clock;
 mod credential;
@@ -23,7 +24,7 @@ pub use error::TransportError;
 pub use ground::{AdminConnection, Connection, Connector, TerminalConnection};
 pub use handshake::{Refusal, Service};
 pub use satellite::{
-    AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network, Waiter, Waker,
+    AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network, Slots, Waiter, Waker,
 };
 
 /// The number of variants of `zimra_protocol::Priority`.

@@ -9,6 +9,7 @@ mod init;
 mod logging;
 mod maintenance;
 mod node;
+mod retirement;
 mod status;
 mod terminal;
 mod up;
@@ -39,6 +40,10 @@ enum Command {
     Drain(maintenance::DrainArguments),
     /// Give the satellites of a lost host to another machine
     Replace(maintenance::ReplaceArguments),
+    /// Ban a satellite and its disk for good
+    Retire(retirement::RetireArguments),
+    /// Give the slot of a retired satellite to a new one
+    Admit(retirement::AdmitArguments),
     /// Invalidate old cursors and ids in a data directory that was restored from a backup
     MarkRestored(maintenance::MarkRestoredArguments),
     /// Override a recovery that waits for a lost satellite
@@ -74,6 +79,8 @@ fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Drain(arguments) => run_async(arguments.run())?,
         Command::Replace(arguments) => run_async(arguments.run())?,
+        Command::Retire(arguments) => run_async(arguments.run())?,
+        Command::Admit(arguments) => run_async(arguments.run())?,
         Command::MarkRestored(arguments) => run_async(arguments.run())?,
         Command::Recover(arguments) => run_async(arguments.run())?,
         Command::Suspend(arguments) => run_async(arguments.run())?,

@@ -35,10 +35,11 @@ impl Arguments {
         let (cluster, satellite) = (self.cluster.open_cluster()?, self.get_satellite());
         let host = cluster.schedule.get_host(satellite);
         cluster.check_satellite_data(host)?;
-        // `zimra up` makes this check once for all of its satellites.
+        // `zimra up` makes these checks once for all of its satellites.
         if self.parent_pid.is_none() {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(cluster.check_restore(host))?;
+            runtime.block_on(cluster.refresh_slots())?;
         }
         crate::huge_pages::start_thread()?;
         zimra_node::run(&cluster.directory, satellite, || println!("ready"))

@@ -64,7 +64,7 @@ impl Arguments {
 }
 
 fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
-    let satellite_count = status.satellites.len();
+    let satellite_count = status.satellites.len() - status.retired.len();
     let reachable_count = satellite_count - status.unreachable.len();
     let draining_count = status.satellites.iter().filter(|satellite| satellite.is_draining).count();
     let health = if status.healthy { "healthy" } else { "UNHEALTHY" };
@@ -74,6 +74,7 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
             "satellites",
             format_args!("{reachable_count} of {satellite_count} up, {draining_count} draining"),
         ),
+        format_row("retired", format_ids(&status.retired)),
         format_row("cells", status.cell_count),
         format_row("outbox age", format_args!("{} ms", status.outbox_age_ms)),
         format_row(
@@ -85,10 +86,10 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
             ),
         ),
     ];
-    let errors = status
-        .satellites
-        .iter()
-        .filter_map(|satellite| Some(format!("{}, {}", satellite.host, satellite.error.as_ref()?)));
+    let errors =
+        status.satellites.iter().filter(|satellite| !satellite.is_retired).filter_map(
+            |satellite| Some(format!("{}, {}", satellite.host, satellite.error.as_ref()?)),
+        );
     let mismatches = status.satellites.iter().filter_map(|satellite| {
         let (SatelliteStatus { host, id, .. }, name) = (satellite, satellite.mismatched_setting?);
         Some(format!("{host}, satellite {id} has another `{name}`: {}", get_mismatch_advice(name)))

@@ -17,9 +17,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time;
+use zimra_protocol::SlotTable;
 
 use self::control::ControlSocket;
 pub(crate) use self::control::control_process;
@@ -32,6 +33,9 @@ use self::supervisor::Supervisor;
 use crate::Cluster;
 
 const LISTEN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a launcher with a vacant slot also asks other satellites, in case none of its own is told.
+const SLOT_FETCH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The running satellites of one host. Dropping it stops them and waits until they have exited.
 #[derive(Debug)]
@@ -42,7 +46,7 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    /// Starts `executable node` for each satellite of the host with index `host`, after checking
+    /// Starts `executable node` for each slot of the host with index `host` that is not retired, after checking
     /// the data directory, the descriptor limit and the ports. It does not wait for the satellites.
     pub fn start(cluster: &Cluster, host: usize, executable: &Path) -> Result<Self> {
         preflight::check_executable(executable)?;
@@ -50,9 +54,10 @@ impl Launcher {
         cluster.check_satellite_data(host)?;
         raise_descriptor_limit(cluster)?;
         preflight::check_ports(cluster, host)?;
+        let slots = cluster.load_slots()?;
         let (stop_sender, stop) = oneshot::channel();
         let supervision =
-            supervise_host(cluster.clone(), host, executable.to_owned(), socket, stop);
+            supervise_host(cluster.clone(), host, executable.to_owned(), slots, socket, stop);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let thread = thread::Builder::new()
             .name("launcher".to_owned())
@@ -76,9 +81,10 @@ impl Launcher {
     pub async fn wait_until_listening(&self, timeout: Duration) -> Result<()> {
         let deadline = time::Instant::now() + timeout;
         for satellite in self.cluster.list_host_satellites(self.host) {
+            let is_retired = || self.cluster.load_slots().is_ok_and(|it| it.is_retired(satellite));
             let address = self.cluster.config.get_address(&self.cluster.schedule, satellite);
             let connect = async {
-                while TcpStream::connect(address).await.is_err() {
+                while TcpStream::connect(address).await.is_err() && !is_retired() {
                     time::sleep(LISTEN_POLL_INTERVAL).await;
                 }
             };
@@ -103,12 +109,15 @@ async fn supervise_host(
     cluster: Cluster,
     host: usize,
     executable: PathBuf,
+    slots: SlotTable,
     socket: ControlSocket,
     stop: oneshot::Receiver<()>,
 ) {
+    let slots = watch::Sender::new(slots);
     let mut supervisors = JoinSet::new();
     let handles = cluster.list_host_satellites(host).into_iter().map(|satellite| {
-        let (supervisor, handle) = Supervisor::new(&cluster.directory, satellite, &executable);
+        let (supervisor, handle) =
+            Supervisor::new(&cluster.directory, satellite, &executable, slots.subscribe());
         supervisors.spawn(supervisor.run());
         (satellite, handle)
     });
@@ -116,7 +125,31 @@ async fn supervise_host(
     // A supervisor stops its satellite when its handle is dropped, which happens with the server.
     tokio::select! {
         () = socket.serve(handles, cluster.config.emulation.enabled) => {}
+        () = watch_slots(&cluster, host, &slots) => {}
         _ = stop => {}
     }
     supervisors.join_all().await;
+}
+
+/// Keeps `slots` equal to the host's stored table, until the future is dropped.
+async fn watch_slots(cluster: &Cluster, host: usize, slots: &watch::Sender<SlotTable>) {
+    let satellites = cluster.list_host_satellites(host);
+    let poll_disk = async {
+        loop {
+            time::sleep(SLOT_POLL_INTERVAL).await;
+            if let Ok(stored) = cluster.load_slots() {
+                slots.send_if_modified(|table| table.merge_entries(stored.list_entries()));
+            }
+        }
+    };
+    let ask_satellites = async {
+        loop {
+            time::sleep(SLOT_FETCH_INTERVAL).await;
+            let has_vacancy = satellites.iter().any(|it| slots.borrow().is_retired(*it));
+            if has_vacancy && let Err(error) = cluster.refresh_slots().await {
+                tracing::warn!("cannot read the slot table: {error:#}");
+            }
+        }
+    };
+    tokio::join!(poll_disk, ask_satellites);
 }

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task;
 use tokio::time::{self, Instant};
 use zimra_config::DataDirectory;
-use zimra_protocol::SatelliteId;
+use zimra_protocol::{SatelliteId, Slot, SlotTable};
 
 use super::cpu_limit::{ActiveLimit, CpuLimit};
 use super::disk::{self, DiskDamage};
@@ -27,6 +27,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(10);
 pub(crate) enum ProcessCommand {
     /// Kills the process, applies `damage`, and restarts the process after `downtime`.
     Kill { downtime: Duration, damage: Option<DiskDamage> },
+    /// Kills the process and erases its disk. The next process is that of a new satellite.
+    Destroy,
     /// Stops the process for this long.
     Pause(Duration),
     /// Makes the restart after the next exit wait for `downtime`.
@@ -60,6 +62,10 @@ impl SupervisorHandle {
 pub(super) struct Supervisor {
     satellite: SatelliteId,
     disk: PathBuf,
+    slots_directory: PathBuf,
+    slots: watch::Receiver<SlotTable>,
+    /// The entry for which the process was started, or is not.
+    slot: Slot,
     command_line: Command,
     commands: mpsc::Receiver<QueuedCommand>,
     pid: watch::Sender<Option<u32>>,
@@ -77,6 +83,7 @@ impl Supervisor {
         directory: &DataDirectory,
         satellite: SatelliteId,
         executable: &Path,
+        slots: watch::Receiver<SlotTable>,
     ) -> (Self, SupervisorHandle) {
         let mut command_line = Command::new(executable);
         command_line
@@ -89,9 +96,13 @@ impl Supervisor {
             .process_group(0);
         let (command_sender, commands) = mpsc::channel(1);
         let (pid, pid_receiver) = watch::channel(None);
+        let slot = slots.borrow().get_slot(satellite);
         let supervisor = Self {
             satellite,
             disk: directory.get_satellite_directory(satellite),
+            slots_directory: directory.get_slots_directory(),
+            slots,
+            slot,
             command_line,
             commands,
             pid,
@@ -112,6 +123,7 @@ impl Supervisor {
             tokio::select! {
                 biased;
                 Some(status) = wait_for_exit(&mut self.child) => self.handle_exit(status),
+                Ok(()) = self.slots.changed() => self.apply_slot().await,
                 queued = self.commands.recv() => {
                     let Some((command, result_sender)) = queued else { break };
                     let _ = result_sender.send(self.execute_command(command).await);
@@ -120,6 +132,19 @@ impl Supervisor {
                 () = time::sleep_until(step_at), if self.cpu_limit.is_some() => self.advance_cpu_limit(),
             }
         }
+        self.stop_process().await;
+    }
+
+    /// Stops the satellite once it is retired, and starts the one that takes its slot.
+    async fn apply_slot(&mut self) {
+        let slot = self.slots.borrow().get_slot(self.satellite);
+        if slot.has_retired(self.slot) {
+            self.stop_process().await;
+            (self.slot, self.resume_at) = (slot, Some(Instant::now()));
+        }
+    }
+
+    async fn stop_process(&mut self) {
         if let Err(error) = self.kill_process().await {
             tracing::error!(satellite = %self.satellite, %error, "cannot stop the satellite");
         }
@@ -129,6 +154,9 @@ impl Supervisor {
         self.resume_at = None;
         if self.child.is_some() {
             return self.apply_run_state();
+        }
+        if self.slot.is_retired {
+            return;
         }
         self.started_at = Instant::now();
         match self.command_line.spawn() {
@@ -150,6 +178,14 @@ impl Supervisor {
     }
 
     fn handle_exit(&mut self, status: io::Result<ExitStatus>) {
+        // A satellite ends when it learns of its retirement, which it stores first.
+        let slot =
+            zimra_storage::load_slots(&self.slots_directory).map(|it| it.get_slot(self.satellite));
+        if let Ok(slot) = slot
+            && slot.has_retired(self.slot)
+        {
+            (self.slot, self.expected_downtime) = (slot, Some(Duration::ZERO));
+        }
         let delay = self.expected_downtime.unwrap_or_else(|| {
             let delay =
                 if self.started_at.elapsed() >= MAX_BACKOFF { MIN_BACKOFF } else { self.backoff };
@@ -171,6 +207,11 @@ impl Supervisor {
                 if let Some(damage) = damage {
                     task::spawn_blocking(move || disk::damage_disk(&disk, damage)).await??;
                 }
+            }
+            ProcessCommand::Destroy => {
+                self.kill_process().await?;
+                self.resume_at = None;
+                task::spawn_blocking(move || disk::damage_disk(&disk, DiskDamage::Erase)).await??;
             }
             ProcessCommand::Pause(duration) => {
                 self.check_running()?;

@@ -7,7 +7,10 @@ use zimra_protocol::admin::ReplicaFilter;
 use zimra_protocol::{CellId, LeaseNumber, SatelliteId, Timestamp};
 
 use super::group::{serialize_cell, summarize_groups};
-use super::{GroupName, GroupStatus, RECHECK_COUNT, RECHECK_INTERVAL, Reports, SatelliteStatus};
+use super::{
+    GroupName, GroupStatus, RECHECK_COUNT, RECHECK_INTERVAL, Reports, SatelliteStatus,
+    is_unreachable,
+};
 use crate::AdminClient;
 
 /// The previous owner, the three voters and the next learner.
@@ -56,7 +59,7 @@ impl AdminClient {
         // A created cell is on at least two satellites, so one that does not answer cannot hide it.
         let state = match &group {
             Some(group) if group.is_available() => CellState::Available,
-            None if reports.values().filter(|report| report.is_err()).count() < 2 => {
+            None if reports.values().filter(|report| is_unreachable(report)).count() < 2 => {
                 CellState::Absent
             }
             _ => CellState::Unavailable,
@@ -101,7 +104,7 @@ impl AdminClient {
             }
             tokio::time::sleep(RECHECK_INTERVAL).await;
             let mut satellites = self.list_satellites();
-            satellites.retain(|satellite| !matches!(reports.get(satellite), Some(Err(_))));
+            satellites.retain(|satellite| !reports.get(satellite).is_some_and(is_unreachable));
             reports.extend(self.fetch_reports(satellites, ReplicaFilter::Cell(cell)).await);
         }
         let group = match find_group(&reports) {

@@ -11,7 +11,7 @@ use super::group::summarize_groups;
 use super::satellite_faults::{MISSED_BATCH_GAUGE, list_archive_shards, list_faults};
 use super::{
     ArchiveShardStatus, COPY_COUNT, GroupName, GroupStatus, QUORUM_SIZE, RECHECK_COUNT,
-    RECHECK_INTERVAL, Reports, SatelliteFault, SatelliteStatus,
+    RECHECK_INTERVAL, Reports, SatelliteFault, SatelliteStatus, is_retired, is_unreachable,
 };
 use crate::AdminClient;
 
@@ -32,8 +32,10 @@ pub struct ClusterStatus {
     pub healthy: bool,
     /// The number of cells.
     pub cell_count: usize,
-    /// The satellites that did not answer.
+    /// The satellites that did not answer, except retired ones.
     pub unreachable: Vec<SatelliteId>,
+    /// The slots that are vacant.
+    pub retired: Vec<SatelliteId>,
     /// The satellites that differ from this machine in a setting that must be equal everywhere.
     pub misconfigured: Vec<SatelliteId>,
     /// The groups that no satellite serves, or that cannot commit.
@@ -96,6 +98,11 @@ impl ClusterStatus {
 impl AdminClient {
     /// Asks every satellite for its status. Satellites that do not answer are listed as such.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
+        self.fetch_status_and_reports().await.0
+    }
+
+    /// Returns the cluster's status, and the reports with all replicas that it is based on.
+    pub(crate) async fn fetch_status_and_reports(&self) -> (ClusterStatus, Reports) {
         let start = Timestamp::from(SystemTime::now());
         let mut reports = self.fetch_reports(self.list_satellites(), ReplicaFilter::All).await;
         let groups = self.collect_groups(&reports).await;
@@ -110,8 +117,11 @@ impl AdminClient {
         let required_host_count = self.count_required_hosts(&reports);
         let under_replicated =
             select_groups(&|group| group.is_available() && group.lacks_copies(required_host_count));
-        let unreachable: Vec<_> =
-            reports.iter().filter(|(_, report)| report.is_err()).map(|(id, _)| *id).collect();
+        let unreachable: Vec<_> = reports
+            .iter()
+            .filter(|(_, report)| is_unreachable(report))
+            .map(|(id, _)| *id)
+            .collect();
         let satellites: Vec<_> =
             reports.keys().map(|id| self.describe_satellite(*id, &reports)).collect();
         let misconfigured = satellites.iter().filter(|it| it.mismatched_setting.is_some());
@@ -131,6 +141,7 @@ impl AdminClient {
                 .filter(|group| matches!(group.name, GroupName::Cell(_)))
                 .count(),
             unreachable,
+            retired: satellites.iter().filter(|it| it.is_retired).map(|it| it.id).collect(),
             misconfigured,
             unavailable,
             unregistered,
@@ -147,14 +158,15 @@ impl AdminClient {
             groups,
             archive_shards,
         };
-        ClusterStatus { healthy: status.is_healthy(), ..status }
+        (ClusterStatus { healthy: status.is_healthy(), ..status }, reports)
     }
 
     /// Counts the hosts that are not draining, up to three. Draining cannot make one host enough
     /// for a cluster of three or more.
     fn count_required_hosts(&self, reports: &Reports) -> usize {
-        let accepting =
-            reports.iter().filter(|(_, it)| !it.as_ref().is_ok_and(|it| it.is_draining));
+        let accepting = reports
+            .iter()
+            .filter(|(_, it)| !is_retired(it) && !it.as_ref().is_ok_and(|it| it.is_draining));
         let hosts =
             BTreeSet::from_iter(accepting.map(|(id, _)| self.cluster.schedule.get_host(*id)));
         hosts.len().clamp(QUORUM_SIZE.min(self.cluster.config.hosts.len() - 1), COPY_COUNT)
@@ -194,7 +206,7 @@ impl AdminClient {
     /// reported none. While a satellite is unreachable, such a report is expected to last.
     async fn recheck_missed_batches(&self, reports: &mut Reports) {
         let deadline = Instant::now() + THIRD_COPY_TIMEOUT;
-        while reports.values().all(Result::is_ok) && Instant::now() < deadline {
+        while !reports.values().any(is_unreachable) && Instant::now() < deadline {
             let has_missed_batch = |it: &&NodeStatus| {
                 it.metrics.get(MISSED_BATCH_GAUGE).is_some_and(|count| *count > 0)
             };

@@ -30,7 +30,17 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const RECHECK_COUNT: usize = 2;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-type Reports = BTreeMap<SatelliteId, Result<NodeStatus, Error>>;
+pub(crate) type Reports = BTreeMap<SatelliteId, Result<NodeStatus, Error>>;
+
+/// Returns whether `report` is of a vacant slot. No satellite answers a status request with its code.
+pub(crate) fn is_retired(report: &Result<NodeStatus, Error>) -> bool {
+    report.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound)
+}
+
+/// Returns whether `report` is of a satellite that should have answered, and has not.
+fn is_unreachable(report: &Result<NodeStatus, Error>) -> bool {
+    report.is_err() && !is_retired(report)
+}
 
 /// One satellite's process.
 #[derive(Clone, Debug, Serialize)]
@@ -53,6 +63,8 @@ pub struct SatelliteStatus {
     pub data_dir: Option<String>,
     /// Whether it is giving away its cells.
     pub is_draining: bool,
+    /// Whether its slot is vacant, because an operator has retired it.
+    pub is_retired: bool,
     /// The first setting in which it differs from this machine.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mismatched_setting: Option<&'static str>,
@@ -64,8 +76,16 @@ pub struct SatelliteStatus {
     pub metrics: BTreeMap<String, u64>,
 }
 
+impl SatelliteStatus {
+    /// Returns whether the satellite answers, and is neither draining nor misconfigured.
+    pub(crate) fn can_keep_copies(&self) -> bool {
+        self.error.is_none() && self.mismatched_setting.is_none() && !self.is_draining
+    }
+}
+
 impl AdminClient {
-    /// Asks each of `satellites` for its status, with the replicas that `filter` selects.
+    /// Asks each of `satellites` for its status, with the replicas that `filter` selects. The report
+    /// of a slot that any of them knows to be retired is an error.
     pub(crate) async fn fetch_reports(
         &self,
         satellites: Vec<SatelliteId>,
@@ -77,7 +97,13 @@ impl AdminClient {
             _ => Err(Error::new(ErrorCode::Internal, "the reply to GetStatus is not a status")),
         };
         let results = self.broadcast_request(satellites, &request, STATUS_TIMEOUT).await;
-        results.into_iter().map(|(id, result)| (id, result.and_then(extract_status))).collect()
+        let mut reports: Reports =
+            results.into_iter().map(|(id, result)| (id, result.and_then(extract_status))).collect();
+        let slots = self.collect_slots(&reports).await;
+        for (id, report) in reports.iter_mut().filter(|(id, _)| slots.is_retired(**id)) {
+            *report = Err(Error::new(ErrorCode::NotFound, format!("satellite {id} is retired")));
+        }
+        reports
     }
 
     fn describe_satellite(&self, id: SatelliteId, reports: &Reports) -> SatelliteStatus {
@@ -95,6 +121,7 @@ impl AdminClient {
             pid: status.map(|status| status.pid),
             data_dir: status.map(|status| status.data_directory.clone()),
             is_draining: status.is_some_and(|status| status.is_draining),
+            is_retired: reports.get(&id).is_some_and(is_retired),
             mismatched_setting: status
                 .and_then(|it| self.settings.find_mismatch(&it.setting_hashes)),
             error: report.and_then(Result::err).map(|error| error.detail.to_string()),

@@ -141,7 +141,16 @@ impl<'a> StallAnalysis<'a> {
     pub(super) fn write_metrics(self, metrics: &mut Metrics) {
         let faults = &self.observations.faults;
         let sources = self.observations.plan.scenario.faults.iter();
-        let names = sources.map(|it| &it.fault.name).chain(faults.iter().map(|it| &it.name));
+        let turnover = self
+            .observations
+            .plan
+            .scenario
+            .turnover
+            .map(|_| crate::turnover::FAULT_NAME.to_owned());
+        let names = sources
+            .map(|it| &it.fault.name)
+            .chain(&turnover)
+            .chain(faults.iter().map(|it| &it.name));
         for name in BTreeSet::from_iter(names) {
             let count = faults.iter().filter(|fault| fault.name == *name).count();
             metrics.set_value(format!("faults.{name}.total"), count as f64);

@@ -14,7 +14,7 @@ use crate::monitor::{Monitor, SatelliteLogs};
 use crate::parts::Parts;
 use crate::plan::RunPlan;
 use crate::population::Population;
-use crate::{clock, generator, preload, progress};
+use crate::{clock, generator, preload, progress, turnover};
 
 const SATELLITE_NICE_INCREMENT: i32 = 10;
 /// The time that generators get to start.
@@ -48,11 +48,13 @@ pub(super) async fn run_stages(
     let measurement = plan.get_measurement();
     let faults = faults::plan_faults(&plan.scenario, &measurement, population, &cluster.schedule)?;
     let monitor = Monitor::new(&admin, is_new);
-    let ((), faults, ()) = tokio::try_join!(
+    let ((), mut faults, destructions, ()) = tokio::try_join!(
         generator::run_generators(plan, &admin),
         faults::inject_faults(faults, &admin, &monitor).map(Ok),
+        turnover::replace_satellites(plan, &admin, &monitor).map(Ok),
         monitor.poll_during(measurement).map(Ok),
     )?;
+    faults.extend(destructions);
     let _progress = progress::start_stage("checking the replicas", 1);
     let unhealthy_group_count = count_unhealthy_groups(&admin, &faults).await;
     Ok(ClusterResults { satellites: monitor.into_logs(), faults, unhealthy_group_count })

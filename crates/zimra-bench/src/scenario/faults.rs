@@ -1,11 +1,11 @@
-//! The `[[faults]]` tables.
+//! The `[[faults]]` and `[turnover]` tables.
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use zimra_admin::FaultKind;
 use zimra_orbit::Location;
 
-use super::Seconds;
+use super::{Seconds, Share};
 
 /// One fault, or a series of faults of one kind.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +42,17 @@ pub(crate) enum FaultTarget {
     ArchiveHolder,
     /// Any satellite, most of which are idle.
     Random,
+}
+
+/// The destruction of every satellite in turn.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Turnover {
+    /// The time of the first destruction.
+    #[serde(default)]
+    pub(crate) at_s: Seconds,
+    /// A slot gets its new satellite only when more than this share of all would be vacant.
+    pub(crate) vacant_share: Share,
 }
 
 /// A [`FaultKind`] with the value of its `kind` key.

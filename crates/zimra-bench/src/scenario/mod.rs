@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use zimra_config::ClusterConfig;
 
-pub(crate) use self::faults::{FaultSource, FaultTarget};
+pub(crate) use self::faults::{FaultSource, FaultTarget, Turnover};
 pub(crate) use self::load::{Disconnect, Load, OperationKind, Outage};
 pub(crate) use self::overrides::Override;
 pub(crate) use self::population::{PopulationParameters, Region};
@@ -41,6 +41,7 @@ pub(crate) struct Scenario {
     pub(crate) population: PopulationParameters,
     pub(crate) load: Load,
     pub(crate) faults: Vec<FaultSource>,
+    pub(crate) turnover: Option<Turnover>,
     /// Bounds on the report's metrics, by name.
     pub(crate) criteria: BTreeMap<String, Bounds>,
 }
@@ -60,6 +61,7 @@ impl Default for Scenario {
             population: PopulationParameters::default(),
             load: Load::default(),
             faults: Vec::new(),
+            turnover: None,
             criteria: BTreeMap::new(),
         }
     }

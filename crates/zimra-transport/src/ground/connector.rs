@@ -12,7 +12,7 @@ use zimra_orbit::{Location, Schedule};
 use zimra_protocol::admin::{AdminFrame, AdminReplyFrame};
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
-use zimra_protocol::{SatelliteId, WorkerAddress};
+use zimra_protocol::{SatelliteId, SlotTable, WorkerAddress};
 
 use super::Connection;
 use super::link::GroundLink;
@@ -97,17 +97,14 @@ impl Connector {
         SharedSettings::new(&self.cluster, self.credential.get_id_key())
     }
 
-    /// Asks whether `peer` accepts this machine's satellite `id`, which must not be running. It
+    /// Returns the slot table of `satellite`, which refuses a machine with other settings. It
     /// requires the host credential.
-    pub async fn probe_peer(
-        &self,
-        id: SatelliteId,
-        peer: SatelliteId,
-    ) -> Result<(), TransportError> {
-        let origin =
-            Origin::from_satellite(id, peer, &self.cluster, &self.schedule, &self.hash_settings());
-        let hello = Hello { satellite: peer, service: Service::Peers, origin };
-        self.connect::<(), ()>(hello, 0, None).await.map(drop)
+    pub async fn fetch_slots(&self, satellite: SatelliteId) -> Result<SlotTable, TransportError> {
+        let origin = Origin::Launcher { setting_hashes: self.hash_settings().list_hashes() };
+        let hello = Hello { satellite, service: Service::Peers, origin };
+        let mut connection = self.connect::<(), SlotTable>(hello, 0, None).await?;
+        let result = time::timeout(HANDSHAKE_TIMEOUT, connection.receive()).await;
+        result.unwrap_or(Err(TransportError::HandshakeTimeout))
     }
 
     /// Waits for DNS only if the satellite's host has never been resolved.

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use mio::net::TcpStream;
+use zimra_protocol::Timestamp;
 use zimra_protocol::admin::SettingHash;
-use zimra_protocol::{SatelliteId, Timestamp};
 
 use super::Network;
 use crate::handshake::{Hello, Origin};
@@ -32,19 +32,20 @@ pub(super) fn check_hello(
     }
     let location = match (role, &hello.origin, service) {
         (Role::Admin, Origin::Admin, Service::Admin) => return Ok(None),
+        (Role::Host, Origin::Launcher { setting_hashes }, Service::Peers) => {
+            return check_settings(network, setting_hashes).map(|()| None);
+        }
         (
             Role::Host,
-            Origin::Satellite { id, host_generation, acceptor_generation, setting_hashes },
+            Origin::Satellite { id, greeting, acceptor_slot, setting_hashes },
             Service::Peers,
         ) => {
-            return check_peer(
-                network,
-                *id,
-                *host_generation,
-                *acceptor_generation,
-                setting_hashes,
-            )
-            .map(|()| None);
+            check_settings(network, setting_hashes)?;
+            if !network.is_peer(*id) {
+                return Err(Refusal::WrongRole(Role::Host));
+            }
+            network.slots.merge_entries([(network.satellite, *acceptor_slot)]);
+            return network.slots.check_pair(*id, greeting.identity).map(|()| None);
         }
         (Role::Terminal | Role::Admin, Origin::Terminal(location), Service::Worker(_)) => *location,
         _ => return Err(Refusal::WrongRole(role)),
@@ -61,27 +62,7 @@ pub(super) fn check_hello(
     }
 }
 
-fn check_peer(
-    network: &Network,
-    id: SatelliteId,
-    host_generation: u64,
-    acceptor_generation: u64,
-    setting_hashes: &[SettingHash],
-) -> Result<(), Refusal> {
-    if let Some(name) = network.settings.find_peer_mismatch(setting_hashes) {
-        return Err(Refusal::OtherSetting(name.to_owned()));
-    }
-    if !network.is_peer(id) {
-        return Err(Refusal::WrongRole(Role::Host));
-    }
-    // A higher generation is accepted, because a new machine starts before the others learn of it.
-    if host_generation < network.cluster.get_host_generation(network.schedule.get_host(id)) {
-        return Err(Refusal::ReplacedHost);
-    }
-    // A connection carries both directions, so a replaced machine must not accept one either.
-    let own_host = network.schedule.get_host(network.satellite);
-    if network.cluster.get_host_generation(own_host) < acceptor_generation {
-        return Err(Refusal::ReplacedAcceptor);
-    }
-    Ok(())
+fn check_settings(network: &Network, setting_hashes: &[SettingHash]) -> Result<(), Refusal> {
+    let mismatch = network.settings.find_peer_mismatch(setting_hashes);
+    mismatch.map_or(Ok(()), |name| Err(Refusal::OtherSetting(name.to_owned())))
 }

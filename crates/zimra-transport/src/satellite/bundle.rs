@@ -32,6 +32,10 @@ impl Bundles {
         self.parts.push((to, priority, content));
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
     /// Passes all parts to `send_frame`, most urgent first. A frame of several parts is one fragment.
     pub(super) fn drain_frames(&mut self, mut send_frame: impl FnMut(PeerFrame)) {
         self.parts.sort_by_key(|(to, priority, _)| (*priority, to.satellite));

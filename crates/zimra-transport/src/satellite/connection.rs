@@ -8,7 +8,7 @@ use std::time::Duration;
 use zimra_protocol::admin::AdminFrame;
 use zimra_protocol::api::ClientFrame;
 use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
-use zimra_protocol::{CellId, MonotonicTime, SatelliteId, Timestamp, codec};
+use zimra_protocol::{CellId, MonotonicTime, SatelliteId, Slot, Timestamp, codec};
 
 use super::Network;
 use super::admission::check_hello;
@@ -17,8 +17,8 @@ use super::poller::Registration;
 use super::stream::Stream;
 use crate::emulation::RemoteClock;
 use crate::frame::{append_frame, take_frame};
-use crate::handshake::{Hello, HelloReply, MAX_HELLO_BYTES, Origin};
-use crate::{Role, Service, TransportError};
+use crate::handshake::{Greeting, Hello, HelloReply, MAX_HELLO_BYTES, Origin};
+use crate::{Refusal, Role, Service, TransportError};
 
 /// A connection of one endpoint. Ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,12 +32,13 @@ pub(super) enum State {
     Peer(SatelliteId, Reassembler),
     /// A terminal in this cell.
     Terminal(CellId),
+    /// An operator, or a launcher that has yet to read the slot table.
     Admin,
 }
 
 /// What a connection's input amounts to.
 pub(super) enum Received {
-    PeerConnected(SatelliteId),
+    PeerConnected(SatelliteId, Greeting),
     /// An emulated ground link lasts for `lifetime`.
     TerminalConnected {
         terminal: u64,
@@ -55,6 +56,8 @@ pub(super) struct Connection {
     pub(super) state: State,
     /// Whether the remote end has shown the admin certificate.
     pub(super) is_admin: bool,
+    /// Of a connected peer.
+    pub(super) peer_identity: Slot,
     /// The end of the handshake timeout, of the ground link, or of a peer's idle interval.
     pub(super) deadline: Option<MonotonicTime>,
     pub(super) is_queued_for_read: bool,
@@ -79,6 +82,7 @@ impl Connection {
             registration: Registration::default(),
             state,
             is_admin: false,
+            peer_identity: Slot::default(),
             deadline: None,
             is_queued_for_read: false,
             input_arrived_by: MonotonicTime(0),
@@ -131,9 +135,16 @@ impl Connection {
                         .extend(reassembler.add_fragment(*peer, frame)?.map(Received::PeerFrame));
                 }
                 &mut State::Connecting(peer) => {
-                    codec::decode::<HelloReply>(frame)??;
+                    let reply: HelloReply = codec::decode(frame)?;
+                    if let Err(Refusal::Retired(slot)) = reply {
+                        network.slots.merge_entries([(network.satellite, slot)]);
+                    }
+                    let greeting = reply?.ok_or(TransportError::Closed)?;
+                    // The table may have changed since the hello.
+                    let check = network.slots.check_pair(peer, greeting.identity);
+                    check.or(Err(TransportError::Closed))?;
                     self.state = State::Peer(peer, Reassembler::default());
-                    received.push(Received::PeerConnected(peer));
+                    received.push(Received::PeerConnected(peer, greeting));
                 }
                 &mut State::Accepting(address) => {
                     let hello = codec::decode(frame)?;
@@ -168,20 +179,30 @@ impl Connection {
         (certificate.as_ref(), remote_address).hash(&mut hasher);
 
         let result = check_hello(network, service, &self.stream.socket, role, &hello, time);
-        let reply: HelloReply = result.clone().map(drop);
+        let is_peer = matches!(hello.origin, Origin::Satellite { .. });
+        let reply: HelloReply =
+            result.clone().map(|_| is_peer.then(|| network.slots.build_greeting()));
         append_frame(&mut self.stream.output, &reply, MAX_HELLO_BYTES)?;
         let lifetime = result?;
         self.is_admin = role == Role::Admin;
         let received;
         (self.state, received) = match hello.origin {
-            Origin::Satellite { id: peer, .. } => {
-                (State::Peer(peer, Reassembler::default()), Received::PeerConnected(peer))
+            Origin::Satellite { id: peer, greeting, .. } => {
+                (State::Peer(peer, Reassembler::default()), Received::PeerConnected(peer, greeting))
             }
             Origin::Terminal(location) => (
                 State::Terminal(location.to_cell()),
                 Received::TerminalConnected { terminal: hasher.finish(), lifetime },
             ),
             Origin::Admin => (State::Admin, Received::AdminConnected),
+            Origin::Launcher { .. } => {
+                append_frame(
+                    &mut self.stream.output,
+                    &*network.slots.get_table(),
+                    MAX_FRAME_BYTES,
+                )?;
+                (State::Admin, Received::AdminConnected)
+            }
         };
         Ok(received)
     }

@@ -9,6 +9,7 @@ mod listener;
 mod network;
 mod peer;
 mod poller;
+mod slots;
 mod stream;
 mod waiter;
 
@@ -17,4 +18,5 @@ pub use endpoint::{Endpoint, Event};
 pub(crate) use fragment::PeerFrame;
 pub use listener::{AcceptedSocket, Listener};
 pub use network::Network;
+pub use slots::Slots;
 pub use waiter::{Waiter, Waker};

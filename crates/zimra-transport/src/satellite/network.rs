@@ -13,6 +13,7 @@ use zimra_config::{ClusterConfig, SharedSettings};
 use zimra_orbit::Schedule;
 use zimra_protocol::SatelliteId;
 
+use super::Slots;
 use crate::emulation::Links;
 use crate::resolver::Resolver;
 use crate::tls::TlsConfig;
@@ -37,6 +38,7 @@ pub struct Network {
     pub(super) cluster: Arc<ClusterConfig>,
     pub(super) schedule: Arc<Schedule>,
     pub(super) settings: SharedSettings,
+    pub(super) slots: Slots,
     pub(super) tls: TlsConfig,
     pub(super) links: Option<Arc<Links>>,
     resolver: Resolver,
@@ -50,10 +52,12 @@ impl Network {
         cluster: Arc<ClusterConfig>,
         schedule: Arc<Schedule>,
         satellite: SatelliteId,
+        slots: Slots,
     ) -> Self {
         let create_links = |emulation| Arc::new(Links::new(emulation, schedule.clone(), satellite));
         Self {
             satellite,
+            slots,
             links: cluster.get_emulation().map(create_links),
             settings: SharedSettings::new(&cluster, credential.get_id_key()),
             cluster,
@@ -70,6 +74,11 @@ impl Network {
     /// Returns the settings that the satellite's peers must share.
     pub fn get_settings(&self) -> &SharedSettings {
         &self.settings
+    }
+
+    /// Returns the satellite's slot table.
+    pub fn get_slots(&self) -> &Slots {
+        &self.slots
     }
 
     /// Emulates `fault` for `duration`. Repeating a fault moves its end, so a zero `duration` ends

@@ -30,6 +30,8 @@ pub(super) enum PeerState {
 pub(super) struct Peer {
     pub(super) queues: SendQueues,
     pub(super) state: PeerState,
+    /// The digest of the slot table that the peer last reported.
+    pub(super) slot_digest: u64,
     backoff: Duration,
 }
 

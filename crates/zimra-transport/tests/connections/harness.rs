@@ -8,10 +8,10 @@ use std::time::{Duration, Instant, SystemTime};
 use tempfile::TempDir;
 use zimra_config::ClusterConfig;
 use zimra_orbit::{Location, Schedule};
-use zimra_protocol::{SatelliteId, Timestamp, WorkerAddress};
+use zimra_protocol::{SatelliteId, SlotTable, Timestamp, WorkerAddress};
 use zimra_transport::{
     AcceptedSocket, Connector, Credential, Endpoint, Event, Listener, Network, Role, Service,
-    Waiter, generate_credentials, read_clocks,
+    Slots, Waiter, generate_credentials, read_clocks,
 };
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,6 +23,8 @@ pub(crate) struct TestCluster {
     pub(crate) credentials: TempDir,
     pub(crate) config: Arc<ClusterConfig>,
     pub(crate) schedule: Arc<Schedule>,
+    /// The table with which the next satellite starts.
+    pub(crate) slots: SlotTable,
     /// Keeps other tests off each satellite's port until the satellite starts.
     pub(crate) reservations: [Option<TcpListener>; 2],
 }
@@ -43,7 +45,13 @@ impl TestCluster {
         };
         configure(&mut config);
         let schedule = Arc::new(config.build_schedule().unwrap());
-        Self { credentials, config: Arc::new(config), schedule, reservations }
+        Self {
+            credentials,
+            config: Arc::new(config),
+            schedule,
+            slots: SlotTable::default(),
+            reservations,
+        }
     }
 
     pub(crate) fn without_emulation() -> Self {
@@ -77,8 +85,16 @@ impl TestCluster {
         role: Role,
     ) -> TestSatellite {
         let credential = self.load_credential(role);
-        let network =
-            Arc::new(Network::new(&credential, self.config.clone(), self.schedule.clone(), id));
+        let mut table = self.slots.clone();
+        table.merge_entries(self.config.list_slots(&self.schedule));
+        let slots = Slots::new(id, table.get_slot(id), table, drop);
+        let network = Arc::new(Network::new(
+            &credential,
+            self.config.clone(),
+            self.schedule.clone(),
+            id,
+            slots,
+        ));
         self.reservations[usize::from(id.0)] = None;
         let mut listener = Listener::bind(network.clone()).unwrap();
         let (sender, sockets) = mpsc::channel();

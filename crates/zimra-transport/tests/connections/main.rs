@@ -4,3 +4,4 @@ mod authentication;
 mod ground;
 mod harness;
 mod peers;
+mod slots;

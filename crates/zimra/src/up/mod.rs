@@ -40,6 +40,7 @@ impl Arguments {
         let (cluster, host) = self.host.prepare_cluster()?;
         cluster.check_new_host(host).await?;
         cluster.check_restore(host).await?;
+        cluster.refresh_slots().await?;
         if self.no_terminal {
             let launcher = Launcher::start(&cluster, host, &env::current_exe()?)?;
             wait_until_ready(&cluster, &launcher).await?;
@@ -78,7 +79,9 @@ impl Arguments {
 }
 
 fn describe_host(cluster: &Cluster, host: usize) -> String {
-    let satellite_count = cluster.list_host_satellites(host).len();
+    let slots = cluster.load_slots().unwrap_or_default();
+    let satellites = cluster.list_host_satellites(host).into_iter();
+    let satellite_count = satellites.filter(|satellite| !slots.is_retired(*satellite)).count();
     format!("({satellite_count} satellites, data in {})", cluster.directory.get_root().display())
 }
 

@@ -9,7 +9,7 @@ use zimra_protocol::SatelliteId;
 
 use super::{Endpoint, Event};
 use crate::frame::append_frame;
-use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES, Origin};
+use crate::handshake::{Greeting, HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES, Origin};
 use crate::satellite::connection::{Connection, State};
 use crate::satellite::peer::PeerState;
 use crate::satellite::poller::{Poller, encode_token};
@@ -26,6 +26,7 @@ const MAX_IDLE_INTERVAL_COUNT: u8 = 3;
 pub(super) enum Timer {
     Connection(ConnectionId),
     Backoff(SatelliteId),
+    Gossip,
 }
 
 impl Endpoint {
@@ -79,8 +80,13 @@ impl Endpoint {
     fn connect_peer(&mut self, satellite: SatelliteId) -> Result<ConnectionId, TransportError> {
         let socket = self.network.connect_socket(satellite)?;
         let mut stream = Stream::connect(socket, &self.network.tls, self.service)?;
-        let Network { satellite: id, cluster, schedule, settings, .. } = &*self.network;
-        let origin = Origin::from_satellite(*id, satellite, cluster, schedule, settings);
+        let Network { satellite: id, slots, settings, .. } = &*self.network;
+        let origin = Origin::Satellite {
+            id: *id,
+            greeting: slots.build_greeting(),
+            acceptor_slot: slots.get_table().get_slot(satellite),
+            setting_hashes: settings.list_hashes(),
+        };
         let hello = Hello { satellite, service: self.service, origin };
         append_frame(&mut stream.output, &hello, MAX_HELLO_BYTES)?;
         Ok(self.add_connection(stream, State::Connecting(satellite)))
@@ -98,7 +104,16 @@ impl Endpoint {
         id
     }
 
-    pub(super) fn handle_peer_connected(&mut self, id: ConnectionId, satellite: SatelliteId) {
+    pub(super) fn handle_peer_connected(
+        &mut self,
+        id: ConnectionId,
+        satellite: SatelliteId,
+        greeting: Greeting,
+    ) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.peer_identity = greeting.identity;
+        }
+        self.record_slot_digest(satellite, greeting.slot_digest);
         self.peers.entry(satellite).or_default().handle_connected(id);
         self.set_timeout(id, Some(IDLE_INTERVAL));
         self.prepare_connection(satellite);
@@ -124,6 +139,7 @@ impl Endpoint {
             match timer {
                 Timer::Connection(id) => self.handle_connection_timeout(id),
                 Timer::Backoff(satellite) => self.end_backoff(satellite),
+                Timer::Gossip => self.request_slot_tables(),
             }
         }
     }

@@ -1,5 +1,6 @@
 //! [`Endpoint`]: a set of connections of one service.
 
+mod gossip;
 mod lifecycle;
 mod receive;
 mod send;
@@ -85,6 +86,9 @@ pub struct Endpoint {
     now: Now,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     peers: FxHashMap<SatelliteId, Peer>,
+    /// Of the slot table against which the connections were last checked.
+    slot_digest: u64,
+    is_gossip_scheduled: bool,
     timers: BTreeSet<(MonotonicTime, Timer)>,
     /// No timer expires, and no delayed frame arrives, before this time.
     timeout: Option<MonotonicTime>,
@@ -109,6 +113,8 @@ impl Endpoint {
     pub fn new(network: Arc<Network>, service: Service) -> Self {
         Self {
             delay_queue: DelayQueue::new(network.links.clone()),
+            slot_digest: network.slots.get_digest(),
+            is_gossip_scheduled: false,
             network,
             service,
             id: EndpointId::allocate(),

@@ -12,6 +12,7 @@ use std::{io, mem};
 use zimra_protocol::prefetch::prefetch_value;
 use zimra_protocol::{CellId, FairQueue, MonotonicTime};
 
+use super::gossip::GOSSIP_WORKER;
 use super::{Endpoint, Event};
 use crate::satellite::bundle::split_frame;
 use crate::satellite::connection::{Connection, Received, State};
@@ -84,6 +85,7 @@ impl Endpoint {
     /// Reads, and queues the resulting events.
     pub(in crate::satellite) fn receive_events(&mut self) {
         self.now = read_clocks();
+        self.apply_slots();
         self.read_connections(|endpoint| &mut endpoint.readable.peers, PEER_BUDGET);
         let backlog_age = self.readable.backlog_time.map(|time| self.now.monotonic - time);
         for _ in 0..count_client_budgets(backlog_age.unwrap_or_default()) {
@@ -108,6 +110,7 @@ impl Endpoint {
             && self.readable.handshakes.is_empty()
             && self.readable.clients.is_empty()
             && self.writable.is_empty()
+            && self.new_frames.is_empty()
             && self.events.is_empty()
             && self.unregistered.is_empty()
     }
@@ -214,7 +217,9 @@ impl Endpoint {
                 self.events.push(Event::TerminalConnected { connection, terminal });
             }
             Received::AdminConnected => self.set_timeout(connection, None),
-            Received::PeerConnected(peer) => self.handle_peer_connected(connection, peer),
+            Received::PeerConnected(peer, greeting) => {
+                self.handle_peer_connected(connection, peer, greeting)
+            }
         }
     }
 
@@ -229,9 +234,12 @@ impl Endpoint {
     }
 
     fn deliver_frame(&mut self, PeerFrame { peer, payload, .. }: PeerFrame) {
-        let push_event =
-            |worker, frame| self.events.push(Event::PeerFrame { from: peer, worker, frame });
-        if let Err(error) = split_frame(&payload, push_event) {
+        let mut gossip_result = Ok(());
+        let result = split_frame(&payload, |worker, frame| match worker {
+            GOSSIP_WORKER => gossip_result = self.handle_gossip(peer, &frame),
+            _ => self.events.push(Event::PeerFrame { from: peer, worker, frame }),
+        });
+        if let Err(error) = result.and(gossip_result) {
             tracing::warn!(%peer, %error, "dropped the rest of a malformed frame");
         }
     }

@@ -86,6 +86,7 @@ impl Endpoint {
     pub fn flush_output(&mut self) {
         // A frame's delay starts now, or the time spent on the turn would count towards it.
         self.now = read_clocks();
+        self.apply_slots();
         let mut new_frames = std::mem::take(&mut self.new_frames);
         new_frames.drain_frames(|frame| {
             if let Some(frame) = self.delay_queue.route_frame(self.now, frame) {
